@@ -1,0 +1,191 @@
+//! What a request gets back.
+
+use std::fmt;
+
+use crate::{Malformed, NodeId, Reader, ShardId, Slot};
+
+/// What an outcome says about the request's effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    /// It may or may not have been applied. Retry with the same ID, or reverse.
+    Unknown,
+    /// It has a position in the order, and a retry gets the same answer.
+    Decided,
+    /// This attempt had no effect.
+    Refused,
+}
+
+/// How a request ended. The number alone tells the class, so old clients can read new outcomes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Outcome(pub u8);
+
+macro_rules! outcomes {
+    ($($(#[$doc:meta])* $constant:ident = $code:literal, $name:literal;)*) => {
+        impl Outcome {
+            $($(#[$doc])* pub const $constant: Self = Self($code);)*
+
+            /// The documented name, if this version knows one.
+            pub fn name(self) -> Option<&'static str> {
+                match self.0 {
+                    $($code => Some($name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+outcomes! {
+    /// No answer by the deadline.
+    UNKNOWN = 0, "unknown";
+    /// Approved, credited, read, reversed, opened or written.
+    OK = 1, "ok";
+    /// The balance would go below the limit.
+    INSUFFICIENT_FUNDS = 2, "insufficient_funds";
+    /// No such account. The balance is reported as 0.
+    UNKNOWN_ACCOUNT = 3, "unknown_account";
+    /// An authorization that came after its reversal.
+    ALREADY_REVERSED = 4, "already_reversed";
+    /// The authorization was declined or has not been seen, or the ID is not an authorization's.
+    NOTHING_TO_REVERSE = 5, "nothing_to_reverse";
+    /// The balance would leave its range.
+    OVERFLOW = 6, "overflow";
+    /// The account was opened before, by another request.
+    ACCOUNT_EXISTS = 7, "account_exists";
+    /// The profile does not have the size of the first one that was written.
+    WRONG_PROFILE_SIZE = 8, "wrong_profile_size";
+    /// The shard has used up its memory for accounts.
+    LEDGER_FULL = 9, "ledger_full";
+    /// The node is not ready or not a member, or the shard has too few copies.
+    UNAVAILABLE = 64, "unavailable";
+    /// There is no room for the request just now.
+    OVERLOADED = 65, "overloaded";
+    /// The ID is behind the horizon. An earlier attempt may have been applied.
+    TOO_OLD = 66, "too_old";
+    /// This account and ID were used for another kind or amount.
+    ID_CONFLICT = 67, "id_conflict";
+    /// The amount, kind or payload makes no sense, or the ID is over 60 s in the future.
+    INVALID = 68, "invalid";
+}
+
+impl Outcome {
+    /// Whether the request is decided, refused or unknown.
+    #[inline]
+    pub fn class(self) -> Class {
+        match self.0 {
+            1..=63 => Class::Decided,
+            64..=127 => Class::Refused,
+            _ => Class::Unknown,
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.name() {
+            Some(name) => f.pad(name),
+            None => write!(f, "outcome_{}", self.0),
+        }
+    }
+}
+
+impl fmt::Debug for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A place in the one total order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Position {
+    /// The slot in which the command was framed.
+    pub slot: Slot,
+    /// `lane << 32 | shard << 24 | index`, where the index counts the commands of one frame.
+    pub place: u64,
+}
+
+impl Position {
+    /// The position of a frame's command number `index`.
+    #[inline]
+    pub fn new(slot: Slot, lane: NodeId, shard: ShardId, index: u32) -> Self {
+        debug_assert!(index < 1 << 24, "a frame is bounded by `Settings::frame_bytes`");
+        Self { slot, place: u64::from(lane.0) << 32 | u64::from(shard.0) << 24 | u64::from(index) }
+    }
+}
+
+/// The end of one attempt. Only a decided answer has a position and a balance; in others both are zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer<'a> {
+    /// How it ended.
+    pub outcome: Outcome,
+    /// Where it was first applied.
+    pub position: Position,
+    /// The balance just after that.
+    pub balance: i64,
+    /// Empty unless a profile was read.
+    pub payload: &'a [u8],
+}
+
+const HAS_POSITION: u8 = 1;
+const HAS_PAYLOAD: u8 = 2;
+
+impl Answer<'_> {
+    /// A refusal, or `unknown`.
+    #[inline]
+    pub fn undecided(outcome: Outcome) -> Self {
+        Self { outcome, position: Position::default(), balance: 0, payload: &[] }
+    }
+
+    /// Appends the answer to the results that a copy returns to a lane:
+    /// `outcome u8 | flags u8 | balance i64 | [slot u64 | place u64] | [length u32 | payload]`.
+    ///
+    /// The lane knows where it `framed` the command, so only a retry's earlier position is spelled out.
+    #[inline]
+    pub fn encode_result(&self, framed: Position, out: &mut Vec<u8>) {
+        let moved = self.position != framed && self.outcome.class() == Class::Decided;
+        let mut head = [0; 10];
+        head[0] = self.outcome.0;
+        head[1] = (u8::from(moved) * HAS_POSITION) | (u8::from(!self.payload.is_empty()) * HAS_PAYLOAD);
+        head[2..].copy_from_slice(&self.balance.to_le_bytes());
+        out.extend_from_slice(&head);
+        if moved {
+            out.extend_from_slice(&self.position.slot.0.to_le_bytes());
+            out.extend_from_slice(&self.position.place.to_le_bytes());
+        }
+        if !self.payload.is_empty() {
+            out.extend_from_slice(&(self.payload.len() as u32).to_le_bytes());
+            out.extend_from_slice(self.payload);
+        }
+    }
+}
+
+/// The answers to one frame's commands, in order, as written by [`Answer::encode_result`].
+#[derive(Clone, Debug)]
+pub struct Results<'a> {
+    reader: Reader<'a>,
+    framed: Position,
+}
+
+impl<'a> Results<'a> {
+    /// Reads the results of the frame whose first command is at `first`.
+    pub fn new(first: Position, bytes: &'a [u8]) -> Self {
+        Self { reader: Reader::new(bytes), framed: first }
+    }
+
+    /// The answer to the next command.
+    #[inline]
+    pub fn take(&mut self) -> Result<Answer<'a>, Malformed> {
+        let reader = &mut self.reader;
+        let (outcome, flags, balance) = (Outcome(reader.u8()?), reader.u8()?, reader.i64()?);
+        let position = if flags & HAS_POSITION != 0 {
+            Position { slot: Slot(reader.u64()?), place: reader.u64()? }
+        } else if outcome.class() == Class::Decided {
+            self.framed
+        } else {
+            Position::default()
+        };
+        let payload = if flags & HAS_PAYLOAD != 0 { reader.sized()? } else { &[] };
+        self.framed.place += 1;
+        Ok(Answer { outcome, position, balance, payload })
+    }
+}

@@ -1,0 +1,88 @@
+//! One slot of one shard's log.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Epoch, NodeId, Reader, Slot, UnixTime};
+
+/// A fingerprint by which copies compare what they have. It guards against faults, not against forgery.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub u64);
+
+impl Digest {
+    /// The digest of everything so far, followed by `bytes`.
+    #[must_use]
+    #[inline]
+    pub fn then(self, bytes: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(bytes, self.0))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// The end of a log: its last entry's slot, and the running digest there. The default is the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Point {
+    /// The last slot that had commands for the shard.
+    pub slot: Slot,
+    /// Covers every entry up to and including that slot.
+    pub digest: Digest,
+}
+
+/// Every lane's commands for one shard in one slot. A slot with no commands has no entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The epoch in which the slot was closed.
+    pub epoch: Epoch,
+    /// The slot, and the log's running digest with this entry in it.
+    pub point: Point,
+    /// The slot's ledger time.
+    pub time: UnixTime,
+    /// For each lane that had commands, lowest first: `lane u8 | length u32 | commands`.
+    pub body: Bytes,
+}
+
+impl Entry {
+    /// The entry that follows a log whose digest is `previous`.
+    pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
+        let mut entry = Self { epoch, point: Point { slot, digest: previous }, time, body };
+        entry.point.digest = entry.digest_after(previous);
+        entry
+    }
+
+    /// Whether this entry is intact and is the very next one of the log that ends at `previous`.
+    pub fn follows(&self, previous: Point) -> bool {
+        self.point.slot > previous.slot && self.point.digest == self.digest_after(previous.digest)
+    }
+
+    fn digest_after(&self, previous: Digest) -> Digest {
+        let head = [self.epoch.0, self.point.slot.0, self.time.0].map(u64::to_le_bytes);
+        previous.then(head.as_flattened()).then(&self.body)
+    }
+
+    /// Appends one lane's commands to a body that is being built.
+    pub fn push_frame(body: &mut Vec<u8>, lane: NodeId, commands: &[u8]) {
+        body.push(lane.0);
+        body.extend_from_slice(&(commands.len() as u32).to_le_bytes());
+        body.extend_from_slice(commands);
+    }
+
+    /// Each lane's encoded commands, in order.
+    pub fn frames(&self) -> impl Iterator<Item = (NodeId, &[u8])> {
+        let mut reader = Reader::new(&self.body);
+        std::iter::from_fn(move || Some((NodeId(reader.u8().ok()?), reader.sized().ok()?)))
+    }
+}

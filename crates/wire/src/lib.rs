@@ -1,0 +1,23 @@
+//! The words of Clockwork, and how gateways and nodes write them down.
+//!
+//! This crate holds data and its encodings. It makes no decisions and does no I/O. Every integer is
+//! little-endian.
+
+mod answer;
+mod codec;
+mod entry;
+mod grid;
+pub mod planted;
+mod record;
+mod request;
+mod settings;
+mod time;
+
+pub use answer::{Answer, Class, Outcome, Position, Results};
+pub use codec::{Malformed, Reader};
+pub use entry::{Digest, Entry, Point};
+pub use grid::{ClusterId, Grid, Incarnation, NodeId, NodeSet, ShardId};
+pub use record::{ArbiterReply, ArbiterRequest, Ended, Record};
+pub use request::{AccountId, Kind, Request, RequestId, Requests, Ticket};
+pub use settings::{Settings, Tuning};
+pub use time::{Epoch, Moment, Slot, UnixTime};

@@ -1,0 +1,107 @@
+//! The one record that the arbiter keeps, and how a node asks for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Epoch, Incarnation, NodeId, NodeSet, Point, Settings, ShardId, Slot, UnixTime};
+
+/// Who the members are, and where each earlier epoch ended. An epoch has exactly one record.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// The current epoch.
+    pub epoch: Epoch,
+    /// What all nodes must share.
+    pub settings: Settings,
+    /// The members, each in one incarnation.
+    pub members: BTreeMap<NodeId, Incarnation>,
+    /// The epoch's first slot.
+    pub first_slot: Slot,
+    /// The ledger time of that slot.
+    pub first_time: UnixTime,
+    /// The latest epochs that ended, oldest first, with no gaps.
+    pub ended: Vec<Ended>,
+}
+
+/// How an epoch ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ended {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// For each shard, the last entry that counts.
+    pub cuts: Vec<Point>,
+}
+
+impl Record {
+    /// How many ended epochs a record lists. A node that was away for longer cannot judge the last few
+    /// entries of its log, and fetches them again.
+    pub const ENDED_KEPT: usize = 32;
+
+    /// The record that `init` creates: epoch 0, which has no members.
+    pub fn genesis(cluster: ClusterId, settings: Settings) -> Self {
+        Self {
+            cluster,
+            epoch: Epoch(0),
+            settings,
+            members: BTreeMap::new(),
+            first_slot: Slot(0),
+            first_time: UnixTime(0),
+            ended: Vec::new(),
+        }
+    }
+
+    /// The members.
+    pub fn member_set(&self) -> NodeSet {
+        self.members.keys().copied().collect()
+    }
+
+    /// Whether this very incarnation of `node` is a member.
+    pub fn names(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.members.get(&node) == Some(&incarnation)
+    }
+
+    /// Where `shard`'s log stood when this epoch began.
+    pub fn last_cut(&self, shard: ShardId) -> Point {
+        self.ended.last().map_or_else(Point::default, |ended| ended.cuts[shard.index()])
+    }
+
+    /// The ledger time at which `slot` of this epoch begins.
+    pub fn time_of(&self, slot: Slot) -> UnixTime {
+        let slots = slot.0.saturating_sub(self.first_slot.0);
+        self.first_time + Duration::from_micros(slots.saturating_mul(self.settings.slot_micros.into()))
+    }
+
+    /// The slot of this epoch that is open at `time`.
+    pub fn slot_at(&self, time: UnixTime) -> Slot {
+        let micros = (time - self.first_time).as_micros() as u64;
+        Slot(self.first_slot.0 + micros / u64::from(self.settings.slot_micros))
+    }
+}
+
+/// All that a node ever asks of the arbiter.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ArbiterRequest {
+    /// Return the record.
+    Read,
+    /// Store this record if the stored one is of the epoch just before it. Either way, return what is stored.
+    Swap(Record),
+}
+
+/// How a request to the arbiter ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ArbiterReply {
+    /// What the arbiter durably held at some instant during the call.
+    Current {
+        /// The record.
+        record: Record,
+        /// The wall clock of the arbiter's machine, if it tells it.
+        clock: Option<UnixTime>,
+    },
+    /// The arbiter has no record: `init` was never run, or the record was lost.
+    Missing,
+    /// No reply came. A swap may still have happened, or may happen later.
+    Unreachable,
+}

@@ -1,0 +1,136 @@
+//! What a gateway asks for. A request keeps one encoding from the gateway's socket to the log, where it
+//! is called a command.
+
+use crate::{Malformed, Reader};
+
+/// Any `u64` can number an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub u64);
+
+/// Names a request within its account. The top 48 bits are the Unix millisecond at which it was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u128);
+
+impl RequestId {
+    /// An ID made at `millis`, with the low 80 bits of `unique`.
+    #[inline]
+    pub fn new(millis: u64, unique: u128) -> Self {
+        Self(u128::from(millis) << 80 | unique & ((1 << 80) - 1))
+    }
+
+    /// The Unix millisecond at which it was made.
+    #[inline]
+    pub fn millis(self) -> u64 {
+        (self.0 >> 80) as u64
+    }
+}
+
+/// What a request does. Any byte can arrive; the ledger refuses those that have no name here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Kind(pub u8);
+
+impl Kind {
+    /// Debits `amount` if the balance stays at or above the limit.
+    pub const AUTHORIZE: Self = Self(1);
+    /// Adds `amount`.
+    pub const CREDIT: Self = Self(2);
+    /// Reads the balance.
+    pub const READ: Self = Self(3);
+    /// Gives back the authorization with the same account and ID.
+    pub const REVERSE: Self = Self(4);
+    /// Opens the account. `amount` is the opening balance as an `i64`; the payload is the limit as an `i64`,
+    /// then the profile, which may be left out.
+    pub const OPEN: Self = Self(16);
+    /// Replaces the profile with the payload.
+    pub const WRITE_PROFILE: Self = Self(17);
+    /// Reads the balance, and returns the profile as the answer's payload.
+    pub const READ_PROFILE: Self = Self(18);
+}
+
+/// One request: `kind u8 | payload length u16 | id u128 | account u64 | amount u64 | payload`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request<'a> {
+    /// What to do.
+    pub kind: Kind,
+    /// The same ID on the same account is a retry.
+    pub id: RequestId,
+    /// The only account that the request touches.
+    pub account: AccountId,
+    /// Minor units.
+    pub amount: u64,
+    /// Empty for payments.
+    pub payload: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    /// The size of a request with no payload.
+    pub const HEAD_BYTES: usize = 35;
+    /// The longest profile that a ledger can have.
+    pub const MAX_PROFILE_BYTES: usize = 4096;
+    /// The longest payload: a limit and a profile.
+    pub const MAX_PAYLOAD_BYTES: usize = 8 + Self::MAX_PROFILE_BYTES;
+
+    /// How many bytes `encode` writes.
+    #[inline]
+    pub fn encoded_len(&self) -> usize {
+        Self::HEAD_BYTES + self.payload.len()
+    }
+
+    /// Appends the request to `out`.
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        assert!(self.payload.len() <= Self::MAX_PAYLOAD_BYTES, "the caller checks the payload's length");
+        let mut head = [0; Request::HEAD_BYTES];
+        head[0] = self.kind.0;
+        head[1..3].copy_from_slice(&(self.payload.len() as u16).to_le_bytes());
+        head[3..19].copy_from_slice(&self.id.0.to_le_bytes());
+        head[19..27].copy_from_slice(&self.account.0.to_le_bytes());
+        head[27..].copy_from_slice(&self.amount.to_le_bytes());
+        out.extend_from_slice(&head);
+        if !self.payload.is_empty() {
+            out.extend_from_slice(self.payload);
+        }
+    }
+
+    /// Takes one request from `reader`.
+    #[inline]
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let mut head = Reader::new(reader.bytes(Self::HEAD_BYTES)?);
+        let (kind, length) = (Kind(head.u8()?), usize::from(head.u16()?));
+        if length > Self::MAX_PAYLOAD_BYTES {
+            return Err(Malformed("a request's payload is too long"));
+        }
+        Ok(Self {
+            kind,
+            id: RequestId(head.u128()?),
+            account: AccountId(head.u64()?),
+            amount: head.u64()?,
+            payload: reader.bytes(length)?,
+        })
+    }
+}
+
+/// The requests in a run of encoded ones. It ends at the first that is malformed, so every copy reads the
+/// same commands from the same bytes, whatever they are.
+#[derive(Clone, Debug)]
+pub struct Requests<'a>(Reader<'a>);
+
+impl<'a> Requests<'a> {
+    /// Reads `bytes` from the start.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(Reader::new(bytes))
+    }
+}
+
+impl<'a> Iterator for Requests<'a> {
+    type Item = Request<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Request<'a>> {
+        Request::decode(&mut self.0).inspect_err(|_| self.0 = Reader::new(&[])).ok()
+    }
+}
+
+/// Where an answer must go. Whoever hands a request to a lane chooses it, and gets it back exactly once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ticket(pub u64);

@@ -1,0 +1,96 @@
+//! The numbers that an operator can choose.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+
+/// What every node must agree on, because answers or the schedule depend on it. The arbiter's record holds
+/// it, and a node whose cluster file differs does not start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many shards the accounts are hashed to.
+    pub shards: u8,
+    /// The length of a slot.
+    pub slot_micros: u32,
+    /// A shard with fewer copies refuses requests.
+    pub min_copies: u8,
+    /// An ID is remembered at least this long from the time in it.
+    pub retry_window_millis: u64,
+    /// Bytes for one shard's remembered requests.
+    pub id_memory: u64,
+    /// Bytes for one shard's accounts and profiles.
+    pub account_memory: u64,
+    /// The most bytes of commands that a lane sends one shard in one slot. A single command always fits.
+    pub frame_bytes: u32,
+    /// The most bytes of commands between two checkpoints. A small ledger takes them more often.
+    pub checkpoint_every: u64,
+}
+
+impl Settings {
+    /// The length of a slot.
+    pub fn slot(&self) -> Duration {
+        Duration::from_micros(self.slot_micros.into())
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            shards: 1,
+            slot_micros: 1_000,
+            min_copies: 1,
+            retry_window_millis: 120_000,
+            id_memory: 1024 * MIB,
+            account_memory: 1024 * MIB,
+            frame_bytes: 512 * 1024,
+            checkpoint_every: 64 * MIB,
+        }
+    }
+}
+
+/// What each node may choose for itself. No value here can make an answer wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tuning {
+    /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
+    pub loss_bound: u32,
+    /// This many missed frames mark their sender as crashed.
+    pub crash_after: u32,
+    /// A sync or a repair that takes this many slots marks the disk or the link as hung.
+    pub hung_after: u32,
+    /// How far two slot clocks may differ.
+    pub skew_bound_micros: u32,
+    /// The most bytes of requests that a lane keeps unanswered, over all shards.
+    pub lane_bytes: u64,
+    /// The size of the log, which is a ring.
+    pub log_bytes: u64,
+    /// The size of one file of a checkpoint, and of one message of a copy.
+    pub part_bytes: u32,
+    /// How fast a checkpoint is written.
+    pub checkpoint_bytes_per_s: u64,
+    /// How fast a joiner copies a checkpoint.
+    pub copy_bytes_per_s: u64,
+    /// How many parts a joiner asks for at once.
+    pub copy_streams: u8,
+    /// How fast the files are read again in search of rot.
+    pub scrub_bytes_per_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            loss_bound: 3,
+            crash_after: 50,
+            hung_after: 1_000,
+            skew_bound_micros: 2_000,
+            lane_bytes: 64 * MIB,
+            log_bytes: 256 * MIB,
+            part_bytes: 2 * MIB as u32,
+            checkpoint_bytes_per_s: 400 * MIB,
+            copy_bytes_per_s: 600 * MIB,
+            copy_streams: 4,
+            scrub_bytes_per_s: 8 * MIB,
+        }
+    }
+}
