@@ -1,0 +1,49 @@
+//! Why a call failed.
+
+use std::io::{self, ErrorKind};
+
+use wire::ClusterId;
+
+use crate::Service;
+
+/// Why a call failed. The stream is of no further use.
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    /// The deadline passed.
+    #[error("no reply came in time")]
+    TimedOut,
+    /// The other end hung up.
+    #[error("the connection was closed")]
+    Closed,
+    /// The operating system could not make or keep the connection.
+    #[error("{0}")]
+    Io(io::Error),
+    /// The greeting was not ours.
+    #[error("the other end is not a Clockwork service; check the address")]
+    Stranger,
+    /// The other end speaks another version.
+    #[error("the other end speaks version {0} of the protocol; run the same release on both")]
+    OtherVersion(u16),
+    /// The other end has another cluster's file.
+    #[error("the other end belongs to cluster {0}; check the cluster file")]
+    OtherCluster(ClusterId),
+    /// The other end has another service in mind.
+    #[error("the other end speaks for the {0} service; check the address")]
+    OtherService(Service),
+    /// A message was over the limit.
+    #[error("a message of {0} bytes is too long")]
+    TooLong(usize),
+    /// A message was not of the expected form.
+    #[error("a message is malformed ({0})")]
+    Malformed(postcard::Error),
+}
+
+impl From<io::Error> for NetError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::TimedOut | ErrorKind::WouldBlock => Self::TimedOut,
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
