@@ -1,0 +1,127 @@
+//! A host and a port, resolved when they are used and not before.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::{fmt, iter};
+
+use serde::Deserialize;
+
+use crate::Mistake;
+
+/// `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address {
+    host: String,
+    port: u16,
+}
+
+impl Address {
+    /// The address of `port` on `host`.
+    pub fn new(host: &str, port: u16) -> Result<Self, Mistake> {
+        let host = host.trim_start_matches('[').trim_end_matches(']');
+        let is_name =
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+        if !host.parse::<IpAddr>().map_or(is_name, |ip| !ip.is_unspecified()) {
+            return Err(Mistake(format!(
+                "others cannot reach the host `{host}`; give its name or IP address"
+            )));
+        }
+        if port == 0 {
+            return Err(Mistake("others cannot find port 0; give a port from 1 to 65535".into()));
+        }
+        Ok(Self { host: host.to_ascii_lowercase(), port })
+    }
+
+    /// The host, without brackets.
+    pub fn host(&self) -> &str {
+        &self.host
+    }
+
+    /// The port.
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    /// Where to send. IPv4 comes first, so that every machine makes the same choice. It may block.
+    pub fn resolve(&self) -> io::Result<SocketAddr> {
+        let unknown = |reason: &dyn fmt::Display| {
+            io::Error::new(ErrorKind::NotFound, format!("cannot find the host {}: {reason}", self.host))
+        };
+        let found = (self.host.as_str(), self.port).to_socket_addrs().map_err(|error| unknown(&error))?;
+        found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unknown(&"it has no address"))
+    }
+
+    /// Where to listen. A machine often knows its own name as a loopback address that others cannot reach,
+    /// so a name other than `localhost` means every interface.
+    pub fn listen_on(&self) -> io::Result<SocketAddr> {
+        let mut address = self.resolve()?;
+        if self.host != "localhost" && self.host.parse::<IpAddr>().is_err() {
+            address.set_ip(match address {
+                SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+                SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+            });
+        }
+        Ok(address)
+    }
+}
+
+impl ToSocketAddrs for Address {
+    type Iter = iter::Once<SocketAddr>;
+
+    fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+        self.resolve().map(iter::once)
+    }
+}
+
+impl FromStr for Address {
+    type Err = Mistake;
+
+    fn from_str(text: &str) -> Result<Self, Mistake> {
+        let parts = text.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+        let (host, port) = parts.ok_or_else(|| Mistake(format!("write `{text}` as host:port")))?;
+        Self::new(host, port)
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = Mistake;
+
+    fn try_from(text: String) -> Result<Self, Mistake> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { host, port } = self;
+        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_and_both_kinds_of_ip_address_are_read_and_written() {
+        for text in ["ledger-3.example:7000", "10.0.0.1:1", "[::1]:65535"] {
+            assert_eq!(text.parse::<Address>().unwrap().to_string(), text);
+        }
+    }
+
+    #[test]
+    fn an_address_that_nobody_could_dial_is_a_mistake() {
+        for text in ["host", ":70", "host:0", "host:70000", "0.0.0.0:70", "two words:70"] {
+            assert!(text.parse::<Address>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_loopback_address_listens_on_loopback_alone() {
+        for text in ["127.0.0.1:70", "localhost:70"] {
+            assert!(text.parse::<Address>().unwrap().listen_on().unwrap().ip().is_loopback());
+        }
+    }
+}

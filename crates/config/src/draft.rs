@@ -1,0 +1,150 @@
+//! Writing a cluster file that explains itself.
+
+use std::fmt::Display;
+use std::fs;
+use std::path::Path;
+use std::str::FromStr;
+
+use toml::{Table, Value};
+use wire::{ClusterId, Grid, NodeId};
+
+use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};
+use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, Size, folder_of, invalid, resolve};
+
+const OPENING: &str = "\
+# A Clockwork cluster. Every node, the arbiter and every tool reads the same file.
+# A setting that is commented out shows its default.
+";
+
+const PROCESSES: &str = "
+# ---- Where each process listens ----
+#
+# Frames use UDP, and the rest TCP. Each process keeps its files in `data_dir`: by default a folder with
+# its name, beside this file.
+
+";
+
+/// One `key=value` from a command line. The key may have dots, as in `nodes.r0s0.data_dir`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Override {
+    key: String,
+    value: Value,
+}
+
+impl Override {
+    /// Sets `key`. A value that is not TOML is taken as a string, so that sizes need no quotes.
+    pub fn new(key: &str, value: impl Display) -> Self {
+        let text = value.to_string();
+        Self { key: key.to_owned(), value: text.parse().unwrap_or(Value::String(text)) }
+    }
+}
+
+impl FromStr for Override {
+    type Err = Mistake;
+
+    fn from_str(text: &str) -> Result<Self, Mistake> {
+        let pair = text.split_once('=');
+        let (key, value) = pair.ok_or_else(|| Mistake(format!("write `{text}` as key=value")))?;
+        Ok(Self::new(key.trim(), value.trim()))
+    }
+}
+
+/// A cluster file that is being put together. It is checked when it is written.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Draft(Table);
+
+impl Draft {
+    /// A new cluster with a random identity. `addresses` gives each node's, in the order of
+    /// [`NodeConfig::addresses`].
+    pub fn new(
+        grid: Grid,
+        arbiter: &Address,
+        mut addresses: impl FnMut(NodeId) -> [Address; NodeConfig::PORTS],
+    ) -> Self {
+        let mut draft = Self(Table::new());
+        draft.insert("id", ClusterId(rand::random()).to_string().into());
+        draft.insert("replicas", grid.replicas.into());
+        draft.insert("shards", grid.shards.into());
+        draft.insert("arbiter.address", arbiter.to_string().into());
+        for node in grid.nodes().iter() {
+            for (key, address) in ADDRESS_KEYS.into_iter().zip(addresses(node)) {
+                draft.insert(&format!("nodes.{}.{key}", grid.name(node)), address.to_string().into());
+            }
+        }
+        draft
+    }
+
+    /// The settings of an existing file, without its comments.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let text = crate::read(path)?;
+        text.parse().map(Self).map_err(|error| invalid(path, file::locate(&error, &text)))
+    }
+
+    /// Applies each override in turn.
+    #[must_use]
+    pub fn with(mut self, overrides: &[Override]) -> Self {
+        for Override { key, value } in overrides {
+            self.insert(key, value.clone());
+        }
+        self
+    }
+
+    /// What the draft would mean at `path`.
+    pub fn check(&self, path: &Path) -> Result<Cluster, ConfigError> {
+        let file = self.file().map_err(|mistake| invalid(path, mistake))?;
+        resolve::cluster(&file, &folder_of(path)?).map_err(|mistake| invalid(path, mistake))
+    }
+
+    /// Checks the draft, and only then replaces the file at `path`, in one step.
+    pub fn write(&self, path: &Path) -> Result<Cluster, ConfigError> {
+        let cluster = self.check(path)?;
+        let temporary = path.with_extension("new");
+        fs::write(&temporary, self.render(&cluster))
+            .and_then(|()| fs::File::open(&temporary)?.sync_all())
+            .and_then(|()| fs::rename(&temporary, path))
+            .map_err(|error| ConfigError::Write { path: path.into(), error })?;
+        Ok(cluster)
+    }
+
+    fn insert(&mut self, key: &str, value: Value) {
+        fn descend(table: &mut Table, key: &str, value: Value) {
+            let Some((first, rest)) = key.split_once('.') else {
+                table.insert(key.to_owned(), value);
+                return;
+            };
+            let place = table.entry(first).or_insert(Table::new().into());
+            let mut inner = place.as_table().cloned().unwrap_or_default();
+            descend(&mut inner, rest, value);
+            *place = inner.into();
+        }
+        descend(&mut self.0, key, value);
+    }
+
+    fn file(&self) -> Result<File, Mistake> {
+        self.0.clone().try_into().map_err(|error| Mistake(error.to_string().trim().replace('\n', " ")))
+    }
+
+    fn render(&self, cluster: &Cluster) -> String {
+        let defaults = File {
+            frame_bytes: Some(Size(cluster.settings.frame_bytes.into())),
+            checkpoint_every: Some(Size(cluster.settings.checkpoint_every)),
+            log_bytes: Some(Size(cluster.tuning.log_bytes)),
+            ..File::default()
+        };
+        let defaults = Table::try_from(defaults).expect("every default can be written in TOML");
+        let mut unwritten = self.0.clone();
+        let mut text = OPENING.to_owned();
+        for section in SECTIONS {
+            text += &format!("\n# ---- {} ----\n", section.heading);
+            for &(key, comment) in section.keys {
+                text.extend(comment.iter().map(|line| format!("\n#{line}")));
+                text += &match (unwritten.remove(key), defaults.get(key)) {
+                    (Some(value), _) => format!("\n{key} = {value}\n"),
+                    (None, Some(default)) => format!("\n# {key} = {default}\n"),
+                    (None, None) => format!("\n# {key} =\n"),
+                };
+            }
+        }
+        format!("{text}{PROCESSES}{unwritten}")
+    }
+}

@@ -1,0 +1,133 @@
+//! The keys of the cluster file, as written and not yet checked.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use wire::{Settings, Tuning};
+
+use crate::{Address, Mistake, NodeConfig, Size};
+
+pub(crate) const ADDRESS_KEYS: [&str; NodeConfig::PORTS] =
+    ["frames", "gateways", "transfer", "admin", "metrics"];
+
+/// A heading of the written file, and under it each key with its comment.
+pub(crate) struct Section {
+    pub heading: &'static str,
+    pub keys: &'static [(&'static str, &'static [&'static str])],
+}
+
+/// Declares each key once, with its default and the comment that goes above it in a written file.
+macro_rules! keys {
+    ($($heading:literal { $($(#[doc = $comment:literal])+ $key:ident: $type:ty = $default:expr,)+ })+) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub(crate) struct File {
+            $($(pub $key: $type,)+)+
+            #[serde(skip_serializing)]
+            pub arbiter: Option<ArbiterTable>,
+            #[serde(skip_serializing)]
+            pub nodes: BTreeMap<String, NodeTable>,
+        }
+
+        impl Default for File {
+            fn default() -> Self {
+                Self { $($($key: $default,)+)+ arbiter: None, nodes: BTreeMap::new() }
+            }
+        }
+
+        pub(crate) const SECTIONS: &[Section] =
+            &[$(Section { heading: $heading, keys: &[$((stringify!($key), &[$($comment),+])),+] }),+];
+    };
+}
+
+keys! {
+    "Fixed once the arbiter's record has been created" {
+        /// Tells this cluster from every other: 16 hexadecimal digits.
+        id: Option<String> = None,
+        /// Full copies of the ledger. To survive f failures, have f + 1.
+        replicas: u8 = 2,
+        /// Nodes in each replica. Accounts are hashed to them.
+        shards: u8 = Settings::default().shards,
+        /// A shard with fewer live copies refuses requests. At 1, a lone survivor answers from one disk.
+        min_copies: u8 = Settings::default().min_copies,
+        /// Each node's memory for accounts: allow 80 bytes and the profile for each one in a shard.
+        account_memory: Size = Size(Settings::default().account_memory),
+        /// Each node's memory for remembered requests: allow 40 bytes for each that a shard gets in one
+        /// retry window. When it is full, new requests are refused.
+        id_memory: Size = Size(Settings::default().id_memory),
+        /// A request's ID is remembered for at least this long.
+        retry_window_millis: u64 = Settings::default().retry_window_millis,
+        /// The length of a slot.
+        slot_micros: u32 = Settings::default().slot_micros,
+        /// The most commands that a lane sends one shard in one slot. By default 512 KiB, or what fits the log.
+        frame_bytes: Option<Size> = None,
+        /// The most commands between two checkpoints. By default a quarter of the log.
+        checkpoint_every: Option<Size> = None,
+        /// Each node's disk, such as "20 GiB". The log gets a third of what checkpoints leave, up to 8 GiB.
+        disk_budget: Option<Size> = None,
+        /// The size of the log, in place of what disk_budget would give it.
+        log_bytes: Option<Size> = None,
+    }
+    "Read when a node starts" {
+        /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
+        loss_bound: u32 = Tuning::default().loss_bound,
+        /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
+        crash_after: u32 = Tuning::default().crash_after,
+        /// A sync or a repair that takes this many slots marks the disk or the link as hung.
+        hung_after: u32 = Tuning::default().hung_after,
+        /// How far two slot clocks may differ.
+        skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
+        /// The most requests that a lane keeps unanswered. Beyond it, gateways are told `overloaded`.
+        lane_bytes: Size = Size(Tuning::default().lane_bytes),
+        /// The size of one file of a checkpoint.
+        part_bytes: Size = Size(Tuning::default().part_bytes.into()),
+        /// How fast a checkpoint is written.
+        checkpoint_bytes_per_s: Size = Size(Tuning::default().checkpoint_bytes_per_s),
+        /// How fast a joiner copies a checkpoint.
+        copy_bytes_per_s: Size = Size(Tuning::default().copy_bytes_per_s),
+        /// How many streams a joiner copies on.
+        copy_streams: u8 = Tuning::default().copy_streams,
+        /// How fast files are read again in search of rot.
+        scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
+        /// The largest packet between nodes, such as 1500. By default each route's own.
+        mtu: Option<usize> = None,
+        /// Threads that talk to gateways. By default chosen from the number of cores.
+        door_threads: Option<usize> = None,
+        /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
+        allow_faults: bool = false,
+        /// Seeds the clock and network layers.
+        fault_seed: u64 = 0,
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ArbiterTable {
+    pub address: Address,
+    pub data_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NodeTable {
+    pub frames: Address,
+    pub gateways: Address,
+    pub transfer: Address,
+    pub admin: Address,
+    pub metrics: Address,
+    pub data_dir: Option<PathBuf>,
+    #[serde(default)]
+    pub faults: layers::Faults,
+}
+
+/// Puts an error of the TOML parser on one line, with the line of `text` that it is about.
+pub(crate) fn locate(error: &toml::de::Error, text: &str) -> Mistake {
+    let message = error.message().trim().replace('\n', "; ");
+    let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
+        return Mistake(message);
+    };
+    let index = before.matches('\n').count();
+    let line: String = text.lines().nth(index).unwrap_or_default().trim().chars().take(80).collect();
+    Mistake(format!("correct line {} (`{line}`): {message}", index + 1))
+}

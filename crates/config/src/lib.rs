@@ -1,0 +1,156 @@
+//! The cluster file: one TOML file that every node, the arbiter and every tool reads.
+//!
+//! [`Cluster::load`] reads and checks it, and [`Draft`] writes it. A [`Cluster`] has passed every check, so
+//! nobody else repeats them.
+
+mod address;
+mod draft;
+mod file;
+mod resolve;
+mod size;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use address::Address;
+pub use draft::{Draft, Override};
+pub use resolve::grid;
+pub use size::Size;
+use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
+
+/// A checked cluster file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cluster {
+    /// Tells this cluster from every other.
+    pub id: ClusterId,
+    /// Replicas by shards.
+    pub grid: Grid,
+    /// What every node must agree on.
+    pub settings: Settings,
+    /// What may change at a restart.
+    pub tuning: Tuning,
+    /// Every node of the grid, by `NodeId`.
+    pub nodes: Vec<NodeConfig>,
+    /// The built-in arbiter.
+    pub arbiter: ArbiterConfig,
+    /// The largest packet between nodes. `None`: ask the route.
+    pub mtu: Option<usize>,
+    /// Threads that talk to gateways. `None`: choose by the number of cores.
+    pub door_threads: Option<usize>,
+    /// Whether faults may be injected.
+    pub allow_faults: bool,
+    /// Seeds the clock and network layers.
+    pub fault_seed: u64,
+}
+
+/// Where one node listens and keeps its files.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeConfig {
+    /// Such as `r1s0`.
+    pub name: String,
+    /// For other nodes' frames, over UDP.
+    pub frames: Address,
+    /// For gateways.
+    pub gateways: Address,
+    /// For nodes that copy from this one.
+    pub transfer: Address,
+    /// For operators' commands.
+    pub admin: Address,
+    /// For metrics, over HTTP.
+    pub metrics: Address,
+    /// Its log and checkpoints. The path is absolute.
+    pub data_dir: PathBuf,
+    /// The faults that it starts with.
+    pub faults: layers::Faults,
+}
+
+impl NodeConfig {
+    /// How many addresses a node has.
+    pub const PORTS: usize = 5;
+
+    /// Each address, with its key in the file.
+    pub fn addresses(&self) -> impl Iterator<Item = (&'static str, &Address)> {
+        let addresses = [&self.frames, &self.gateways, &self.transfer, &self.admin, &self.metrics];
+        file::ADDRESS_KEYS.into_iter().zip(addresses)
+    }
+
+    /// Where its metrics are served.
+    pub fn metrics_url(&self) -> String {
+        format!("http://{}/metrics", self.metrics)
+    }
+}
+
+/// Where the built-in arbiter listens and keeps the record.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ArbiterConfig {
+    /// For nodes and operators.
+    pub address: Address,
+    /// The record's folder. The path is absolute.
+    pub data_dir: PathBuf,
+}
+
+/// Why a cluster file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// It could not be read.
+    #[error("cannot read the cluster file {path}: {error}; `clockwork init` or `clockwork dev` writes one")]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// It could not be written.
+    #[error("cannot write the cluster file {path}: {error}")]
+    Write {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// Something in it is wrong.
+    #[error("in the cluster file {path}: {mistake}")]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// What to change.
+        mistake: Mistake,
+    },
+}
+
+/// Something that a person wrote and must change. The text says how.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Mistake(String);
+
+impl Cluster {
+    /// Reads and checks the file. Relative paths in it start from its folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = read(path)?;
+        let file = toml::from_str(&text).map_err(|error| invalid(path, file::locate(&error, &text)))?;
+        resolve::cluster(&file, &folder_of(path)?).map_err(|mistake| invalid(path, mistake))
+    }
+
+    /// The node that has this number.
+    pub fn node(&self, node: NodeId) -> &NodeConfig {
+        &self.nodes[node.index()]
+    }
+
+    /// The node that has this name.
+    pub fn find(&self, name: &str) -> Result<NodeId, Mistake> {
+        self.grid.find(name).ok_or_else(|| resolve::no_such_node(self.grid, name))
+    }
+}
+
+fn read(path: &Path) -> Result<String, ConfigError> {
+    std::fs::read_to_string(path).map_err(|error| ConfigError::Read { path: path.into(), error })
+}
+
+fn folder_of(path: &Path) -> Result<PathBuf, ConfigError> {
+    let file = std::path::absolute(path).map_err(|error| ConfigError::Read { path: path.into(), error })?;
+    Ok(file.parent().unwrap_or(&file).into())
+}
+
+fn invalid(path: &Path, mistake: Mistake) -> ConfigError {
+    ConfigError::Invalid { path: path.into(), mistake }
+}

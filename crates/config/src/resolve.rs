@@ -1,0 +1,218 @@
+//! From what was written to what it means: derived sizes, and every check.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use bytesize::{GIB, KIB, MIB, TIB};
+use wire::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
+
+use crate::file::File;
+use crate::{ArbiterConfig, Cluster, Mistake, NodeConfig, Size};
+
+const LEAST_LOG: u64 = MIB;
+const MOST_DERIVED_LOG: u64 = 8 * GIB;
+/// One entry holds a frame of every lane, each behind a lane number and a length.
+const MOST_ENTRY: u64 = 16 * MIB;
+const FRAME_HEAD: u64 = 5;
+/// A frame takes one command even if that is more than `frame_bytes`.
+const LONGEST_COMMAND: u64 = (Request::HEAD_BYTES + Request::MAX_PAYLOAD_BYTES) as u64;
+
+macro_rules! require {
+    ($holds:expr, $($advice:tt)+) => {
+        if !$holds {
+            return Err(Mistake(format!($($advice)+)));
+        }
+    };
+}
+
+fn within<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<T, Mistake> {
+    require!(range.contains(&value), "{key} is {value}; make it from {} to {}", range.start(), range.end());
+    Ok(value)
+}
+
+fn size_within(key: &str, size: Size, least: u64, most: u64) -> Result<u64, Mistake> {
+    Ok(within(key, size, Size(least)..=Size(most))?.0)
+}
+
+pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
+    let id = id(file)?;
+    let grid = grid(file.replicas, file.shards)?;
+    size_within("account_memory", file.account_memory, MIB, TIB)?;
+    size_within("id_memory", file.id_memory, MIB, TIB)?;
+    let tuning = tuning(file)?;
+    if let Some(name) = file.nodes.keys().find(|name| grid.find(name).is_none()) {
+        return Err(no_such_node(grid, name));
+    }
+    let cluster = Cluster {
+        id,
+        grid,
+        settings: settings(file, grid, tuning.log_bytes)?,
+        tuning,
+        nodes: grid.nodes().iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()?,
+        arbiter: arbiter(file, folder)?,
+        mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
+        door_threads: file.door_threads.map(|count| within("door_threads", count, 1..=64)).transpose()?,
+        allow_faults: file.allow_faults,
+        fault_seed: file.fault_seed,
+    };
+    check_nothing_is_shared(&cluster)?;
+    Ok(cluster)
+}
+
+fn id(file: &File) -> Result<ClusterId, Mistake> {
+    let digits = file.id.as_ref().filter(|digits| digits.len() == 16);
+    let id = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    id.map(ClusterId)
+        .ok_or_else(|| Mistake("give `id` the 16 hexadecimal digits that `clockwork init` wrote".into()))
+}
+
+/// The grid of this shape, if a cluster can have it.
+pub fn grid(replicas: u8, shards: u8) -> Result<Grid, Mistake> {
+    let grid = Grid { replicas, shards };
+    require!(
+        (1..=Grid::MAX_NODES).contains(&grid.size()),
+        "{replicas} replicas of {shards} shards make {} nodes; choose them to make from 1 to {}",
+        grid.size(),
+        Grid::MAX_NODES
+    );
+    Ok(grid)
+}
+
+pub(crate) fn no_such_node(grid: Grid, name: &str) -> Mistake {
+    let last = grid.name(NodeId(grid.size() as u8 - 1));
+    Mistake(format!("there is no node `{name}`; this cluster's names run from r0s0 to {last}"))
+}
+
+/// A checkpoint on disk is as large as the memory that it pictures, and a quarter of the accounts again while
+/// they are rewritten. Of the rest, one third is the log. The other two are for the IDs that expire and arrive
+/// while the old checkpoint must still be kept, which the log bounds, and for the file system.
+fn log_bytes(file: &File) -> Result<u64, Mistake> {
+    match (file.log_bytes, file.disk_budget) {
+        (Some(size), _) => size_within("log_bytes", size, LEAST_LOG, TIB),
+        (None, None) => Ok(Tuning::default().log_bytes),
+        (None, Some(budget)) => {
+            let checkpoints = file.account_memory.0 / 4 * 5 + file.id_memory.0;
+            let least = Size((checkpoints + 3 * LEAST_LOG).next_multiple_of(MIB));
+            require!(
+                budget >= least,
+                "disk_budget is {budget}, which leaves no room for the log; \
+                 make it well over {least}, or lower account_memory or id_memory"
+            );
+            Ok(((budget.0 - checkpoints) / 3 / MIB * MIB).min(MOST_DERIVED_LOG))
+        }
+    }
+}
+
+fn tuning(file: &File) -> Result<Tuning, Mistake> {
+    let File { loss_bound, crash_after, hung_after, .. } = *file;
+    require!(
+        crash_after > loss_bound,
+        "crash_after is {crash_after}, so ordinary losses would evict a node; \
+         make it more than loss_bound, which is {loss_bound}"
+    );
+    require!(
+        hung_after >= crash_after,
+        "hung_after is {hung_after}, so a node would look hung before it looked crashed; \
+         make it at least crash_after, which is {crash_after}"
+    );
+    let rate = |key, size| size_within(key, size, KIB, TIB);
+    Ok(Tuning {
+        loss_bound,
+        crash_after,
+        hung_after,
+        skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,
+        lane_bytes: size_within("lane_bytes", file.lane_bytes, 64 * KIB, 16 * GIB)?,
+        log_bytes: log_bytes(file)?,
+        part_bytes: size_within("part_bytes", file.part_bytes, 4 * KIB, 16 * MIB)? as u32,
+        checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
+        copy_bytes_per_s: rate("copy_bytes_per_s", file.copy_bytes_per_s)?,
+        copy_streams: within("copy_streams", file.copy_streams, 1..=32)?,
+        scrub_bytes_per_s: rate("scrub_bytes_per_s", file.scrub_bytes_per_s)?,
+    })
+}
+
+fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake> {
+    let most_between = log_bytes / 4;
+    let checkpoint_every = file.checkpoint_every.unwrap_or(Size(most_between));
+    Ok(Settings {
+        shards: grid.shards,
+        slot_micros: within("slot_micros", file.slot_micros, 100..=100_000)?,
+        min_copies: within("min_copies", file.min_copies, 1..=grid.replicas)?,
+        retry_window_millis: within("retry_window_millis", file.retry_window_millis, 1..=86_400_000)?,
+        id_memory: file.id_memory.0,
+        account_memory: file.account_memory.0,
+        frame_bytes: frame_bytes(file, grid, log_bytes)?,
+        checkpoint_every: size_within("checkpoint_every", checkpoint_every, KIB, most_between)?,
+    })
+}
+
+fn frame_bytes(file: &File, grid: Grid, log_bytes: u64) -> Result<u32, Mistake> {
+    let nodes = grid.size() as u64;
+    let most = ((log_bytes / 8).min(MOST_ENTRY) / nodes - FRAME_HEAD) / KIB * KIB;
+    require!(
+        most >= LONGEST_COMMAND,
+        "a log of {} is too small for a slot of {nodes} lanes; raise log_bytes or disk_budget",
+        Size(log_bytes)
+    );
+    let size = file.frame_bytes.unwrap_or(Size(most.min(Settings::default().frame_bytes.into())));
+    Ok(size_within("frame_bytes", size, 64, most)? as u32)
+}
+
+fn data_dir(folder: &Path, written: Option<&Path>, name: &str) -> PathBuf {
+    folder.join(written.unwrap_or(Path::new(name))).components().collect()
+}
+
+fn arbiter(file: &File, folder: &Path) -> Result<ArbiterConfig, Mistake> {
+    let table = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
+    Ok(ArbiterConfig {
+        address: table.address.clone(),
+        data_dir: data_dir(folder, table.data_dir.as_deref(), "arbiter"),
+    })
+}
+
+fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig, Mistake> {
+    let name = grid.name(id);
+    let table = file.nodes.get(&name).cloned();
+    let table = table.ok_or_else(|| Mistake(format!("add a [nodes.{name}] table with its addresses")))?;
+    let faults = table.faults;
+    require!(
+        file.allow_faults || faults.is_none(),
+        "{name} has faults; remove them or set allow_faults = true"
+    );
+    faults.validate().map_err(|error| Mistake(format!("{name}'s {error}")))?;
+    require!(
+        (faults.network.cut_to | faults.network.cut_from) - grid.nodes() == NodeSet::EMPTY,
+        "{name} is cut from a node that the cluster lacks; use numbers below {}",
+        grid.size()
+    );
+    Ok(NodeConfig {
+        frames: table.frames,
+        gateways: table.gateways,
+        transfer: table.transfer,
+        admin: table.admin,
+        metrics: table.metrics,
+        data_dir: data_dir(folder, table.data_dir.as_deref(), &name),
+        faults,
+        name,
+    })
+}
+
+fn check_nothing_is_shared(cluster: &Cluster) -> Result<(), Mistake> {
+    let arbiter = &cluster.arbiter;
+    let mut ports = BTreeMap::from([(&arbiter.address, "arbiter.address".to_owned())]);
+    let mut folders = BTreeMap::from([((arbiter.address.host(), &arbiter.data_dir), "the arbiter")]);
+    for node in &cluster.nodes {
+        let name = &node.name;
+        for (key, address) in node.addresses() {
+            if let Some(first) = ports.insert(address, format!("{name}.{key}")) {
+                return Err(Mistake(format!("{first} and {name}.{key} are both {address}; change one port")));
+            }
+        }
+        if let Some(first) = folders.insert((node.frames.host(), &node.data_dir), name) {
+            return Err(Mistake(format!("{first} and {name} share a data_dir; give each its own")));
+        }
+    }
+    Ok(())
+}

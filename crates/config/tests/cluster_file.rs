@@ -1,0 +1,100 @@
+//! Cluster files, written and read back.
+
+use std::fs;
+use std::path::Path;
+
+use clockwork_config::{Address, Cluster, Draft, Override};
+use wire::Grid;
+
+const MIB: u64 = 1 << 20;
+
+fn draft(replicas: u8, shards: u8, overrides: &[&str]) -> Draft {
+    let at = |port| Address::new("127.0.0.1", port).unwrap();
+    let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
+    let ports = |node: wire::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + u16::from(node.0) * 10 + port));
+    Draft::new(Grid { replicas, shards }, &at(7000), ports).with(&overrides)
+}
+
+fn meaning(draft: &Draft) -> Cluster {
+    draft.check(Path::new("/ledger/cluster.toml")).unwrap()
+}
+
+#[test]
+fn a_written_file_reads_back_the_same_with_or_without_its_defaults_spelled_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let overrides = ["disk_budget=5 GiB", "allow_faults=true", "nodes.r1s1.faults.network.cut_to=[0]"];
+    let written = draft(2, 2, &overrides).write(&path).unwrap();
+    assert_eq!(Cluster::load(&path).unwrap(), written);
+    assert_eq!(Draft::read(&path).unwrap().write(&path).unwrap(), written);
+
+    let is_default = |line: &&str| line.split(' ').nth(1) == Some("=") && !line.ends_with('=');
+    let text = fs::read_to_string(&path).unwrap();
+    let lines: Vec<_> =
+        text.lines().map(|line| line.strip_prefix("# ").filter(is_default).unwrap_or(line)).collect();
+    assert!(lines.contains(&"crash_after = 50"));
+    fs::write(&path, lines.join("\n")).unwrap();
+    assert_eq!(Cluster::load(&path).unwrap(), written);
+}
+
+#[test]
+fn folders_start_from_the_file() {
+    let cluster = meaning(&draft(3, 1, &["nodes.r1s0.data_dir=./fast/one", "nodes.r2s0.data_dir=/mnt/two"]));
+    let folders: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.to_str().unwrap()).collect();
+    assert_eq!(folders, ["/ledger/r0s0", "/ledger/fast/one", "/mnt/two"]);
+}
+
+#[test]
+fn a_shard_of_ten_gigabytes_fits_a_disk_of_twenty() {
+    let cluster = meaning(&draft(2, 6, &["account_memory=10 GB", "id_memory=2.6 GB", "disk_budget=20 GiB"]));
+    assert_eq!(cluster.tuning.log_bytes, 2026 * MIB);
+    assert_eq!(cluster.settings.checkpoint_every, 2026 * MIB / 4);
+}
+
+#[test]
+fn the_default_frame_shrinks_until_a_slot_of_every_lane_fits_the_log() {
+    for (shards, log) in [(1, 1), (32, 4), (32, 8192)] {
+        let cluster = meaning(&draft(2, shards, &[&format!("log_bytes={log} MiB")]));
+        let entry = cluster.grid.size() as u64 * u64::from(cluster.settings.frame_bytes + 5);
+        assert!(entry <= (log * MIB / 8).min(16 * MIB));
+    }
+}
+
+#[test]
+fn each_mistake_is_named_with_what_to_do() {
+    let cases = [
+        ("id=\"abc\"", "16 hexadecimal digits"),
+        ("shards=33", "make 66 nodes"),
+        ("replicas=0", "make 0 nodes"),
+        ("replicas=3", "add a [nodes.r2s0] table"),
+        ("replicas=1", "there is no node `r1s0`"),
+        ("crash_after=3", "more than loss_bound"),
+        ("hung_after=10", "at least crash_after"),
+        ("min_copies=3", "from 1 to 2"),
+        ("mtu=500", "from 576"),
+        ("id_memory=12", "from 1 MiB"),
+        ("id_memory=lots", "id_memory"),
+        ("disk_budget=2 GiB", "well over 2307 MiB"),
+        ("frame_bytes=8 MiB", "to 8191 KiB"),
+        ("checkpoint_every=65 MiB", "to 64 MiB"),
+        ("crash_afer=4", "unknown field `crash_afer`"),
+        ("nodes.r1s0.admin=127.0.0.1:7010", "r0s0.frames and r1s0.admin are both"),
+        ("nodes.r1s0.data_dir=r0s0", "r0s0 and r1s0 share a data_dir"),
+        ("nodes.r1s0.faults.clock.skew_micros=5", "allow_faults = true"),
+    ];
+    for (mistake, advice) in cases {
+        let error = draft(2, 1, &[mistake]).check(Path::new("cluster.toml")).unwrap_err().to_string();
+        assert!(error.contains(advice) && !error.contains('\n'), "{mistake}: {error}");
+    }
+}
+
+#[test]
+fn a_mistake_of_form_is_given_with_its_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    for line in ["shards = \"two\"", "shard = 2", "shards 2"] {
+        fs::write(&path, format!("replicas = 2\n\n{line}\n")).unwrap();
+        let error = Cluster::load(&path).unwrap_err().to_string();
+        assert!(error.contains(&format!("line 3 (`{line}`)")), "{error}");
+    }
+}
