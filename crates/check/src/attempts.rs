@@ -1,0 +1,179 @@
+//! From attempts to requests.
+//!
+//! The attempts with one account and ID make at most two requests: an original (an authorization or a credit)
+//! and its reversal. All that either can know of the other is found here, so the replay remembers no IDs.
+//!
+//! A request is *unsettled* if an attempt ended `unknown` and none was decided. It may have landed anywhere,
+//! or nowhere, so all that it gives is a bound on how far the balance can move between two answers.
+
+use crate::order::Placed;
+use crate::partition::Filed;
+use crate::{Class, Kind, Outcome, Promise, Record, Report, Terms};
+
+const FUTURE_MILLIS: i128 = 60_000;
+
+/// What the history says of one account.
+#[derive(Default)]
+pub(crate) struct Account<'a> {
+    pub number: u64,
+    /// The decided requests, each once.
+    pub steps: Vec<Step<'a>>,
+    /// One attempt of each payment that was only ever refused.
+    pub refused: Vec<&'a Record>,
+    pub unsettled: Unsettled,
+}
+
+/// The unsettled requests of an account, and the most that they can move its balance.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unsettled {
+    pub requests: u64,
+    pub debits: i128,
+    pub credits: i128,
+}
+
+/// A decided request.
+#[derive(Clone, Copy)]
+pub(crate) struct Step<'a> {
+    pub placed: Placed<'a>,
+    /// For an original its reversal, and the other way round.
+    pub partner: Fate<'a>,
+}
+
+/// What became of a request, with an attempt that shows it.
+#[derive(Clone, Copy)]
+pub(crate) enum Fate<'a> {
+    NeverSent,
+    Refused(&'a Record),
+    Unsettled(&'a Record),
+    Decided(&'a Record),
+}
+
+impl<'a> Fate<'a> {
+    pub fn record(self) -> Option<&'a Record> {
+        match self {
+            Self::NeverSent => None,
+            Self::Refused(record) | Self::Unsettled(record) | Self::Decided(record) => Some(record),
+        }
+    }
+}
+
+/// Judges the attempts of one account, which come sorted by ID, and returns its requests.
+pub(crate) fn gather<'a>(records: &[Filed<'a>], terms: &Terms, report: &mut Report) -> Account<'a> {
+    let mut account = Account { number: records[0].account, ..Account::default() };
+    for same_id in records.chunk_by(|a, b| a.id.is_some() && a.id == b.id) {
+        let attempts = same_id.iter().map(|filed| filed.record);
+        for attempt in attempts.clone() {
+            report.count(attempt);
+            check_validity(attempt, terms, report);
+        }
+        let originals = attempts.clone().filter(|attempt| attempt.kind != Kind::REVERSE);
+        let reversals = attempts.filter(|attempt| attempt.kind == Kind::REVERSE);
+        let original = judge(originals.clone(), terms, report);
+        let reversal = judge(reversals.clone(), terms, report);
+        account.add(original, reversal, originals.clone());
+        account.add(reversal, original, reversals);
+        account.unsettled.allow_for(original, reversal, originals);
+    }
+    account
+}
+
+impl<'a> Account<'a> {
+    fn add(&mut self, fate: Fate<'a>, partner: Fate<'a>, attempts: impl Iterator<Item = &'a Record>) {
+        match fate {
+            Fate::Decided(first) => self.steps.push(Step { placed: Placed::new(first, attempts), partner }),
+            Fate::Refused(attempt) if matches!(attempt.kind, Kind::AUTHORIZE | Kind::CREDIT) => {
+                self.refused.push(attempt);
+            }
+            Fate::Unsettled(attempt) if attempt.kind != Kind::READ => self.unsettled.requests += 1,
+            _ => {}
+        }
+    }
+}
+
+impl Unsettled {
+    fn allow_for<'a>(
+        &mut self,
+        original: Fate,
+        reversal: Fate,
+        originals: impl Iterator<Item = &'a Record> + Clone,
+    ) {
+        let largest = |kind| {
+            let candidates =
+                originals.clone().filter(|attempt| attempt.kind == kind && attempt.may_have_landed());
+            candidates.map(|attempt| i128::from(attempt.amount)).max().unwrap_or(0)
+        };
+        if let Fate::Unsettled(_) = original {
+            self.debits += largest(Kind::AUTHORIZE);
+            self.credits += largest(Kind::CREDIT);
+        }
+        self.credits += match (original, reversal) {
+            (Fate::Decided(original), Fate::Unsettled(_))
+                if original.kind == Kind::AUTHORIZE && original.outcome == Outcome::OK =>
+            {
+                original.amount.into()
+            }
+            (Fate::Unsettled(_), Fate::Unsettled(_)) => largest(Kind::AUTHORIZE),
+            (Fate::Unsettled(_), Fate::Decided(reversal)) if reversal.outcome == Outcome::OK => {
+                largest(Kind::AUTHORIZE)
+            }
+            _ => 0,
+        };
+    }
+}
+
+/// Checks that the attempts of one request agree, and tells what became of it.
+fn judge<'a>(
+    attempts: impl Iterator<Item = &'a Record> + Clone,
+    terms: &Terms,
+    report: &mut Report,
+) -> Fate<'a> {
+    let landed = attempts.clone().filter(|attempt| attempt.may_have_landed());
+    let decided = landed.clone().filter(|attempt| attempt.class() == Class::Decided);
+    let first = decided.clone().min_by_key(|attempt| attempt.answered_ns);
+
+    if let Some(first) = first {
+        let answer = |attempt: &Record| (attempt.outcome, attempt.position(), attempt.balance);
+        for retry in decided {
+            if !retry.asks_the_same_as(first) {
+                report.breach(Promise::AtMostOnce, "one ID was decided for two requests", [first, retry]);
+            } else if answer(retry) != answer(first) {
+                report.breach(Promise::AtMostOnce, "a retry did not get the first answer", [first, retry]);
+            }
+        }
+    }
+    for refused in attempts.clone().filter(|attempt| attempt.outcome == Outcome::ID_CONFLICT) {
+        let is_rival = |other: &Record| {
+            !other.asks_the_same_as(refused)
+                && first.is_none_or(|first| first.asks_the_same_as(other))
+                && !terms.surely_before(refused.answered_ns, other.sent_ns)
+        };
+        if !landed.clone().any(is_rival) {
+            let what = "id_conflict, though no other kind or amount can have used the ID";
+            report.breach(Promise::HonestRefusals, what, first.into_iter().chain([refused]));
+        }
+    }
+    (first.map(Fate::Decided))
+        .or_else(|| landed.clone().next().map(Fate::Unsettled))
+        .or_else(|| attempts.clone().next().map(Fate::Refused))
+        .unwrap_or(Fate::NeverSent)
+}
+
+/// Checks what an attempt shows by itself: that it was, or was not, fit to be decided.
+fn check_validity(attempt: &Record, terms: &Terms, report: &mut Report) {
+    let error = (terms.ledger_time_error + terms.clock_error).as_millis() as i128;
+    let earliest = i128::from(attempt.sent_ns / 1_000_000) - error;
+    let latest = i128::from(attempt.answered_ns.div_ceil(1_000_000)) + error;
+    let made = (attempt.kind != Kind::READ).then(|| i128::from(attempt.id_millis()));
+    let is_future_at = |now| made.is_some_and(|made| made > now + FUTURE_MILLIS);
+    let may_be_old = made.is_some_and(|made| made + terms.retry_window.as_millis() as i128 <= latest);
+
+    let what = match attempt.outcome {
+        Outcome::INVALID if attempt.makes_sense() && !is_future_at(earliest) => "a valid request was invalid",
+        Outcome::TOO_OLD if !may_be_old => "too_old within the retry window",
+        _ if attempt.class() != Class::Decided => return,
+        _ if !attempt.makes_sense() => "a request with a bad kind or amount was decided",
+        _ if is_future_at(latest) => "an ID over 60 s in the future was decided",
+        _ => return,
+    };
+    report.breach(Promise::HonestRefusals, what, [attempt]);
+}

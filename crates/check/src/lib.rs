@@ -1,0 +1,112 @@
+//! Judges a history, the record of what gateways sent and got back, against Clockwork's promises.
+//!
+//! Linearizability is hard to check in general because the order has to be guessed. Clockwork names its order:
+//! every decided answer has a position. So the check takes that claim and tests it three ways:
+//!
+//! 1. `attempts`: all attempts with one account and ID tell one story, and each refusal has a reason.
+//! 2. `replay`: an account's answers, in the order of their positions, are what one ledger would say.
+//! 3. `order`: positions are unique, and agree with real time across all accounts.
+//!
+//! [`second_opinion`] ignores positions and searches for an order, which only small histories allow.
+//!
+//! This crate depends on no other crate of the workspace, so that it cannot share a mistake with them.
+
+mod attempts;
+pub mod command;
+mod file;
+mod order;
+mod partition;
+mod record;
+mod replay;
+mod report;
+mod search;
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+pub use file::{HistoryError, HistoryFile};
+pub use record::{Class, Kind, Outcome, Position, Record};
+pub use report::{Breach, Promise, Report};
+pub use search::{SecondOpinion, second_opinion};
+
+use order::Placed;
+use partition::Filed;
+
+/// How the ledger was opened, and how far clocks may be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// Accounts 1 to this exist, and no others.
+    pub accounts: u64,
+    /// Each account's first balance.
+    pub opening_balance: i64,
+    /// Each account's limit.
+    pub limit: i64,
+    /// An ID is remembered at least this long from the time in it.
+    pub retry_window: Duration,
+    /// How far ledger time may be from the history's clock.
+    pub ledger_time_error: Duration,
+    /// How far the clocks of the machines that wrote the histories may be from each other.
+    pub clock_error: Duration,
+}
+
+impl Terms {
+    /// The terms of a cluster with default settings, whose histories come from one machine.
+    pub fn new(accounts: u64, opening_balance: i64, limit: i64) -> Self {
+        Self {
+            accounts,
+            opening_balance,
+            limit,
+            retry_window: Duration::from_secs(120),
+            ledger_time_error: Duration::from_secs(5),
+            clock_error: Duration::ZERO,
+        }
+    }
+
+    fn has_account(&self, account: u64) -> bool {
+        (1..=self.accounts).contains(&account)
+    }
+
+    /// Whether the history's time `earlier` is before `later`, whatever the clocks' error.
+    fn surely_before(&self, earlier: u64, later: u64) -> bool {
+        u128::from(earlier) + self.clock_error.as_nanos() < u128::from(later)
+    }
+}
+
+/// Checks one history. See [`check_all`].
+pub fn check(history: &[Record], terms: &Terms) -> Result<Report, HistoryError> {
+    check_all(&[history], terms)
+}
+
+/// Checks histories that together hold every request since the opening, for each account that they name.
+pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, HistoryError> {
+    file::validate(histories)?;
+    let buckets = partition::by_account(histories);
+    let mut placed = Vec::new();
+    placed.par_extend(rayon::iter::repeat_n(None, buckets.iter().map(partition::Bucket::len).sum()));
+
+    let mut rest = placed.as_mut_slice();
+    let rooms: Vec<_> =
+        buckets.iter().map(|bucket| rest.split_off_mut(..bucket.len()).expect("counted above")).collect();
+    let mut report = (buckets.into_par_iter().zip(rooms).with_max_len(1))
+        .map(|(bucket, room)| check_accounts(&bucket.sorted(), room, terms))
+        .reduce(Report::default, Report::merge);
+
+    order::check(placed, terms, &mut report);
+    Ok(report)
+}
+
+/// Judges each account of one bucket, and leaves its decided requests in `room` for the check of the order.
+fn check_accounts<'a>(filed: &[Filed<'a>], room: &mut [Option<Placed<'a>>], terms: &Terms) -> Report {
+    let mut report = Report::default();
+    let mut room = room.iter_mut();
+    for records in filed.chunk_by(|a, b| a.account == b.account) {
+        let mut account = attempts::gather(records, terms, &mut report);
+        account.steps.par_sort_unstable_by_key(|step| step.placed.position);
+        replay::check(&account, terms, &mut report);
+        for (step, place) in account.steps.iter().zip(&mut room) {
+            *place = Some(step.placed);
+        }
+    }
+    report
+}

@@ -1,0 +1,310 @@
+//! The check catches a planted breach of each promise, and accepts what is legal but odd.
+//!
+//! Ten accounts open with 100 and a limit of 0. `.during(a, b)` is real time in milliseconds; without it, a
+//! request is sent and answered within the millisecond that its slot names.
+
+use std::time::Duration;
+
+use clockwork_check::{HistoryError, HistoryFile, Kind, Outcome, Promise, Record, Terms};
+use clockwork_check::{check, check_all, second_opinion};
+use zerocopy::IntoBytes;
+
+const START_MILLIS: u64 = 1_800_000_000_000;
+
+fn terms() -> Terms {
+    Terms::new(10, 100, 0)
+}
+
+fn request(kind: Kind, id: u64, amount: u64) -> Record {
+    Record { kind, id_low: id, id_high: START_MILLIS << 16, account: 1, amount, ..Record::default() }
+}
+
+fn authorize(id: u64, amount: u64) -> Record {
+    request(Kind::AUTHORIZE, id, amount)
+}
+
+fn credit(id: u64, amount: u64) -> Record {
+    request(Kind::CREDIT, id, amount)
+}
+
+fn reverse(id: u64) -> Record {
+    request(Kind::REVERSE, id, 0)
+}
+
+fn read() -> Record {
+    request(Kind::READ, 0, 0)
+}
+
+trait Story: Sized {
+    fn decided(self, slot: u64, outcome: Outcome, balance: i64) -> Self;
+    fn during(self, sent: u64, answered: u64) -> Self;
+    fn on(self, account: u64) -> Self;
+    fn made(self, millis_after_start: i64) -> Self;
+
+    fn ok(self, slot: u64, balance: i64) -> Self {
+        self.decided(slot, Outcome::OK, balance)
+    }
+
+    fn undecided(self, at: u64, outcome: Outcome) -> Self {
+        self.decided(0, outcome, 0).during(at, at)
+    }
+}
+
+impl Story for Record {
+    fn decided(self, slot: u64, outcome: Outcome, balance: i64) -> Self {
+        Self { slot, outcome, balance, ..self }.during(slot, slot)
+    }
+
+    fn during(self, sent: u64, answered: u64) -> Self {
+        let ns = |millis| (START_MILLIS + millis) * 1_000_000;
+        Self { sent_ns: ns(sent), answered_ns: ns(answered) + 500_000, ..self }
+    }
+
+    fn on(self, account: u64) -> Self {
+        Self { account, ..self }
+    }
+
+    fn made(self, millis_after_start: i64) -> Self {
+        Self { id_high: START_MILLIS.strict_add_signed(millis_after_start) << 16, ..self }
+    }
+}
+
+#[track_caller]
+fn accepts(history: &[Record]) {
+    let backward: Vec<_> = history.iter().rev().copied().collect();
+    for history in [history, &backward] {
+        let report = check(history, &terms()).unwrap();
+        assert!(report.is_clean(), "{report}");
+        assert!(second_opinion(&[history], &terms()).is_clean());
+    }
+}
+
+#[track_caller]
+fn breaks(promise: Promise, history: &[Record]) {
+    let report = check(history, &terms()).unwrap();
+    assert_eq!(report.broken.keys().collect::<Vec<_>>(), [&promise], "{report}");
+}
+
+/// A breach that leaves no legal order at all, so the search must see it too.
+#[track_caller]
+fn breaks_in_any_order(promise: Promise, history: &[Record]) {
+    breaks(promise, history);
+    assert_eq!(second_opinion(&[history], &terms()).not_linearizable, [history[0].account]);
+}
+
+#[test]
+fn every_outcome_in_its_place_is_accepted() {
+    accepts(&[
+        authorize(1, 100).ok(1, 0),
+        authorize(2, 1).decided(2, Outcome::INSUFFICIENT_FUNDS, 0),
+        reverse(2).decided(3, Outcome::NOTHING_TO_REVERSE, 0),
+        reverse(3).decided(4, Outcome::NOTHING_TO_REVERSE, 0),
+        authorize(3, 5).decided(5, Outcome::ALREADY_REVERSED, 0),
+        reverse(1).ok(6, 100),
+        credit(4, i64::MAX as u64).decided(7, Outcome::OVERFLOW, 100),
+        read().ok(8, 100),
+        reverse(5).on(11).decided(9, Outcome::UNKNOWN_ACCOUNT, 0),
+        authorize(5, 1).on(11).decided(10, Outcome::UNKNOWN_ACCOUNT, 0),
+        credit(1, 100).undecided(11, Outcome::ID_CONFLICT),
+        authorize(6, 0).undecided(12, Outcome::INVALID),
+        authorize(6, 1 << 63).undecided(12, Outcome::INVALID),
+        request(Kind(9), 6, 1).undecided(12, Outcome::INVALID),
+        authorize(6, 1).made(61_000).undecided(12, Outcome::INVALID),
+        authorize(6, 1).made(-121_000).undecided(12, Outcome::TOO_OLD),
+        authorize(6, 1).undecided(13, Outcome(99)),
+    ]);
+}
+
+#[test]
+fn a_reversal_leaves_a_credit_alone_in_either_order() {
+    let nothing = Outcome::NOTHING_TO_REVERSE;
+    accepts(&[credit(1, 5).ok(1, 105), reverse(1).decided(2, nothing, 105)]);
+    accepts(&[reverse(1).decided(1, nothing, 100), credit(1, 5).ok(2, 105)]);
+    breaks_in_any_order(Promise::RightOutcome, &[credit(1, 5).ok(1, 105), reverse(1).ok(2, 110)]);
+}
+
+#[test]
+fn a_reversal_can_overflow() {
+    let fill = credit(2, i64::MAX as u64 - 90).ok(2, i64::MAX);
+    accepts(&[authorize(1, 10).ok(1, 90), fill, reverse(1).decided(3, Outcome::OVERFLOW, i64::MAX)]);
+}
+
+#[test]
+fn retries_get_their_own_first_answers_long_after() {
+    accepts(&[
+        authorize(1, 10).ok(1, 90),
+        reverse(1).ok(2, 100),
+        authorize(2, 30).ok(3, 70),
+        authorize(1, 10).ok(1, 90).during(4, 4),
+        Record { amount: 77, ..reverse(1) }.ok(2, 100).during(5, 5),
+        authorize(1, 10).undecided(200_000, Outcome::TOO_OLD),
+    ]);
+}
+
+#[test]
+fn reads_ignore_their_id_and_may_stay_unknown() {
+    let history = [
+        authorize(0, 10).ok(1, 90),
+        read().ok(2, 90),
+        read().made(900_000).ok(3, 90),
+        read().undecided(4, Outcome::UNKNOWN),
+    ];
+    accepts(&history);
+    assert_eq!(check(&history, &terms()).unwrap().accounts_partly_judged, 0);
+}
+
+#[test]
+fn overlapping_requests_may_take_either_order() {
+    accepts(&[authorize(1, 10).ok(2, 70).during(1, 9), authorize(2, 20).ok(1, 80).during(5, 9)]);
+}
+
+#[test]
+fn a_retry_may_have_the_position_of_an_attempt_that_timed_out() {
+    let unknown = authorize(1, 10).undecided(1, Outcome::UNKNOWN);
+    accepts(&[unknown, read().ok(2, 90), authorize(1, 10).ok(1, 90).during(3, 3)]);
+    accepts(&[unknown, read().ok(2, 100), authorize(1, 10).ok(3, 90)]);
+}
+
+#[test]
+fn an_unsettled_request_may_land_late_or_never_but_not_twice() {
+    let unknown = authorize(1, 10).undecided(1, Outcome::UNKNOWN);
+    accepts(&[unknown, read().ok(2, 100)]);
+    accepts(&[unknown, read().ok(2, 100), read().ok(3, 90)]);
+    accepts(&[unknown, reverse(1).ok(2, 100)]);
+    accepts(&[unknown, read().ok(2, 90), reverse(1).ok(3, 100)]);
+    accepts(&[unknown, authorize(1, 11).undecided(2, Outcome::ID_CONFLICT)]);
+    breaks_in_any_order(Promise::FreshReads, &[unknown, read().ok(2, 90), read().ok(3, 80)]);
+    breaks_in_any_order(Promise::FreshReads, &[unknown, read().ok(2, 90), read().ok(3, 100)]);
+
+    let report = check(&[unknown, read().on(2).ok(2, 100)], &terms()).unwrap();
+    assert_eq!((report.accounts, report.accounts_partly_judged, report.unsettled_requests), (2, 1, 1));
+}
+
+#[test]
+fn an_unsettled_reversal_may_have_landed_before_or_after_its_authorization() {
+    let unknown = reverse(1).undecided(1, Outcome::UNKNOWN);
+    accepts(&[unknown, authorize(1, 10).decided(2, Outcome::ALREADY_REVERSED, 100)]);
+    accepts(&[unknown, authorize(1, 10).ok(2, 90), read().ok(3, 100)]);
+}
+
+#[test]
+fn a_lost_authorization_is_caught() {
+    breaks_in_any_order(Promise::EffectsSurvive, &[authorize(1, 10).ok(1, 90), authorize(2, 5).ok(2, 95)]);
+    breaks_in_any_order(Promise::EffectsSurvive, &[read().decided(1, Outcome::UNKNOWN_ACCOUNT, 0)]);
+}
+
+#[test]
+fn a_stale_read_is_caught() {
+    breaks_in_any_order(Promise::FreshReads, &[authorize(1, 10).ok(1, 90), read().ok(2, 100)]);
+    breaks_in_any_order(Promise::RealTime, &[authorize(1, 10).ok(2, 90), read().ok(1, 100).during(3, 3)]);
+}
+
+#[test]
+fn an_overdraft_is_caught() {
+    breaks_in_any_order(Promise::Limit, &[authorize(1, 101).ok(1, -1)]);
+}
+
+#[test]
+fn a_retry_that_is_applied_or_answered_anew_is_caught() {
+    let first = authorize(1, 10).ok(1, 90);
+    breaks_in_any_order(Promise::AtMostOnce, &[first, authorize(1, 10).ok(2, 80)]);
+    breaks_in_any_order(Promise::AtMostOnce, &[first, authorize(1, 11).ok(1, 90).during(2, 2)]);
+    breaks_in_any_order(Promise::AtMostOnce, &[first, reverse(1).ok(2, 100), reverse(1).ok(3, 110)]);
+    breaks(Promise::AtMostOnce, &[first, authorize(1, 10).ok(2, 90)]);
+}
+
+#[test]
+fn two_survivors_that_use_one_position_are_caught() {
+    breaks(Promise::OneOrder, &[authorize(1, 10).ok(1, 90), authorize(2, 10).on(2).ok(1, 90)]);
+}
+
+#[test]
+fn an_order_against_real_time_is_caught_across_accounts_and_beyond_the_clocks_error() {
+    let history = [authorize(1, 10).ok(2, 90), authorize(2, 10).on(2).ok(1, 90).during(4, 4)];
+    breaks(Promise::RealTime, &history);
+    let is_clean = |millis| {
+        let terms = Terms { clock_error: Duration::from_millis(millis), ..terms() };
+        check_all(&[&history[..1], &history[1..]], &terms).unwrap().is_clean()
+    };
+    assert!(!is_clean(1) && is_clean(2));
+}
+
+#[test]
+fn a_wrong_outcome_is_caught() {
+    let wrong = |history: &[Record]| breaks_in_any_order(Promise::RightOutcome, history);
+    wrong(&[authorize(1, 100).decided(1, Outcome::INSUFFICIENT_FUNDS, 100)]);
+    wrong(&[authorize(1, 10).decided(1, Outcome::ALREADY_REVERSED, 100)]);
+    wrong(&[reverse(1).decided(1, Outcome::NOTHING_TO_REVERSE, 100), authorize(1, 10).ok(2, 90)]);
+    wrong(&[authorize(1, 10).ok(1, 90), reverse(1).decided(2, Outcome::NOTHING_TO_REVERSE, 90)]);
+    wrong(&[credit(1, 10).decided(1, Outcome::OVERFLOW, 100)]);
+    wrong(&[read().decided(1, Outcome(40), 100)]);
+    wrong(&[read().on(11).ok(1, 100)]);
+}
+
+#[test]
+fn a_refusal_that_had_an_effect_is_caught() {
+    let caught = |history: &[Record]| breaks_in_any_order(Promise::RefusalsHaveNoEffect, history);
+    let refused = authorize(1, 10).undecided(1, Outcome::UNAVAILABLE);
+    caught(&[refused, read().ok(2, 90)]);
+    caught(&[refused, reverse(1).ok(2, 100)]);
+    caught(&[refused, read().ok(2, 90), authorize(1, 10).ok(1, 90).during(3, 3)]);
+    let reversal = reverse(1).undecided(1, Outcome::OVERLOADED);
+    caught(&[reversal, authorize(1, 10).decided(2, Outcome::ALREADY_REVERSED, 100)]);
+}
+
+#[test]
+fn a_refusal_without_its_reason_is_caught() {
+    let caught = |history: &[Record]| breaks(Promise::HonestRefusals, history);
+    let conflict = authorize(1, 10).undecided(2, Outcome::ID_CONFLICT);
+    caught(&[conflict]);
+    caught(&[authorize(1, 10).ok(1, 90), conflict]);
+    caught(&[conflict, authorize(1, 11).ok(3, 89)]);
+    caught(&[authorize(1, 11).undecided(1, Outcome::OVERLOADED), conflict]);
+    caught(&[authorize(1, 10).made(-100_000).undecided(1, Outcome::TOO_OLD)]);
+    caught(&[read().made(-900_000).undecided(1, Outcome::TOO_OLD)]);
+    caught(&[authorize(1, 10).made(50_000).undecided(1, Outcome::INVALID)]);
+}
+
+#[test]
+fn an_invalid_request_that_is_decided_is_caught() {
+    breaks(Promise::HonestRefusals, &[authorize(1, 0).ok(1, 100)]);
+    breaks(Promise::HonestRefusals, &[request(Kind(9), 1, 1).ok(1, 100)]);
+    breaks(Promise::HonestRefusals, &[authorize(1, 10).made(70_000).ok(1, 90)]);
+}
+
+#[test]
+fn one_wrong_balance_among_many_records_is_found_and_shown() {
+    let terms = Terms::new(1_000, 1_000, 0);
+    let payment = |n: u64| authorize(n, 1).on(n % 1_000 + 1).ok(n, 999 - (n / 1_000) as i64);
+    let mut history: Vec<_> = (0..200_000).map(payment).collect();
+    assert!(check(&history, &terms).unwrap().is_clean());
+
+    history[199_500].balance += 1;
+    let report = check(&history, &terms).unwrap();
+    assert_eq!((report.records, report.accounts, report.breaches.len()), (200_000, 1_000, 1));
+    assert_eq!(report.breaches[0].records, [history[198_500], history[199_500]]);
+}
+
+#[test]
+fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("history");
+    let judge = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        check(HistoryFile::open(&path)?.records(), &terms())
+    };
+    let good = authorize(1, 10).ok(1, 90);
+    assert_eq!(judge(good.as_bytes()).unwrap().decided, 1);
+    assert!(matches!(judge(&[]), Err(HistoryError::Empty { .. })));
+    assert!(matches!(judge(&good.as_bytes()[..48]), Err(HistoryError::Ragged { .. })));
+    for bad in [
+        Record::default(),
+        Record { answer_padding: [1; 4], ..good },
+        Record { outcome: Outcome(200), ..good },
+        Record { phase: 3, ..good },
+        good.during(2, 1),
+    ] {
+        assert!(matches!(judge([good, bad].as_bytes()), Err(HistoryError::Malformed { record: 2, .. })));
+    }
+    assert!(matches!(HistoryFile::open(&folder.path().join("absent")), Err(HistoryError::Unreadable { .. })));
+}
