@@ -1,0 +1,165 @@
+//! The record on disk.
+//!
+//! The file `record` is one line with a checksum of the rest, and then JSON that a person can read. It is
+//! replaced by renaming a synced file over it, so a crash leaves the old one or the new one, and a wrong
+//! checksum always means damage. There is no older copy to fall back on, on purpose: falling back would
+//! forget a swap.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use wire::{ClusterId, Digest, Record};
+
+use crate::ArbiterError;
+
+const FORMAT: u32 = 1;
+const RECORD: &str = "record";
+const NEXT: &str = "record.next";
+const DAMAGED: &str = "record.damaged";
+
+#[derive(Serialize, Deserialize)]
+struct Contents<R> {
+    format: u32,
+    record: R,
+}
+
+/// A locked folder, and the record that is durably in it.
+pub(crate) struct Folder {
+    path: PathBuf,
+    /// Holds the lock, and syncs the names of the files.
+    handle: File,
+    record: Option<Record>,
+}
+
+impl Folder {
+    pub(crate) fn open(path: &Path, cluster: ClusterId) -> Result<Self, ArbiterError> {
+        let disk = |error| ArbiterError::Disk(path.into(), error);
+        fs::create_dir_all(path).map_err(disk)?;
+        let handle = File::open(path).map_err(disk)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ArbiterError::InUse(path.into()),
+            TryLockError::Error(error) => disk(error),
+        })?;
+        // The folder may be new, or the last process may have died between its rename and its sync.
+        handle.sync_all().and_then(|()| File::open(path.join(".."))?.sync_all()).map_err(disk)?;
+        let record = match fs::read(path.join(RECORD)) {
+            Ok(bytes) => decode_or_set_aside(path, &bytes)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) => return Err(disk(error)),
+        };
+        match record {
+            Some(other) if other.cluster != cluster => {
+                Err(ArbiterError::OtherCluster(path.into(), other.cluster))
+            }
+            record => Ok(Self { path: path.into(), handle, record }),
+        }
+    }
+
+    pub(crate) fn record(&self) -> Option<&Record> {
+        self.record.as_ref()
+    }
+
+    /// After an error nobody knows which record the disk holds, so the folder must not be used again.
+    pub(crate) fn store(&mut self, record: Record) -> Result<(), ArbiterError> {
+        self.replace_file(&encode(&record)).map_err(|error| ArbiterError::Disk(self.path.clone(), error))?;
+        self.record = Some(record);
+        Ok(())
+    }
+
+    fn replace_file(&self, text: &str) -> io::Result<()> {
+        let next = self.path.join(NEXT);
+        let mut file = File::create(&next)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(next, self.path.join(RECORD))?;
+        self.handle.sync_all()
+    }
+}
+
+fn checksum_line(json: &str) -> String {
+    format!("clockwork record, xxh3 {}", Digest::default().then(json.as_bytes()))
+}
+
+fn encode(record: &Record) -> String {
+    let json = serde_json::to_string_pretty(&Contents { format: FORMAT, record });
+    let json = json.expect("a record can be written as JSON") + "\n";
+    format!("{}\n{json}", checksum_line(&json))
+}
+
+fn intact_contents(bytes: &[u8]) -> Option<Contents<serde_json::Value>> {
+    let (first_line, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+    (first_line == checksum_line(json)).then(|| serde_json::from_str(json).ok())?
+}
+
+fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Record>, ArbiterError> {
+    let (file, aside) = (folder.join(RECORD), folder.join(DAMAGED));
+    let Some(Contents { format, record }) = intact_contents(bytes) else {
+        tracing::error!("{} is damaged, and is kept as {DAMAGED}", file.display());
+        fs::rename(file, aside).map_err(|error| ArbiterError::Disk(folder.into(), error))?;
+        return Ok(None);
+    };
+    let record = serde_json::from_value(record).ok().filter(|_| format == FORMAT);
+    record.map(Some).ok_or(ArbiterError::OtherFormat(file, format))
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Incarnation, NodeId, Settings};
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(u64::MAX);
+
+    fn stored_in(path: &Path) -> Record {
+        let mut record = Record::genesis(CLUSTER, Settings::default());
+        record.members.insert(NodeId(1), Incarnation(u64::MAX - 1));
+        Folder::open(path, CLUSTER).unwrap().store(record.clone()).unwrap();
+        record
+    }
+
+    #[test]
+    fn a_record_outlives_its_process_and_a_half_written_successor() {
+        let path = tempfile::tempdir().unwrap();
+        let record = stored_in(path.path());
+        fs::write(path.path().join(NEXT), "clockwork rec").unwrap();
+        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().record(), Some(&record));
+    }
+
+    #[test]
+    fn no_flipped_bit_and_no_truncation_goes_unseen() {
+        let intact = encode(&Record::genesis(CLUSTER, Settings::default())).into_bytes();
+        assert!(intact_contents(&intact).is_some());
+        for bit in 0..intact.len() * 8 {
+            let mut flipped = intact.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(intact_contents(&flipped).is_none() && intact_contents(&intact[..bit / 8]).is_none());
+        }
+    }
+
+    #[test]
+    fn a_damaged_record_is_missing_and_is_kept_for_the_operator() {
+        let path = tempfile::tempdir().unwrap();
+        fs::write(path.path().join(RECORD), "rot").unwrap();
+        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().record(), None);
+        assert_eq!(fs::read(path.path().join(DAMAGED)).unwrap(), b"rot");
+    }
+
+    #[test]
+    fn a_later_format_is_not_mistaken_for_damage() {
+        let path = tempfile::tempdir().unwrap();
+        let json = r#"{"format": 2, "record": []}"#;
+        fs::write(path.path().join(RECORD), format!("{}\n{json}", checksum_line(json))).unwrap();
+        assert!(matches!(Folder::open(path.path(), CLUSTER), Err(ArbiterError::OtherFormat(_, 2))));
+    }
+
+    #[test]
+    fn a_folder_serves_one_cluster_and_one_process() {
+        let path = tempfile::tempdir().unwrap();
+        stored_in(path.path());
+        assert!(matches!(Folder::open(path.path(), ClusterId(1)), Err(ArbiterError::OtherCluster(..))));
+        let _first = Folder::open(path.path(), CLUSTER).unwrap();
+        assert!(matches!(Folder::open(path.path(), CLUSTER), Err(ArbiterError::InUse(_))));
+    }
+}

@@ -1,0 +1,84 @@
+//! The built-in arbiter's process.
+
+use std::convert::Infallible;
+use std::net::TcpListener;
+use std::sync::{Mutex, mpsc};
+use std::time::SystemTime;
+use std::{process, thread};
+
+use config::Cluster;
+use wire::{ClusterId, Grid, Record, UnixTime};
+
+use crate::folder::Folder;
+use crate::message::{self, Call, Reply};
+use crate::{ArbiterError, decide};
+
+/// Every node of the largest grid, as many stale streams of their former selves, and operators.
+const SEATS: usize = 4 * Grid::MAX_NODES;
+
+/// Runs the built-in arbiter. It returns only if it cannot start or its disk fails, and then the process must
+/// exit: a sync that failed once cannot be trusted when it is tried again.
+pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
+    let config::ArbiterConfig { address, data_dir } = &cluster.arbiter;
+    let folder = Folder::open(data_dir, cluster.id)?;
+    let listener = address.listen_on().and_then(TcpListener::bind);
+    let listener = listener.map_err(|error| ArbiterError::Listen(address.clone(), error))?;
+    match folder.record() {
+        Some(record) => tracing::info!("the arbiter listens on {address}, in epoch {}", record.epoch),
+        None => tracing::error!(
+            "the arbiter listens on {address}, but has no record in {}; for a new cluster run \
+             `clockwork init --record`, and for one that has run before `clockwork recover rebuild-record`",
+            data_dir.display()
+        ),
+    }
+
+    let (failures, failure) = mpsc::sync_channel(1);
+    let keeper =
+        Keeper { cluster: cluster.id, grid: cluster.grid, folder: Mutex::new(Some(folder)), failures };
+    let terms = message::terms(cluster.id);
+    thread::spawn(move || net::serve(listener, terms, SEATS, move |_, call| keeper.handle(call)));
+    Err(failure.recv().expect("the keeper lives for ever"))
+}
+
+struct Keeper {
+    cluster: ClusterId,
+    grid: Grid,
+    /// Locked across the sync, so that no reader sees a record before it is durable. `None` after a failure.
+    folder: Mutex<Option<Folder>>,
+    failures: mpsc::SyncSender<ArbiterError>,
+}
+
+impl Keeper {
+    fn handle(&self, call: Call) -> Option<Reply> {
+        let mut guard = self.folder.lock().expect("nothing panics while it holds the folder");
+        let folder = guard.as_mut()?;
+        let next = match (&call, folder.record()) {
+            (Call::Ask(request), Some(stored)) => decide(stored, request),
+            (Call::Create(record), None) if record.cluster != self.cluster => return None,
+            (Call::Create(record), None) => Some(record),
+            (Call::Ask(_), None) | (Call::Create(_), Some(_)) => None,
+        };
+        if let Some(next) = next
+            && let Err(error) = folder.store(next.clone())
+        {
+            *guard = None;
+            self.failures.send(error).expect("`serve` waits for the first failure, and there is no second");
+            return None;
+        }
+        let record = folder.record().cloned();
+        drop(guard);
+        if let Some(next) = next {
+            announce(self.grid, next);
+        }
+        Some(Reply { record, clock: wall_clock(), pid: process::id() })
+    }
+}
+
+fn announce(grid: Grid, record: &Record) {
+    let members: Vec<_> = record.members.keys().map(|&node| grid.name(node)).collect();
+    tracing::info!("epoch {} has the members [{}]", record.epoch, members.join(", "));
+}
+
+fn wall_clock() -> Option<UnixTime> {
+    SystemTime::UNIX_EPOCH.elapsed().ok().map(|since| UnixTime(0) + since)
+}
