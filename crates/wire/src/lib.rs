@@ -6,6 +6,7 @@
 mod answer;
 mod codec;
 mod entry;
+pub mod gateway;
 mod grid;
 pub mod planted;
 mod record;

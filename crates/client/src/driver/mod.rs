@@ -1,0 +1,280 @@
+//! Sockets and a clock for any number of gateways on one thread.
+//!
+//! A round costs only as much as the gateways that have something to do: those with new requests, with news
+//! from a socket, or at the top of one heap of timers.
+
+mod endpoints;
+mod stream;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, mem};
+
+use mio::{Events, Poll, Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use wire::gateway::MAX_MESSAGE_BYTES;
+use wire::{Grid, Moment, NodeId, Request, RequestId, UnixTime};
+
+pub use self::endpoints::Endpoints;
+use self::stream::Stream;
+use crate::{Action, Completion, ConnectionId, Error, Gateway, Options};
+
+const WAKER: Token = Token(usize::MAX);
+
+/// One of a driver's gateways. They count from 0, in the order in which they were added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GatewayIndex(pub usize);
+
+/// Ends a driver's wait from another thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    /// Makes the current or the next [`Driver::poll`] return without waiting.
+    pub fn wake(&self) {
+        self.0.wake().expect("an event counter that is still open can be written");
+    }
+}
+
+/// Runs gateways, each with connections of its own. `T` is the token that comes back with a request's end.
+#[derive(Debug)]
+pub struct Driver<T> {
+    endpoints: Endpoints,
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    origin: Instant,
+    seats: Vec<Seat<T>>,
+    /// The gateways to advance in this round.
+    stirred: Vec<GatewayIndex>,
+    timers: BinaryHeap<Reverse<(Moment, GatewayIndex)>>,
+    buffer: Vec<u8>,
+}
+
+/// A gateway and its sockets.
+#[derive(Debug)]
+struct Seat<T> {
+    gateway: Gateway<T>,
+    /// By node.
+    streams: Vec<Option<(ConnectionId, Stream)>>,
+    is_stirred: bool,
+    /// The one entry among the timers that counts for this gateway.
+    timer: Option<Moment>,
+}
+
+impl<T> Driver<T> {
+    /// A driver with no gateways yet.
+    pub fn new(endpoints: Endpoints) -> Result<Self, Error> {
+        let poll = Poll::new()?;
+        Ok(Self {
+            endpoints,
+            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
+            poll,
+            events: Events::with_capacity(4096),
+            origin: Instant::now(),
+            seats: Vec::new(),
+            stirred: Vec::new(),
+            timers: BinaryHeap::new(),
+            buffer: vec![0; 2 * MAX_MESSAGE_BYTES],
+        })
+    }
+
+    /// Adds a gateway, which starts to connect in the next `poll`.
+    pub fn add_gateway(&mut self, options: Options) -> GatewayIndex {
+        let Endpoints { cluster, grid, .. } = self.endpoints;
+        let index = GatewayIndex(self.seats.len());
+        self.seats.push(Seat {
+            gateway: Gateway::new(cluster, grid, options, rand::random()),
+            streams: grid.nodes().iter().map(|_| None).collect(),
+            is_stirred: false,
+            timer: None,
+        });
+        self.stir(index);
+        index
+    }
+
+    /// A gateway, to ask how it is doing.
+    pub fn gateway(&self, index: GatewayIndex) -> &Gateway<T> {
+        &self.seats[index.0].gateway
+    }
+
+    /// Lets other threads end a wait.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// The clock by which deadlines are given.
+    pub fn now(&self) -> Moment {
+        self.moment_of(Instant::now())
+    }
+
+    /// `instant` on the clock by which deadlines are given.
+    pub fn moment_of(&self, instant: Instant) -> Moment {
+        Moment(0) + instant.saturating_duration_since(self.origin)
+    }
+
+    /// A fresh ID, made by this gateway from the host's wall clock.
+    pub fn new_id(&mut self, index: GatewayIndex) -> RequestId {
+        self.seats[index.0].gateway.new_id(wall_clock())
+    }
+
+    /// As [`Gateway::submit`]. Nothing is sent before the next `poll`, so that requests leave in batches.
+    pub fn submit(
+        &mut self,
+        index: GatewayIndex,
+        request: Request<'_>,
+        deadline: Moment,
+        token: T,
+    ) -> Result<(), Completion<T>> {
+        self.stir(index);
+        self.seats[index.0].gateway.submit(request, deadline, token)
+    }
+
+    /// Polls until every gateway has a node that serves. Call it before the first request.
+    ///
+    /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up for another cluster.
+    pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
+        let until = self.now() + limit;
+        let nodes = self.endpoints.grid.nodes();
+        while let Some(Seat { gateway, .. }) = self.seats.iter().find(|seat| seat.gateway.active().is_none())
+        {
+            // One node alone may be the one that is set up wrongly.
+            let lasting = nodes.filter(|node| gateway.trouble(node).is_some_and(|it| it.is_lasting()));
+            if self.now() >= until || lasting.len() >= nodes.len().min(2) {
+                return Err(Error::NoNodeServes(self.describe_troubles(gateway)));
+            }
+            self.poll(until, |_, _| panic!("requests are submitted only after the wait"))?;
+        }
+        Ok(())
+    }
+
+    /// One round: waits until there is something to do, but not past `until`, and does it.
+    pub fn poll(
+        &mut self,
+        until: Moment,
+        mut completed: impl FnMut(GatewayIndex, Completion<T>),
+    ) -> io::Result<()> {
+        let next_timer = self.timers.peek().map_or(until, |&Reverse((due, _))| due.min(until));
+        let wait = if self.stirred.is_empty() { next_timer - self.now() } else { Duration::ZERO };
+        self.wait_for_events(wait)?;
+        let now = self.now();
+        self.read_sockets(now);
+        self.stir_due(now);
+        for index in self.stirred.drain(..) {
+            let seat = &mut self.seats[index.0];
+            seat.is_stirred = false;
+            let due = seat.advance(now, index, &self.endpoints, self.poll.registry());
+            // A timer that is too early only costs an idle look, which is cheaper than moving it each time.
+            if seat.timer.is_none_or(|timer| due < timer) {
+                seat.timer = Some(due);
+                self.timers.push(Reverse((due, index)));
+            }
+            while let Some(completion) = seat.gateway.poll_completion() {
+                completed(index, completion);
+            }
+        }
+        Ok(())
+    }
+
+    /// The poll's own timeout counts whole milliseconds, too coarse for turns, so this waits on the poll.
+    fn wait_for_events(&mut self, wait: Duration) -> io::Result<()> {
+        if !wait.is_zero() {
+            let timeout = Timespec::try_from(wait).expect("a span between moments has 64 bits");
+            let mut waited_for = [PollFd::new(self.poll.registry(), PollFlags::IN)];
+            match rustix::event::poll(&mut waited_for, Some(&timeout)) {
+                Ok(_) | Err(rustix::io::Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.poll.poll(&mut self.events, Some(Duration::ZERO))
+    }
+
+    fn read_sockets(&mut self, now: Moment) {
+        for event in self.events.iter().filter(|event| event.token() != WAKER) {
+            let (index, node) = owner_of(event.token());
+            let Seat { gateway, streams, is_stirred, .. } = &mut self.seats[index.0];
+            let Some((connection, stream)) = &mut streams[node.index()] else { continue };
+            let received = |bytes: &[u8]| gateway.handle_bytes(now, *connection, bytes);
+            if let Err(error) = stream.handle_event(event, &mut self.buffer, received) {
+                gateway.handle_closed(now, *connection, &error.to_string());
+            }
+            if !mem::replace(is_stirred, true) {
+                self.stirred.push(index);
+            }
+        }
+    }
+
+    fn stir_due(&mut self, now: Moment) {
+        while let Some(&Reverse((due, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if self.seats[index.0].timer.take_if(|timer| *timer == due).is_some() {
+                self.stir(index);
+            }
+        }
+    }
+
+    fn stir(&mut self, index: GatewayIndex) {
+        if !mem::replace(&mut self.seats[index.0].is_stirred, true) {
+            self.stirred.push(index);
+        }
+    }
+
+    fn describe_troubles(&self, gateway: &Gateway<T>) -> String {
+        let grid = self.endpoints.grid;
+        let mut text = String::new();
+        for node in grid.nodes().iter() {
+            let trouble = gateway.trouble(node).map_or("no reply yet".to_owned(), |it| it.to_string());
+            let _ = write!(text, "\n  {} at {}: {trouble}", grid.name(node), self.endpoints.address(node));
+        }
+        text
+    }
+}
+
+impl<T> Seat<T> {
+    /// Does what the gateway asks for, and returns when to come back.
+    fn advance(
+        &mut self,
+        now: Moment,
+        index: GatewayIndex,
+        endpoints: &Endpoints,
+        registry: &Registry,
+    ) -> Moment {
+        self.gateway.advance(now);
+        while let Some(action) = self.gateway.poll_action() {
+            match action {
+                Action::Connect(connection @ ConnectionId { node, .. }) => {
+                    match Stream::connect(endpoints.address(node), registry, token_of(index, node)) {
+                        Ok(stream) => self.streams[node.index()] = Some((connection, stream)),
+                        Err(error) => self.gateway.handle_closed(now, connection, &error.to_string()),
+                    }
+                }
+                Action::Close(ConnectionId { node, .. }) => {
+                    self.streams[node.index()] = None;
+                    if let Some(trouble) = self.gateway.trouble(node) {
+                        tracing::debug!("gave up a connection to {}: {trouble}", endpoints.grid.name(node));
+                    }
+                }
+            }
+        }
+        self.gateway.poll_output(|connection, bytes| {
+            let (_, stream) = self.streams[connection.node.index()].as_mut().expect("its link is open");
+            stream.write(bytes)
+        });
+        self.gateway.next_deadline()
+    }
+}
+
+fn token_of(index: GatewayIndex, node: NodeId) -> Token {
+    Token(index.0 * Grid::MAX_NODES + node.index())
+}
+
+fn owner_of(token: Token) -> (GatewayIndex, NodeId) {
+    (GatewayIndex(token.0 / Grid::MAX_NODES), NodeId((token.0 % Grid::MAX_NODES) as u8))
+}
+
+pub(crate) fn wall_clock() -> UnixTime {
+    UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

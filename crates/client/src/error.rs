@@ -1,0 +1,80 @@
+//! What can go wrong apart from a request's own outcome.
+
+use std::io;
+
+use wire::gateway::Reason;
+use wire::{Malformed, NodeId};
+
+/// Why a client could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The addresses do not match the grid.
+    #[error(
+        "the grid has {nodes} nodes, but {addresses} addresses were given; give one for each of 1 to 64 nodes"
+    )]
+    WrongAddressCount {
+        /// The size of the grid.
+        nodes: usize,
+        /// How many addresses there were.
+        addresses: usize,
+    },
+    /// A host name has no address.
+    #[error("cannot resolve {address:?}, the address of {node}: {cause}; check that it is a known host:port")]
+    Unresolved {
+        /// The node's name.
+        node: String,
+        /// As it was given.
+        address: String,
+        /// What the resolver said.
+        cause: io::Error,
+    },
+    /// No node took the gateway in. The text says what was wrong with each that was tried.
+    #[error("no node is serving; check that the cluster runs at these addresses:{0}")]
+    NoNodeServes(String),
+    /// The operating system has no thread or descriptor to spare.
+    #[error("cannot start the client: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Why a node is of no use to a gateway just now.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// The connection failed or ended.
+    #[error("{0}")]
+    Broken(String),
+    /// The node did not greet the gateway, or stopped answering its pings.
+    #[error("it does not answer")]
+    Silent,
+    /// The node is running, but is joining or has been left out.
+    #[error("it is not serving")]
+    NotServing,
+    /// The node answers pings, but keeps more requests than the gateway can remember.
+    #[error("it leaves too many requests unanswered")]
+    Stuck,
+    /// The node closed the connection and said why.
+    #[error("it closed the connection: {text}")]
+    Goodbye {
+        /// For programs.
+        reason: Reason,
+        /// For people.
+        text: String,
+    },
+    /// Another node of the cluster has this address.
+    #[error("node number {} answers there; list the addresses by replica, then by shard", .0.0)]
+    WrongNode(NodeId),
+    /// Whatever has this address does not speak the protocol.
+    #[error("{0}; check that this is a node's address for gateways")]
+    Malformed(#[from] Malformed),
+}
+
+impl Trouble {
+    /// Whether the gateway is set up wrongly for this node, so that waiting will not help.
+    pub fn is_lasting(&self) -> bool {
+        matches!(
+            self,
+            Self::Goodbye { reason: Reason::WRONG_VERSION | Reason::WRONG_CLUSTER, .. }
+                | Self::WrongNode(_)
+                | Self::Malformed(_)
+        )
+    }
+}

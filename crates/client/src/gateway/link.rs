@@ -1,0 +1,230 @@
+//! A gateway's connection to one node, and its opinion of that node.
+//!
+//! Silence is counted in strikes, not read off the clock. A gateway that was itself paused wakes to find
+//! that it has heard nothing for ages; that is one strike, and the node has the rest of them to answer a ping.
+//!
+//! A silent node loses its requests to the standby at once, but keeps its connection for a while. Most
+//! silences are pauses, and thousands of gateways redialling is the last thing that a waking node needs.
+
+use std::mem;
+use std::time::Duration;
+
+use rand::Rng;
+use wire::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Tag, ToGateway, ToNode, VERSION};
+use wire::{Answer, ClusterId, Malformed, Moment, NodeId, Request};
+
+use super::ConnectionId;
+use super::backoff::Backoff;
+use crate::Trouble;
+
+/// This many strikes make up the gateway's patience.
+const STRIKES: u32 = 4;
+/// How often a connection with nothing to wait for is tested.
+const IDLE_PING: Duration = Duration::from_secs(1);
+/// How long a connection is kept for a node that has not greeted, or is out of strikes.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+/// Beyond this backlog requests stay queued, where they can still expire as refused or go elsewhere.
+const MAX_UNSENT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+
+#[derive(Debug)]
+pub struct Link {
+    /// The open connection's name, or the last one's.
+    id: ConnectionId,
+    strike: Duration,
+    state: State,
+    /// When a closed link may be dialled, or an open one is next checked for silence.
+    due: Moment,
+    inbox: Inbox,
+    outbox: Outbox,
+    backoff: Backoff,
+    closed_for: Option<Trouble>,
+}
+
+#[derive(Debug)]
+enum State {
+    Closed,
+    Greeting,
+    Ready(Session),
+}
+
+#[derive(Debug, Default)]
+struct Session {
+    serving: bool,
+    unanswered: usize,
+    pinged: bool,
+    strikes: u32,
+    period: Duration,
+    first_turn: Moment,
+}
+
+impl Session {
+    fn expects_news(&self) -> bool {
+        self.unanswered > 0 || self.pinged
+    }
+}
+
+impl Link {
+    pub fn new(node: NodeId, patience: Duration) -> Self {
+        Self {
+            id: ConnectionId { node, serial: 0 },
+            strike: patience / STRIKES,
+            state: State::Closed,
+            due: Moment::default(),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            backoff: Backoff::default(),
+            closed_for: None,
+        }
+    }
+
+    /// Opens the link, unless it is still backing off.
+    pub fn dial(&mut self, now: Moment, cluster: ClusterId) -> Option<ConnectionId> {
+        if now < self.due {
+            return None;
+        }
+        self.id.serial += 1;
+        self.state = State::Greeting;
+        self.due = now + HANG_UP_AFTER;
+        ToNode::Hello { version: VERSION, cluster }.encode(&mut self.outbox);
+        Some(self.id)
+    }
+
+    pub fn close(&mut self, now: Moment, trouble: Option<Trouble>, random: &mut impl Rng) -> ConnectionId {
+        self.closed_for = trouble.or_else(|| self.trouble());
+        self.state = State::Closed;
+        self.due = now + self.backoff.next_wait(random);
+        self.inbox = Inbox::default();
+        self.outbox = Outbox::default();
+        self.id
+    }
+
+    /// Takes bytes from the node, and passes on the answers among them.
+    pub fn receive(
+        &mut self,
+        now: Moment,
+        bytes: &[u8],
+        mut answered: impl FnMut(Tag, Answer<'_>) -> Result<(), Malformed>,
+    ) -> Result<(), Trouble> {
+        let mut inbox = mem::take(&mut self.inbox);
+        inbox
+            .receive(bytes, |message| self.handle_message(now, ToGateway::decode(message)?, &mut answered))?;
+        self.inbox = inbox;
+        if let State::Ready(session) = &mut self.state {
+            session.pinged = false;
+            session.strikes = 0;
+            self.due = now + if session.expects_news() { self.strike } else { IDLE_PING };
+        }
+        Ok(())
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Moment,
+        message: ToGateway<'_>,
+        answered: &mut impl FnMut(Tag, Answer<'_>) -> Result<(), Malformed>,
+    ) -> Result<(), Trouble> {
+        match (message, &mut self.state) {
+            (ToGateway::Goodbye { reason, text }, _) => {
+                return Err(Trouble::Goodbye { reason, text: text.to_owned() });
+            }
+            (ToGateway::Welcome(node), _) if node != self.id.node => return Err(Trouble::WrongNode(node)),
+            (ToGateway::Welcome(_), State::Greeting) => self.state = State::Ready(Session::default()),
+            (ToGateway::Answers(answers), State::Ready(session)) => {
+                for (tag, answer) in answers {
+                    answered(tag, answer)?;
+                    session.unanswered -= 1;
+                }
+                // Only use proves a link: a node that greets and then fails must not be redialled at speed.
+                self.backoff = Backoff::default();
+            }
+            (ToGateway::Pong, State::Ready(_)) => self.backoff = Backoff::default(),
+            (ToGateway::Serving(serving), State::Ready(session)) => session.serving = serving,
+            (ToGateway::Turn { period, first_in }, State::Ready(session)) => {
+                session.period = period;
+                session.first_turn = now + first_in;
+            }
+            _ => return Err(Malformed("a welcome must come first, and once").into()),
+        }
+        Ok(())
+    }
+
+    /// Pings an open link that has been quiet, and counts its silence. An error says to close it.
+    pub fn watch(&mut self, now: Moment) -> Result<(), Trouble> {
+        if now < self.due {
+            return Ok(());
+        }
+        let session = match &mut self.state {
+            State::Ready(session) if session.strikes < STRIKES => session,
+            _ => return Err(Trouble::Silent),
+        };
+        session.strikes += u32::from(session.expects_news());
+        if !mem::replace(&mut session.pinged, true) {
+            ToNode::Ping.encode(&mut self.outbox);
+        }
+        self.due = now + if session.strikes < STRIKES { self.strike } else { HANG_UP_AFTER };
+        Ok(())
+    }
+
+    pub fn send(&mut self, now: Moment, tag: Tag, request: &Request<'_>) {
+        let State::Ready(session) = &mut self.state else { panic!("requests go only to a usable link") };
+        if !session.expects_news() {
+            self.due = now + self.strike;
+        }
+        session.unanswered += 1;
+        self.outbox.push(tag, request);
+    }
+
+    pub fn offer_output(&mut self, write: &mut impl FnMut(ConnectionId, &[u8]) -> usize) {
+        if !self.outbox.unsent().is_empty() {
+            let written = write(self.id, self.outbox.unsent());
+            self.outbox.mark_sent(written);
+        }
+    }
+
+    /// The first moment from `now` on at which the node wants requests.
+    pub fn next_turn(&self, now: Moment) -> Moment {
+        let Some(session) = self.session().filter(|session| !session.period.is_zero()) else { return now };
+        let period = session.period.as_nanos() as u64;
+        let since_first = now.0.saturating_sub(session.first_turn.0);
+        Moment(session.first_turn.0 + since_first.next_multiple_of(period))
+    }
+
+    pub fn next_deadline(&self) -> Moment {
+        self.due
+    }
+
+    pub fn connection(&self) -> Option<ConnectionId> {
+        (!matches!(self.state, State::Closed)).then_some(self.id)
+    }
+
+    pub fn is_greeting(&self) -> bool {
+        matches!(self.state, State::Greeting)
+    }
+
+    pub fn is_usable(&self) -> bool {
+        self.session().is_some_and(|session| session.serving && session.strikes < STRIKES)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.outbox.unsent().len() < MAX_UNSENT_BYTES
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.session().map_or(0, |session| session.unanswered)
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        match self.session() {
+            None => self.closed_for.clone(),
+            Some(session) if session.strikes >= STRIKES => Some(Trouble::Silent),
+            Some(session) => (!session.serving).then_some(Trouble::NotServing),
+        }
+    }
+
+    fn session(&self) -> Option<&Session> {
+        match &self.state {
+            State::Ready(session) => Some(session),
+            State::Closed | State::Greeting => None,
+        }
+    }
+}

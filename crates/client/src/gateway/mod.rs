@@ -1,0 +1,261 @@
+//! One gateway's decisions, with no I/O: time is an argument, and connections are runs of bytes.
+//!
+//! Sending a request twice is always safe, because the ledger remembers its ID. So the gateway can afford to
+//! be quick to doubt a node: it repeats what is unanswered on its standby, and takes whichever decided answer
+//! comes first. What it must never do is call a request refused while any attempt may have landed.
+//!
+//! The work has three parts: `link` judges one node, `route` chooses the nodes to be connected to, and
+//! `requests` follows each request through its attempts.
+
+mod backoff;
+mod link;
+mod requests;
+mod route;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use wire::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
+
+use self::link::Link;
+use self::requests::Requests;
+use self::route::Route;
+use crate::{Completion, Trouble};
+
+const NEVER: Moment = Moment(u64::MAX);
+
+/// What a gateway's owner may choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// Chooses the home node and the standby. Gateways numbered from 0 spread evenly over all nodes.
+    pub number: u32,
+    /// With this many requests unfinished, more are refused as `overloaded`.
+    pub max_outstanding: usize,
+    /// How long a node may be silent, pings and all, before its requests are repeated elsewhere.
+    pub patience: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { number: 0, max_outstanding: 65_536, patience: Duration::from_millis(60) }
+    }
+}
+
+/// Names one connection. A gateway has at most one to each node, and ignores news of earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId {
+    /// Where it leads.
+    pub node: NodeId,
+    /// Counts the gateway's connections to that node.
+    pub serial: u64,
+}
+
+/// What a gateway asks its driver to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a connection. Its first output is ready at once. Report a failure to [`Gateway::handle_closed`].
+    Connect(ConnectionId),
+    /// Drop a connection. Each `Connect` is followed by one of these, also if the other end closed it.
+    Close(ConnectionId),
+}
+
+/// One gateway. `T` is the caller's token, which comes back with each request's end.
+///
+/// After any `submit` or `handle_*`, and at [`Gateway::next_deadline`], call [`Gateway::advance`], and then
+/// drain `poll_action`, `poll_output` and `poll_completion`.
+#[derive(Debug)]
+pub struct Gateway<T> {
+    cluster: ClusterId,
+    links: Vec<Link>,
+    /// The nodes whose links are open.
+    open: NodeSet,
+    /// The nodes that requests were last entrusted to.
+    usable: NodeSet,
+    route: Route,
+    requests: Requests<T>,
+    /// The turn that the queued requests wait for.
+    send_at: Option<Moment>,
+    actions: VecDeque<Action>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl<T> Gateway<T> {
+    /// A gateway with no connections yet. IDs are drawn from `seed`, so no two gateways may share one.
+    pub fn new(cluster: ClusterId, grid: Grid, options: Options, seed: u64) -> Self {
+        Self {
+            cluster,
+            links: grid.nodes().iter().map(|node| Link::new(node, options.patience)).collect(),
+            open: NodeSet::EMPTY,
+            usable: NodeSet::EMPTY,
+            route: Route::new(grid, options.number),
+            requests: Requests::new(options.max_outstanding),
+            send_at: None,
+            actions: VecDeque::new(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+        }
+    }
+
+    /// A fresh ID: the time, and 80 random bits.
+    pub fn new_id(&mut self, wall: UnixTime) -> RequestId {
+        RequestId::new(wall.millis(), self.random.random())
+    }
+
+    /// Takes a request, and tries it until `deadline`. It ends exactly once: in `poll_completion`, or here,
+    /// refused, if the gateway is full or the payload is too long.
+    pub fn submit(&mut self, request: Request<'_>, deadline: Moment, token: T) -> Result<(), Completion<T>> {
+        let refusal = if request.payload.len() > Request::MAX_PAYLOAD_BYTES {
+            Outcome::INVALID
+        } else if self.requests.is_full() {
+            Outcome::OVERLOADED
+        } else {
+            self.requests.insert(request, deadline, token);
+            return Ok(());
+        };
+        Err(Completion::new(token, Answer::undecided(refusal), None))
+    }
+
+    /// Takes the next bytes that arrived on a connection.
+    pub fn handle_bytes(&mut self, now: Moment, connection: ConnectionId, bytes: &[u8]) {
+        let node = connection.node;
+        let link = &mut self.links[node.index()];
+        if link.connection() != Some(connection) {
+            return;
+        }
+        let requests = &mut self.requests;
+        let heard = link.receive(now, bytes, |tag, answer| requests.handle_answer(now, node, tag, answer));
+        if let Err(trouble) = heard {
+            self.close(now, node, Some(trouble));
+        }
+    }
+
+    /// Learns that a connection could not be made, or has ended.
+    pub fn handle_closed(&mut self, now: Moment, connection: ConnectionId, why: &str) {
+        if self.links[connection.node.index()].connection() == Some(connection) {
+            self.close(now, connection.node, Some(Trouble::Broken(why.to_owned())));
+        }
+    }
+
+    /// Does what is due. Hand over whatever has arrived first, or a node may be blamed for it.
+    pub fn advance(&mut self, now: Moment) {
+        self.requests.advance(now);
+        self.watch_links(now);
+        self.choose_nodes(now);
+        self.send_in_turn(now);
+    }
+
+    /// The next connection to open or drop.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Offers each connection's unsent bytes to `write`, which returns how many it took.
+    pub fn poll_output(&mut self, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
+        for node in self.open.iter() {
+            self.links[node.index()].offer_output(&mut write);
+        }
+    }
+
+    /// The next request that has ended.
+    pub fn poll_completion(&mut self) -> Option<Completion<T>> {
+        self.requests.poll_completion()
+    }
+
+    /// When to call `advance` if nothing happens before. Ask after `poll_output`, which makes room to send.
+    pub fn next_deadline(&self) -> Moment {
+        let can_send = self.route.active().is_some_and(|node| self.links[node.index()].has_room());
+        (self.open | self.route.wanted())
+            .iter()
+            .map(|node| self.links[node.index()].next_deadline())
+            .chain(self.send_at.filter(|_| can_send))
+            .fold(self.requests.next_deadline().min(self.route.next_deadline()), Moment::min)
+    }
+
+    /// How many requests have been submitted and have not yet come out of `poll_completion`.
+    pub fn outstanding(&self) -> usize {
+        self.requests.outstanding()
+    }
+
+    /// The node that new requests go to, if any is serving.
+    pub fn active(&self) -> Option<NodeId> {
+        self.route.active()
+    }
+
+    /// The node that would take over from the active one.
+    pub fn standby(&self) -> Option<NodeId> {
+        self.route.standby()
+    }
+
+    /// What was wrong with `node` when it was last tried.
+    pub fn trouble(&self, node: NodeId) -> Option<Trouble> {
+        self.links[node.index()].trouble()
+    }
+
+    fn watch_links(&mut self, now: Moment) {
+        for node in self.open.iter() {
+            if let Err(trouble) = self.links[node.index()].watch(now) {
+                self.close(now, node, Some(trouble));
+            }
+        }
+        while self.requests.is_clogged() {
+            let worst = self.open.iter().max_by_key(|node| self.links[node.index()].unanswered());
+            self.close(now, worst.expect("only open links hold attempts"), Some(Trouble::Stuck));
+        }
+    }
+
+    fn choose_nodes(&mut self, now: Moment) {
+        let usable = self.open.filter(|node| self.links[node.index()].is_usable());
+        if !(self.usable - usable).is_empty() {
+            self.requests.repeat_unless_sent_to(usable);
+        }
+        self.usable = usable;
+
+        let greeting = self.open.filter(|node| self.links[node.index()].is_greeting());
+        let was_active = self.route.active();
+        self.route.choose(now, usable, greeting, &mut self.random);
+        if self.route.active() != was_active {
+            self.send_at = None;
+            self.requests.end_rests();
+        }
+
+        let wanted = self.route.wanted();
+        for node in (self.open - wanted - greeting).iter() {
+            if self.links[node.index()].unanswered() == 0 {
+                self.close(now, node, None);
+            }
+        }
+        for node in (wanted - self.open).iter() {
+            if let Some(connection) = self.links[node.index()].dial(now, self.cluster) {
+                self.open = self.open.with(node);
+                self.actions.push_back(Action::Connect(connection));
+            }
+        }
+    }
+
+    fn send_in_turn(&mut self, now: Moment) {
+        let Some(node) = self.route.active().filter(|_| self.requests.has_queued()) else { return };
+        let link = &mut self.links[node.index()];
+        if now < *self.send_at.get_or_insert_with(|| link.next_turn(now)) {
+            return;
+        }
+        while link.has_room() {
+            let Some((tag, request)) = self.requests.next_attempt(node) else {
+                self.send_at = None;
+                return;
+            };
+            link.send(now, tag, &request);
+        }
+    }
+
+    fn close(&mut self, now: Moment, node: NodeId, trouble: Option<Trouble>) {
+        let link = &mut self.links[node.index()];
+        self.open = self.open.without(node);
+        self.usable = self.usable.without(node);
+        if link.unanswered() > 0 {
+            self.requests.lose_attempts_on(node);
+            self.requests.repeat_unless_sent_to(self.usable);
+        }
+        self.actions.push_back(Action::Close(link.close(now, trouble, &mut self.random)));
+    }
+}

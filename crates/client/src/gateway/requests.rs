@@ -1,0 +1,286 @@
+//! A gateway's requests, from submission through every attempt to their end.
+//!
+//! A request's tag is its place in one table. The place is not used again until each of its attempts has been
+//! answered or has lost its connection, even if the request ended long before. So an answer, however late,
+//! cannot be taken for another request's.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use wire::gateway::Tag;
+use wire::{Answer, Class, Malformed, Moment, NodeId, NodeSet, Outcome, Request};
+
+use super::NEVER;
+use crate::Completion;
+
+/// A request that a node could not settle rests this long before its next attempt, then twice as long.
+const FIRST_REST: Duration = Duration::from_millis(4);
+const LONGEST_REST: Duration = Duration::from_millis(64);
+
+#[derive(Debug)]
+pub struct Requests<T> {
+    limit: usize,
+    places: Vec<Place<T>>,
+    free: Vec<Tag>,
+    /// How many places hold a request that has not ended.
+    live: usize,
+    /// Places to look at in the next turn, each at most once.
+    queue: VecDeque<Tag>,
+    /// When to look at a place. An entry is not removed when its request ends, but skipped later.
+    timers: BinaryHeap<Reverse<(Moment, Tag)>>,
+    completions: VecDeque<Completion<T>>,
+}
+
+#[derive(Debug)]
+struct Place<T> {
+    live: Option<Live<T>>,
+    /// The nodes that owe an answer with this tag.
+    sent_to: NodeSet,
+    is_in_queue: bool,
+    /// Outlives its request, to save an allocation for the next.
+    payload: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Live<T> {
+    token: T,
+    /// The request but for its payload.
+    head: Request<'static>,
+    deadline: Moment,
+    stage: Stage,
+    last_rest: Duration,
+    /// Whether an attempt was answered `unknown`, or lost with its connection.
+    in_doubt: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Queued,
+    Sent,
+    RestingUntil(Moment),
+}
+
+impl<T> Place<T> {
+    fn due(&self) -> Option<Moment> {
+        self.live.as_ref().map(|live| match live.stage {
+            Stage::RestingUntil(until) => until.min(live.deadline),
+            Stage::Queued | Stage::Sent => live.deadline,
+        })
+    }
+}
+
+impl<T> Requests<T> {
+    pub fn new(limit: usize) -> Self {
+        Self {
+            limit,
+            places: Vec::new(),
+            free: Vec::new(),
+            live: 0,
+            queue: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            completions: VecDeque::new(),
+        }
+    }
+
+    pub fn outstanding(&self) -> usize {
+        self.live + self.completions.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.outstanding() >= self.limit
+    }
+
+    /// Whether too many places are held only for the answers to requests that have ended.
+    pub fn is_clogged(&self) -> bool {
+        self.places.len() - self.free.len() - self.live > self.limit.saturating_mul(2)
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn next_deadline(&self) -> Moment {
+        self.timers.peek().map_or(NEVER, |&Reverse((due, _))| due)
+    }
+
+    pub fn poll_completion(&mut self) -> Option<Completion<T>> {
+        self.completions.pop_front()
+    }
+
+    pub fn insert(&mut self, request: Request<'_>, deadline: Moment, token: T) {
+        let tag = self.free.pop().unwrap_or_else(|| {
+            let tag = Tag(self.places.len().try_into().expect("memory runs out long before tags do"));
+            self.places.push(Place {
+                live: None,
+                sent_to: NodeSet::EMPTY,
+                is_in_queue: false,
+                payload: vec![],
+            });
+            tag
+        });
+        let Request { kind, id, account, amount, payload } = request;
+        let head = Request { kind, id, account, amount, payload: &[] };
+        let place = &mut self.places[tag.0 as usize];
+        payload.clone_into(&mut place.payload);
+        place.live = Some(Live {
+            token,
+            head,
+            deadline,
+            stage: Stage::Queued,
+            last_rest: Duration::ZERO,
+            in_doubt: false,
+        });
+        self.live += 1;
+        self.enqueue(tag);
+    }
+
+    /// The next request to send to `node`. From here on it may land.
+    pub fn next_attempt(&mut self, node: NodeId) -> Option<(Tag, Request<'_>)> {
+        loop {
+            let tag = self.queue.pop_front()?;
+            let place = &mut self.places[tag.0 as usize];
+            place.is_in_queue = false;
+            let Some(live) = place.live.as_mut().filter(|live| live.stage == Stage::Queued) else { continue };
+            live.stage = Stage::Sent;
+            // A node that is back from a silence still has the earlier attempt, and will answer that.
+            if !place.sent_to.contains(node) {
+                place.sent_to = place.sent_to.with(node);
+                let head = live.head;
+                return Some((tag, Request { payload: &self.places[tag.0 as usize].payload, ..head }));
+            }
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        now: Moment,
+        node: NodeId,
+        tag: Tag,
+        answer: Answer<'_>,
+    ) -> Result<(), Malformed> {
+        let place = self.places.get_mut(tag.0 as usize).filter(|place| place.sent_to.contains(node));
+        let place = place.ok_or(Malformed("an answer's tag is not that of an unanswered request"))?;
+        place.sent_to = place.sent_to.without(node);
+        let Some(live) = &mut place.live else {
+            self.release(tag);
+            return Ok(());
+        };
+        live.in_doubt |= answer.outcome.class() == Class::Unknown;
+        let may_have_landed = live.in_doubt || !place.sent_to.is_empty();
+        let is_worth_retrying = match answer.outcome {
+            Outcome::UNAVAILABLE => true,
+            // This could only be reported as `unknown`, which leaves the caller to retry just the same.
+            Outcome::OVERLOADED => may_have_landed,
+            outcome => outcome.class() == Class::Unknown,
+        };
+        if !is_worth_retrying {
+            self.complete(tag, answer, Some(node));
+        } else if live.stage == Stage::Sent {
+            live.last_rest = (live.last_rest * 2).clamp(FIRST_REST, LONGEST_REST);
+            live.stage = Stage::RestingUntil(now + live.last_rest);
+            self.set_timer(tag);
+        }
+        Ok(())
+    }
+
+    /// Notes that the attempts on `node` will never be answered.
+    pub fn lose_attempts_on(&mut self, node: NodeId) {
+        for tag in self.tags() {
+            let place = &mut self.places[tag.0 as usize];
+            if place.sent_to.contains(node) {
+                place.sent_to = place.sent_to.without(node);
+                match &mut place.live {
+                    Some(live) => live.in_doubt = true,
+                    None => self.release(tag),
+                }
+            }
+        }
+    }
+
+    /// Queues every request that waits only for nodes that are not `usable`.
+    pub fn repeat_unless_sent_to(&mut self, usable: NodeSet) {
+        self.enqueue_where(|stage, sent_to| stage == Stage::Sent && (sent_to & usable).is_empty());
+    }
+
+    /// Queues every resting request, because there is another node to try.
+    pub fn end_rests(&mut self) {
+        self.enqueue_where(|stage, _| matches!(stage, Stage::RestingUntil(_)));
+    }
+
+    /// Ends the requests that are out of time, and queues those that have rested.
+    pub fn advance(&mut self, now: Moment) {
+        if now < self.next_deadline() {
+            return;
+        }
+        // Skipping stale timers ahead of their time saves waking up for each.
+        while let Some(&Reverse((due, tag))) = self.timers.peek() {
+            let place = &self.places[tag.0 as usize];
+            let current = place.live.as_ref().filter(|_| place.due() == Some(due));
+            if current.is_some() && now < due {
+                return;
+            }
+            self.timers.pop();
+            match current {
+                Some(live) if now < live.deadline => self.enqueue(tag),
+                Some(_) => self.complete(tag, Answer::undecided(Outcome::UNAVAILABLE), None),
+                None => {}
+            }
+        }
+    }
+
+    /// Ends a request. This is the one place where a refusal gets out, and only if no attempt can have landed.
+    fn complete(&mut self, tag: Tag, mut answer: Answer<'_>, node: Option<NodeId>) {
+        let place = &mut self.places[tag.0 as usize];
+        let live = place.live.take().expect("a request ends once");
+        if answer.outcome.class() != Class::Decided && (live.in_doubt || !place.sent_to.is_empty()) {
+            answer = Answer::undecided(Outcome::UNKNOWN);
+        }
+        self.live -= 1;
+        self.completions.push_back(Completion::new(live.token, answer, node));
+        self.release(tag);
+    }
+
+    /// Frees the place of a request that has ended, unless an answer may still come.
+    fn release(&mut self, tag: Tag) {
+        if self.places[tag.0 as usize].sent_to.is_empty() {
+            self.free.push(tag);
+        }
+    }
+
+    fn enqueue_where(&mut self, is_chosen: impl Fn(Stage, NodeSet) -> bool) {
+        for tag in self.tags() {
+            let place = &self.places[tag.0 as usize];
+            if place.live.as_ref().is_some_and(|live| is_chosen(live.stage, place.sent_to)) {
+                self.enqueue(tag);
+            }
+        }
+    }
+
+    fn enqueue(&mut self, tag: Tag) {
+        let place = &mut self.places[tag.0 as usize];
+        place.live.as_mut().expect("only a live request is sent").stage = Stage::Queued;
+        if !mem::replace(&mut place.is_in_queue, true) {
+            self.queue.push_back(tag);
+        }
+        self.set_timer(tag);
+    }
+
+    fn set_timer(&mut self, tag: Tag) {
+        // Nearly all timers go stale, as nearly all requests are answered in time. Starting afresh whenever
+        // they outnumber the places bounds the heap, at a constant cost for each request.
+        let tags = if self.timers.len() > 2 * self.places.len() {
+            self.timers.clear();
+            0..self.places.len() as u32
+        } else {
+            tag.0..tag.0 + 1
+        };
+        let timers = tags.filter_map(|tag| Some(Reverse((self.places[tag as usize].due()?, Tag(tag)))));
+        self.timers.extend(timers);
+    }
+
+    fn tags(&self) -> impl Iterator<Item = Tag> + use<T> {
+        (0..self.places.len() as u32).map(Tag)
+    }
+}

@@ -1,0 +1,93 @@
+//! The thread behind a [`crate::Client`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use wire::{Moment, Outcome, Request};
+
+use crate::{Completion, Driver, Endpoints, Error, GatewayIndex, Options, Reply, Waker};
+
+type Callback = Box<dyn FnOnce(Reply) + Send>;
+
+/// A request on its way to the thread.
+pub struct Job {
+    /// The request but for its payload.
+    pub head: Request<'static>,
+    pub payload: Vec<u8>,
+    pub submitted: Instant,
+    pub timeout: Duration,
+    pub done: Callback,
+}
+
+/// The callers' end of the thread. The order of the fields matters: the thread is woken after the channel
+/// has closed, so that it sees that and ends.
+#[derive(Debug)]
+pub struct Worker {
+    jobs: Sender<Job>,
+    bell: Bell,
+}
+
+/// Wakes the thread once for any number of jobs, and when dropped.
+#[derive(Debug)]
+struct Bell {
+    waker: Waker,
+    has_rung: Arc<AtomicBool>,
+}
+
+impl Drop for Bell {
+    fn drop(&mut self) {
+        self.waker.wake();
+    }
+}
+
+impl Worker {
+    pub fn start(endpoints: Endpoints, options: Options, connect_limit: Duration) -> Result<Self, Error> {
+        let mut driver = Driver::new(endpoints)?;
+        let index = driver.add_gateway(options);
+        driver.wait_until_serving(connect_limit)?;
+        let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
+        let has_rung = Arc::<AtomicBool>::default();
+        let bell = Bell { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
+        thread::Builder::new().name("gateway".into()).spawn(move || run(driver, index, &taken, &has_rung))?;
+        Ok(Self { jobs, bell })
+    }
+
+    pub fn hand_over(&self, job: Job) {
+        match self.jobs.try_send(job) {
+            Ok(()) if self.bell.has_rung.swap(true, Ordering::AcqRel) => {}
+            Ok(()) => self.bell.waker.wake(),
+            Err(error) => {
+                assert!(error.is_full(), "the gateway's thread has panicked");
+                (error.into_inner().done)(Reply::Refused(Outcome::OVERLOADED));
+            }
+        }
+    }
+}
+
+fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, has_rung: &AtomicBool) {
+    loop {
+        // A swap, not a store: it makes visible the jobs of everyone who found the bell already rung.
+        has_rung.swap(false, Ordering::AcqRel);
+        // Only what is there now, so that busy callers cannot keep the thread from its sockets.
+        for _ in 0..=jobs.len() {
+            match jobs.try_recv() {
+                Ok(Job { head, payload, submitted, timeout, done }) => {
+                    let deadline = driver.moment_of(submitted) + timeout;
+                    let request = Request { payload: &payload, ..head };
+                    driver.submit(index, request, deadline, done).unwrap_or_else(deliver);
+                }
+                Err(TryRecvError::Disconnected) if driver.gateway(index).outstanding() == 0 => return,
+                Err(_) => break,
+            }
+        }
+        driver.poll(Moment(u64::MAX), |_, completion| deliver(completion)).expect("an open poll can be read");
+    }
+}
+
+fn deliver(completion: Completion<Callback>) {
+    let (done, reply) = completion.into_reply();
+    done(reply);
+}

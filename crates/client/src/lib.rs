@@ -1,0 +1,40 @@
+//! What a gateway links to talk to a Clockwork cluster. `docs/gateways.md` says how to act on its replies.
+//!
+//! There are three levels, each built on the one before:
+//!
+//! - [`Gateway`] makes every decision and does no I/O, so the simulator runs it too.
+//! - [`Driver`] gives sockets and a clock to any number of gateways on one thread.
+//! - [`Client`] is a handle to one gateway on a thread of its own. Most programs want this one.
+//!
+//! ```no_run
+//! use client::{AccountId, Client, ClusterId, Endpoints, Grid, Options, Reply};
+//! # extern crate clockwork_client as client;
+//!
+//! # fn main() -> Result<(), client::Error> {
+//! let grid = Grid { replicas: 2, shards: 1 };
+//! let endpoints = Endpoints::resolve(ClusterId(0x5eed), grid, ["ledger-a:7400", "ledger-b:7400"])?;
+//! let client = Client::connect(endpoints, Options::default())?;
+//!
+//! let (account, id) = (AccountId(42), client.new_id());
+//! match client.authorize(account, id, 1_250).wait() {
+//!     Reply::Decided(decision) if decision.is_ok() => println!("approved; {} left", decision.balance),
+//!     Reply::Decided(decision) => println!("declined: {}", decision.outcome),
+//!     Reply::Refused(outcome) => println!("not tried: {outcome}"),
+//!     Reply::Unknown => println!("in doubt; the reversal says {:?}", client.reverse(account, id).wait()),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod driver;
+mod error;
+mod gateway;
+mod handle;
+mod reply;
+
+pub use driver::{Driver, Endpoints, GatewayIndex, Waker};
+pub use error::{Error, Trouble};
+pub use gateway::{Action, ConnectionId, Gateway, Options};
+pub use handle::{Client, Pending};
+pub use reply::{Completion, Decision, Reply};
+pub use wire::{AccountId, ClusterId, Grid, Kind, NodeId, Outcome, Position, Request, RequestId};

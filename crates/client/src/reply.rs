@@ -1,0 +1,75 @@
+//! How a request ended, after all of its attempts.
+
+use wire::{Answer, Class, NodeId, Outcome, Position};
+
+/// The end of one request, in the flat form that a history records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion<T> {
+    /// What the caller submitted with the request.
+    pub token: T,
+    /// A refusal only if none of the attempts can have landed.
+    pub outcome: Outcome,
+    /// Zero unless it was decided.
+    pub position: Position,
+    /// The balance just after the request. Zero unless it was decided.
+    pub balance: i64,
+    /// Empty unless a profile was read.
+    pub payload: Vec<u8>,
+    /// The node whose answer ended the request. `None` if the gateway ended it itself.
+    pub node: Option<NodeId>,
+}
+
+impl<T> Completion<T> {
+    pub(crate) fn new(token: T, answer: Answer<'_>, node: Option<NodeId>) -> Self {
+        let Answer { outcome, position, balance, payload } = answer;
+        Self { token, outcome, position, balance, payload: payload.to_vec(), node }
+    }
+
+    /// The token, and the rest in a form that cannot be misread.
+    pub fn into_reply(self) -> (T, Reply) {
+        let Self { token, outcome, position, balance, payload, node } = self;
+        let reply = match outcome.class() {
+            Class::Decided => {
+                let node = node.expect("only a node decides");
+                Reply::Decided(Decision { outcome, position, balance, profile: payload, node })
+            }
+            Class::Refused => Reply::Refused(outcome),
+            Class::Unknown => Reply::Unknown,
+        };
+        (token, reply)
+    }
+}
+
+/// The three ways in which a request can end. Each asks something else of the caller.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "an unknown request has to be retried or reversed"]
+pub enum Reply {
+    /// The ledger approved or declined it, for good.
+    Decided(Decision),
+    /// This call had no effect. It says nothing about earlier calls with the same ID.
+    Refused(Outcome),
+    /// It may have been applied, or may still be. Retry with the same ID, or reverse.
+    Unknown,
+}
+
+/// What the ledger decided. A retry gets the same outcome, position and balance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decision {
+    /// `ok`, or why it was declined.
+    pub outcome: Outcome,
+    /// Its place in the one total order.
+    pub position: Position,
+    /// The balance just after it.
+    pub balance: i64,
+    /// Empty unless a profile was read.
+    pub profile: Vec<u8>,
+    /// The node that answered.
+    pub node: NodeId,
+}
+
+impl Decision {
+    /// Whether it was carried out, rather than declined.
+    pub fn is_ok(&self) -> bool {
+        self.outcome == Outcome::OK
+    }
+}

@@ -1,0 +1,118 @@
+//! Messages in a stream of bytes: each is preceded by its length, as a `u32`.
+
+use super::{Item, MAX_MESSAGE_BYTES, Tag};
+use crate::Malformed;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// Cuts a stream into messages. It copies only a message that arrives in pieces.
+#[derive(Debug, Default)]
+pub struct Inbox {
+    partial: Vec<u8>,
+}
+
+impl Inbox {
+    /// Calls `each` for every message that `bytes` completes. After an error the stream is of no more use.
+    pub fn receive<E: From<Malformed>>(
+        &mut self,
+        mut bytes: &[u8],
+        mut each: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while !self.partial.is_empty() {
+            let missing = bytes_needed(&self.partial)? - self.partial.len();
+            if missing == 0 {
+                each(&self.partial[LENGTH_BYTES..])?;
+                self.partial.clear();
+            } else if bytes.is_empty() {
+                return Ok(());
+            } else {
+                let (taken, rest) = bytes.split_at(missing.min(bytes.len()));
+                self.partial.extend_from_slice(taken);
+                bytes = rest;
+            }
+        }
+        while let Some(whole) = bytes.split_off(..bytes_needed(bytes)?) {
+            each(&whole[LENGTH_BYTES..])?;
+        }
+        self.partial.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+/// How long the message that begins with `start` is, as far as that can be told yet.
+fn bytes_needed(start: &[u8]) -> Result<usize, Malformed> {
+    match start.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) {
+        None => Ok(LENGTH_BYTES),
+        Some(length @ 1..=MAX_MESSAGE_BYTES) => Ok(LENGTH_BYTES + length),
+        Some(_) => Err(Malformed("a message's length is not between 1 and 65,536")),
+    }
+}
+
+/// Messages that wait to be written. Its owner bounds it, by the length of [`Outbox::unsent`].
+#[derive(Debug, Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    sent: usize,
+    /// Where the last message starts, for as long as none of it has been sent.
+    last: Option<usize>,
+}
+
+impl Outbox {
+    /// What an empty outbox keeps, so that one burst does not hold on to its memory for good.
+    const KEPT_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+
+    /// Adds a request or an answer, to the last message if it can.
+    #[inline]
+    pub fn push<'a, T: Item<'a>>(&mut self, tag: Tag, item: &T) {
+        let grown = self.bytes.len() + size_of::<Tag>() + item.size();
+        let open = self.last.filter(|start| {
+            let body = start + LENGTH_BYTES;
+            self.bytes[body] == T::MESSAGE && grown - body <= MAX_MESSAGE_BYTES
+        });
+        let start = open.unwrap_or_else(|| self.begin(T::MESSAGE));
+        self.bytes.extend_from_slice(&tag.0.to_le_bytes());
+        item.write(&mut self.bytes);
+        self.set_length(start);
+    }
+
+    pub(super) fn push_message(&mut self, message: u8, fields: &[&[u8]]) {
+        let start = self.begin(message);
+        for field in fields {
+            self.bytes.extend_from_slice(field);
+        }
+        self.set_length(start);
+    }
+
+    /// What to write next.
+    #[inline]
+    pub fn unsent(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    /// Drops the first `count` unsent bytes, which have been written.
+    pub fn mark_sent(&mut self, count: usize) {
+        self.sent += count;
+        self.last = None;
+        // Moving no more than was sent keeps the cost of a long backlog linear.
+        if self.sent >= self.unsent().len() {
+            self.bytes.drain(..self.sent);
+            self.sent = 0;
+        }
+        if self.bytes.is_empty() {
+            self.bytes.shrink_to(Self::KEPT_BYTES);
+        }
+    }
+
+    fn begin(&mut self, message: u8) -> usize {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0, 0, 0, 0, message]);
+        self.last = Some(start);
+        start
+    }
+
+    #[inline]
+    fn set_length(&mut self, start: usize) {
+        let (length, body) = self.bytes[start..].split_at_mut(LENGTH_BYTES);
+        length.copy_from_slice(&(body.len() as u32).to_le_bytes());
+    }
+}
