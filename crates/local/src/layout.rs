@@ -1,0 +1,91 @@
+//! How large a local cluster is.
+
+use std::fmt::Display;
+use std::path::Path;
+
+use config::{Override, Size};
+use wire::Grid;
+
+use crate::LocalError;
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+/// The shape and the settings of a new local cluster. Faults are allowed in it.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub(crate) grid: Grid,
+    pub(crate) overrides: Vec<Override>,
+}
+
+impl Layout {
+    /// For tests: each shard has room for about 3 million remembered requests and 800,000 bare accounts.
+    pub fn small(grid: Grid) -> Self {
+        Self::sized(grid, 64 * MIB, 128 * MIB, 32 * MIB)
+    }
+
+    /// As large as `memory` and the disk under the existing `folder` allow. Memory is touched only as it fills.
+    pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
+        let disk =
+            rustix::fs::statvfs(folder).map_err(|error| LocalError::File(folder.into(), error.into()))?;
+        Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize))
+    }
+
+    /// Sets one key of the cluster file.
+    #[must_use]
+    pub fn set(self, key: &str, value: impl Display) -> Self {
+        self.with(&[Override::new(key, value)])
+    }
+
+    /// Sets several.
+    #[must_use]
+    pub fn with(mut self, overrides: &[Override]) -> Self {
+        self.overrides.extend_from_slice(overrides);
+        self
+    }
+
+    fn sharing(grid: Grid, memory: u64, free_disk: u64) -> Self {
+        /// Four million requests a second, for the two minutes of a retry window.
+        const MOST_IDS: u64 = 20 * GIB;
+        const MOST_LOG: u64 = 4 * GIB;
+        const LEAST_LOG: u64 = 16 * MIB;
+        let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
+        let replica_memory = memory / 100 * 85 / replicas;
+        let ids = (replica_memory / 100 * 45).min(MOST_IDS);
+        // Checkpoints and the load tool's histories need most of the disk.
+        let log = (free_disk / 4 / replicas).min(MOST_LOG);
+        let for_a_node = |bytes: u64| (bytes / shards / MIB).max(1) * MIB;
+        Self::sized(grid, for_a_node(replica_memory - ids), for_a_node(ids), for_a_node(log).max(LEAST_LOG))
+    }
+
+    fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
+        Self { grid, overrides: Vec::new() }
+            .set("allow_faults", true)
+            .set("account_memory", Size(accounts))
+            .set("id_memory", Size(ids))
+            .set("log_bytes", Size(log))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ports::Ports;
+
+    #[test]
+    fn every_grid_fits_small_and_large_machines() {
+        for (replicas, shards) in [(1, 1), (2, 1), (3, 1), (2, 8), (2, 32)] {
+            let grid = Grid { replicas, shards };
+            let ports = Ports::reserve(grid).unwrap();
+            for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
+                let draft = ports.draft(grid).with(&Layout::sharing(grid, memory, disk).overrides);
+                let config::Cluster { settings, tuning, .. } =
+                    draft.check(Path::new("cluster.toml")).unwrap();
+                let nodes = grid.size() as u64;
+                let used = nodes * (settings.account_memory + settings.id_memory);
+                assert!((memory / 4 * 3..memory / 10 * 9).contains(&used), "{grid:?} in {memory}");
+                assert!(nodes * tuning.log_bytes <= disk / 2, "{grid:?} on {disk}");
+            }
+        }
+    }
+}

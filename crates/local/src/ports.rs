@@ -1,0 +1,103 @@
+//! Loopback ports that stay ours while their node is down.
+//!
+//! Asking the system for a free port and closing it again is not enough: until the node binds it, and whenever
+//! the node is dead, an outgoing connection or another cluster can be given the same one. So ports come from
+//! below the range that the system hands out, in aligned blocks, one for each process. The owner of a block
+//! keeps its first port bound, which is a lock that every local cluster honours and that no crash leaves behind.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use config::{Address, Cluster, Draft, NodeConfig, Override};
+use rand::seq::SliceRandom;
+use socket2::{Domain, Socket, Type};
+use wire::{Grid, NodeId};
+
+use crate::LocalError;
+
+const HOST: &str = "127.0.0.1";
+const BLOCK: u16 = NodeConfig::PORTS as u16 + 1;
+/// Well-known services live below it.
+const LOWEST: u16 = 12_000;
+
+/// The arbiter's block, and then each node's.
+#[derive(Debug)]
+pub(crate) struct Ports(Vec<Block>);
+
+#[derive(Debug)]
+struct Block {
+    first: u16,
+    _lock: UdpSocket,
+}
+
+impl Ports {
+    /// Finds free blocks for a new cluster.
+    pub(crate) fn reserve(grid: Grid) -> Result<Self, LocalError> {
+        let mut candidates: Vec<u16> = (LOWEST..=u16::MAX - BLOCK).step_by(BLOCK.into()).collect();
+        candidates.shuffle(&mut rand::rng());
+        // The system's own range is a last resort, for machines on which it covers everything.
+        let (low, high) = ephemeral_range();
+        candidates.sort_by_key(|&first| first + BLOCK > low && first <= high);
+        let wanted = 1 + grid.size();
+        let free = candidates.into_iter().filter_map(Block::lock).filter(Block::is_free);
+        let blocks: Vec<_> = free.take(wanted).collect();
+        if blocks.len() == wanted { Ok(Self(blocks)) } else { Err(LocalError::NoPorts) }
+    }
+
+    /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
+    pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
+        let addresses = cluster.nodes.iter().map(|node| &node.frames).chain([&cluster.arbiter.address]);
+        let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
+        let firsts: BTreeSet<_> = above_lowest
+            .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
+            .map(|offset| LOWEST + offset - 1)
+            .collect();
+        firsts.into_iter().map(Block::lock).collect::<Option<_>>().map(Self)
+    }
+
+    /// A new cluster file with the reserved ports.
+    pub(crate) fn draft(&self, grid: Grid) -> Draft {
+        Draft::new(grid, &self.0[0].address(0), |node| std::array::from_fn(|index| self.of(node, index)))
+    }
+
+    /// What moves `cluster` to the reserved ports. Addresses are in no record and on no node's disk.
+    pub(crate) fn moves(&self, cluster: &Cluster) -> Vec<Override> {
+        let mut moves = vec![Override::new("arbiter.address", self.0[0].address(0))];
+        for (id, node) in cluster.grid.nodes().iter().zip(&cluster.nodes) {
+            for (index, (key, _)) in node.addresses().enumerate() {
+                moves.push(Override::new(&format!("nodes.{}.{key}", node.name), self.of(id, index)));
+            }
+        }
+        moves
+    }
+
+    fn of(&self, node: NodeId, index: usize) -> Address {
+        self.0[1 + node.index()].address(index)
+    }
+}
+
+impl Block {
+    fn lock(first: u16) -> Option<Self> {
+        UdpSocket::bind((HOST, first)).ok().map(|lock| Self { first, _lock: lock })
+    }
+
+    fn is_free(&self) -> bool {
+        (self.first + 1..self.first + BLOCK).all(|port| {
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into();
+            let binds = |kind| Socket::new(Domain::IPV4, kind, None).and_then(|probe| probe.bind(&address));
+            binds(Type::STREAM).is_ok() && binds(Type::DGRAM).is_ok()
+        })
+    }
+
+    fn address(&self, index: usize) -> Address {
+        Address::new(HOST, self.first + 1 + index as u16).expect("a loopback address with a port is valid")
+    }
+}
+
+fn ephemeral_range() -> (u16, u16) {
+    const LINUX_DEFAULT: (u16, u16) = (32_768, 60_999);
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = text.split_whitespace().filter_map(|end| end.parse().ok());
+    ends.next().zip(ends.next()).unwrap_or(LINUX_DEFAULT)
+}
