@@ -1,0 +1,140 @@
+//! Opens the accounts, and reads their balances and profiles back.
+
+use anyhow::{bail, ensure};
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use wire::{AccountId, Outcome};
+
+use crate::progress::Stage;
+use crate::sweep::{Question, Sweeper, WINDOW};
+
+/// The profile that an account is opened with: incompressible, and a function of its number alone.
+pub fn profile(account: AccountId, bytes: usize) -> Vec<u8> {
+    let mut profile = vec![0; bytes];
+    write_profile(account, &mut profile);
+    profile
+}
+
+pub(crate) fn write_profile(account: AccountId, profile: &mut [u8]) {
+    Xoshiro256PlusPlus::seed_from_u64(account.0).fill_bytes(profile);
+}
+
+/// Accounts `first..=last`.
+fn numbered(first: u32, last: u32) -> impl ExactSizeIterator<Item = AccountId> {
+    (first - 1..last).map(|before| AccountId(u64::from(before) + 1))
+}
+
+/// `sample` of the accounts `1..=count`, evenly spaced, the last among them.
+fn spread(sample: u32, count: u32) -> impl ExactSizeIterator<Item = AccountId> {
+    let sample = sample.min(count);
+    numbered(1, sample).map(move |step| AccountId(step.0 * u64::from(count) / u64::from(sample)))
+}
+
+/// Where to resume, given the lowest probed account that is missing. An opening leaves gaps only within a
+/// window of the furthest account that it reached, and the probe before the missing one was found open.
+fn resume_at(first_missing: u32, count: u32) -> u32 {
+    first_missing.saturating_sub(count.div_ceil(PROBES) + WINDOW as u32).max(1)
+}
+
+const PROBES: u32 = 1024;
+
+impl Sweeper<'_> {
+    /// Opens whichever accounts are missing. Returns how many it opened.
+    pub fn open_missing(&mut self) -> anyhow::Result<u64> {
+        let count = self.accounts.count;
+        let last_window = numbered(count.saturating_sub(WINDOW as u32) + 1, count);
+        let missing = match self.first_missing(spread(PROBES, count))? {
+            None => self.first_missing(last_window)?,
+            missing => missing,
+        };
+        let Some(missing) = missing else { return Ok(0) };
+        let mut opened = 0;
+        self.sweep(Stage::Opening, Question::Open, numbered(resume_at(missing, count), count), |open, _| {
+            let account = open.arrival.account.0;
+            match open.outcome {
+                Outcome::OK => opened += 1,
+                Outcome::ACCOUNT_EXISTS => {}
+                Outcome::LEDGER_FULL => bail!(
+                    "the ledger has no room for account {account}; ask for fewer, or start a cluster with more \
+                     `account_memory`"
+                ),
+                Outcome::WRONG_PROFILE_SIZE => {
+                    bail!("this ledger's profiles have another size; give the --profile-bytes that it was opened with")
+                }
+                outcome => bail!("opening account {account} was declined as `{outcome}`"),
+            }
+            Ok(())
+        })?;
+        Ok(opened)
+    }
+
+    fn first_missing(
+        &mut self,
+        accounts: impl ExactSizeIterator<Item = AccountId>,
+    ) -> anyhow::Result<Option<u32>> {
+        let mut first = None;
+        self.sweep(Stage::Looking, Question::Read, accounts, |read, _| {
+            if read.outcome == Outcome::UNKNOWN_ACCOUNT {
+                first = Some(first.unwrap_or(u32::MAX).min(read.arrival.account.0 as u32));
+            }
+            Ok(())
+        })?;
+        Ok(first)
+    }
+
+    /// The balances of accounts 1 onward, of which this run `opened` so many.
+    pub fn starting_balances(&mut self, opened: u64) -> anyhow::Result<Vec<i64>> {
+        let count = self.accounts.count;
+        let mut balances = vec![self.accounts.opening_balance; count as usize];
+        if opened < count.into() {
+            self.sweep(Stage::ReadingFirst, Question::Read, numbered(1, count), |read, _| {
+                balances[read.arrival.account.0 as usize - 1] = read.balance;
+                Ok(())
+            })?;
+        }
+        Ok(balances)
+    }
+
+    /// Reads back `sample` profiles, and fails at the first that is wrong. Returns how many it read.
+    pub fn verify_profiles(&mut self, sample: u32) -> anyhow::Result<u64> {
+        let accounts = spread(sample, self.accounts.count);
+        let verified = accounts.len() as u64;
+        let mut expected = vec![0; self.accounts.profile_bytes.into()];
+        self.sweep(Stage::VerifyingProfiles, Question::ReadProfile, accounts, |read, profile| {
+            write_profile(read.arrival.account, &mut expected);
+            ensure!(
+                read.outcome == Outcome::OK && profile == expected,
+                "the profile of account {} (`{}`, {} bytes) is not the one that --profile-bytes {} writes",
+                read.arrival.account.0,
+                read.outcome,
+                profile.len(),
+                expected.len()
+            );
+            Ok(())
+        })?;
+        Ok(verified)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interrupted_opening_resumes_before_its_first_gap() {
+        for count in [1, 1_000, 200_000, 80_000_001, u32::MAX] {
+            for gap in [1, count / 3 + 1, count - count / 1000, count] {
+                // At worst every later account within the gap's window was opened, and the gap is not probed.
+                let is_missing = |account: &AccountId| account.0 >= u64::from(gap) + WINDOW as u64;
+                let found = spread(PROBES, count).find(is_missing).map_or(gap, |account| account.0 as u32);
+                assert!(resume_at(found, count) <= gap, "{count} accounts, a gap at {gap}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_sample_as_large_as_the_ledger_is_every_account() {
+        assert!(spread(u32::MAX, 500).eq(numbered(1, 500)));
+        assert!(spread(2, 500).eq([250, 500].map(AccountId)));
+    }
+}

@@ -1,0 +1,116 @@
+//! One thread's gateways: the real client, on the tool's clock.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::ensure;
+use client::{Completion, Driver, Endpoints, GatewayIndex, Options};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use wire::{Moment, Request, UnixTime};
+
+use crate::clock::Clock;
+use crate::progress::Control;
+
+/// Raises the limit on open files as far as it may go, and checks that it is enough for `gateways`.
+pub(crate) fn make_room_for(gateways: u32, replicas: u8) -> anyhow::Result<()> {
+    const OTHER_FILES: u64 = 128;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, the limit may still do.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let needed = u64::from(gateways) * u64::from(replicas.min(2)) + OTHER_FILES;
+    ensure!(
+        needed <= limit,
+        "{gateways} gateways need {needed} open files, but the limit is {limit}; raise it (`ulimit -Hn`) or use \
+         fewer gateways"
+    );
+    Ok(())
+}
+
+/// `T` comes back with each request's end.
+pub(crate) struct Gateways<T> {
+    driver: Driver<T>,
+    count: usize,
+    clock: Clock,
+    /// When the driver's own clock read zero.
+    driver_origin: UnixTime,
+    deadline: Duration,
+    in_flight: usize,
+    /// Requests that a full gateway refused by itself.
+    turned_away: Vec<Completion<T>>,
+}
+
+impl<T> Gateways<T> {
+    /// They start to connect in the first turn, and are afterwards named by their place among `numbers`.
+    pub fn new(
+        endpoints: &Endpoints,
+        numbers: impl Iterator<Item = u32>,
+        deadline: Duration,
+        clock: Clock,
+    ) -> anyhow::Result<Self> {
+        let mut driver = Driver::new(endpoints.clone())?;
+        let count =
+            numbers.map(|number| driver.add_gateway(Options { number, ..Options::default() })).count();
+        let instant = std::time::Instant::now();
+        let driver_origin = UnixTime(clock.time_of(instant).0 - driver.moment_of(instant).0);
+        Ok(Self { driver, count, clock, driver_origin, deadline, in_flight: 0, turned_away: Vec::new() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// How many have a node that serves.
+    pub fn connected(&self) -> usize {
+        (0..self.count).filter(|&index| self.driver.gateway(GatewayIndex(index)).active().is_some()).count()
+    }
+
+    /// Waits for a cluster that may still be starting. The error says what is wrong with each node.
+    pub fn wait_until_serving(&mut self, limit: Duration, control: &Control) -> Result<(), client::Error> {
+        const SLICE: Duration = Duration::from_millis(100);
+        let give_up_at = self.clock.now() + limit;
+        loop {
+            let slice_end = self.clock.now() + SLICE;
+            let result = self.driver.wait_until_serving(SLICE);
+            // The driver returns early only if waiting longer cannot help.
+            if result.is_ok() || control.is_stopped() || !(slice_end..give_up_at).contains(&self.clock.now())
+            {
+                return result;
+            }
+        }
+    }
+
+    /// The request leaves in the next turn, at the earliest.
+    #[inline]
+    pub fn submit(&mut self, now: UnixTime, gateway: usize, request: Request<'_>, token: T) {
+        self.in_flight += 1;
+        let deadline = self.moment(now) + self.deadline;
+        if let Err(refusal) = self.driver.submit(GatewayIndex(gateway), request, deadline, token) {
+            self.turned_away.push(refusal);
+        }
+    }
+
+    /// Sends and receives, waiting until `wake_at` at most. `ended` gets a time after the answer's arrival.
+    pub fn turn(
+        &mut self,
+        wake_at: UnixTime,
+        mut ended: impl FnMut(UnixTime, Completion<T>),
+    ) -> io::Result<()> {
+        let until = self.moment(wake_at);
+        let mut end = |completion| {
+            self.in_flight -= 1;
+            ended(self.clock.now(), completion);
+        };
+        self.turned_away.drain(..).for_each(&mut end);
+        self.driver.poll(until, |_, completion| end(completion))
+    }
+
+    #[inline]
+    fn moment(&self, time: UnixTime) -> Moment {
+        Moment(time.0.saturating_sub(self.driver_origin.0))
+    }
+}

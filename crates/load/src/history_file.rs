@@ -1,0 +1,118 @@
+//! Writes a history without disturbing what it measures.
+//!
+//! At peak a history grows by 288 MB a second, often on the nodes' own disk. Left to the page cache, that would
+//! be written back in gusts of gigabytes, with the nodes' syncs queued behind them. So it goes out steadily,
+//! past the cache, in blocks that keep the disk for under a millisecond, from a thread of its own.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::thread::{self, JoinHandle};
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use memmap2::MmapMut;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+
+use crate::history::Exchange;
+
+/// Whole records and whole pages.
+const BLOCK_BYTES: usize = 8192 * Exchange::BYTES;
+/// Enough to ride out a disk that stalls for over a second at peak.
+const QUEUED_BLOCKS: usize = 512;
+
+/// A mapping, because direct writes need memory that is aligned to a page.
+struct Block {
+    memory: MmapMut,
+    filled: usize,
+}
+
+impl Block {
+    fn new() -> io::Result<Self> {
+        Ok(Self { memory: MmapMut::map_anon(BLOCK_BYTES)?, filled: 0 })
+    }
+}
+
+pub(crate) struct HistoryFile {
+    block: Block,
+    full: Sender<Block>,
+    spare: Receiver<Block>,
+    writer: JoinHandle<io::Result<()>>,
+}
+
+impl HistoryFile {
+    /// Replaces whatever is at `path`.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let file = File::create(path)?;
+        let ((full, to_write), (written, spare)) = (bounded(QUEUED_BLOCKS), bounded(QUEUED_BLOCKS));
+        let writer = thread::Builder::new()
+            .name("load-history".into())
+            .spawn(move || write(file, &to_write, &written))?;
+        Ok(Self { block: Block::new()?, full, spare, writer })
+    }
+
+    /// After an error, [`HistoryFile::finish`] tells the cause.
+    #[inline]
+    pub fn append(&mut self, exchange: &Exchange) -> io::Result<()> {
+        if self.block.filled == BLOCK_BYTES {
+            let next = self.spare.try_recv().or_else(|_| Block::new())?;
+            let full = std::mem::replace(&mut self.block, next);
+            self.full.send(full).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+        let Block { memory, filled } = &mut self.block;
+        memory[*filled..][..Exchange::BYTES].copy_from_slice(&exchange.encode());
+        *filled += Exchange::BYTES;
+        Ok(())
+    }
+
+    pub fn finish(self) -> io::Result<()> {
+        // The send fails only if the writer has, and the writer knows why.
+        let _ = self.full.send(self.block);
+        drop(self.full);
+        self.writer.join().expect("the history's writer does not panic")
+    }
+}
+
+fn write(mut file: File, to_write: &Receiver<Block>, written: &Sender<Block>) -> io::Result<()> {
+    let cached = fcntl_getfl(&file)?;
+    // On a pipe the flag means something else, and some file systems refuse it. Those get ordinary writes.
+    let direct = file.metadata()?.is_file() && fcntl_setfl(&file, cached | OFlags::DIRECT).is_ok();
+    for mut block in to_write {
+        if direct && block.filled < BLOCK_BYTES {
+            fcntl_setfl(&file, cached)?;
+        }
+        file.write_all(&block.memory[..block.filled])?;
+        block.filled = 0;
+        let _ = written.try_send(block);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Outcome;
+
+    use super::*;
+    use crate::history::tests::exchange;
+    use crate::trace::tests::arrival;
+
+    #[test]
+    fn the_file_holds_exactly_the_records_whether_or_not_they_fill_a_block() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("history");
+        for count in [20_001, 8192, 1, 0] {
+            let exchanges: Vec<_> = (0..count).map(|at| exchange(arrival(at), 1, Outcome::OK)).collect();
+            let mut file = HistoryFile::create(&path).unwrap();
+            exchanges.iter().try_for_each(|exchange| file.append(exchange)).unwrap();
+            file.finish().unwrap();
+            let expected: Vec<_> = exchanges.iter().flat_map(Exchange::encode).collect();
+            assert!(std::fs::read(&path).unwrap() == expected, "{count} records");
+        }
+    }
+
+    #[test]
+    fn a_full_disk_is_reported() {
+        let mut file = HistoryFile::create(Path::new("/dev/full")).unwrap();
+        file.append(&exchange(arrival(0), 1, Outcome::OK)).unwrap();
+        assert_eq!(file.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
+    }
+}

@@ -1,0 +1,39 @@
+//! Drives a cluster as its gateways would, and reports what they saw. `docs/load.md` is the guide.
+//!
+//! ```text
+//!   trace or traffic -> feed -> senders (each with its own gateways) -> recorder -> history file
+//! ```
+//!
+//! Each arrow is a bounded queue between threads. The senders do nothing but send, receive and read the clock,
+//! because any other work there would be counted as the cluster's. Opening the accounts before the load and
+//! reading them after it are closed-loop sweeps, in which only throughput matters.
+
+mod accounts;
+mod audit;
+mod clock;
+pub mod command;
+mod conveyor;
+mod feed;
+mod gateways;
+mod history;
+mod history_file;
+mod plan;
+mod progress;
+mod recorder;
+mod report;
+mod run;
+mod sender;
+mod statistics;
+mod sweep;
+mod trace;
+pub mod traffic;
+
+pub use accounts::profile;
+pub use audit::Audited;
+pub use history::{Exchange, Phase};
+pub use plan::{Accounts, Generated, Plan, Source};
+pub use progress::{Progress, Stage};
+pub use report::Report;
+pub use run::Load;
+pub use statistics::{Counts, Figures, MISSED_MS, Summary, TICK};
+pub use trace::Arrival;

@@ -1,0 +1,114 @@
+//! What a run is asked to do.
+
+use std::io::Read;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::traffic::{Mix, Shape};
+
+/// The accounts that a run works on, and how to open those that are missing.
+#[derive(Clone, Copy, Debug)]
+pub struct Accounts {
+    /// They are numbered from 1 to this.
+    pub count: u32,
+    /// The balance of a new account.
+    pub opening_balance: i64,
+    /// The balance never goes below this.
+    pub limit: i64,
+    /// The size of each one's [`profile`](crate::profile).
+    pub profile_bytes: u16,
+}
+
+/// The choices for generated traffic. See [`Shape`], which adds what the rest of the plan says.
+#[derive(Clone, Copy, Debug)]
+pub struct Generated {
+    /// Requests a second.
+    pub rate: f64,
+    /// How long it lasts, unless it is stopped first.
+    pub duration: Duration,
+    /// Decides every random choice.
+    pub seed: u64,
+    /// The share of requests that go to one account.
+    pub hot_share: f64,
+    /// Which kinds of request are sent.
+    pub mix: Mix,
+}
+
+impl Generated {
+    /// The default mix, with no account hotter than the Zipf law makes it.
+    pub fn new(rate: f64, duration: Duration, seed: u64) -> Self {
+        Self { rate, duration, seed, hot_share: 0.0, mix: Mix::All }
+    }
+
+    pub(crate) fn shape(self, plan: &Plan) -> Shape {
+        let Self { rate, duration, seed, hot_share, mix } = self;
+        let Accounts { count, opening_balance, limit, .. } = plan.accounts;
+        let funds = opening_balance.abs_diff(limit);
+        Shape { seed, rate, duration, accounts: count, funds, gateways: plan.gateways, hot_share, mix }
+    }
+}
+
+/// Where the requests come from.
+pub enum Source {
+    /// Trace records.
+    Trace(Box<dyn Read + Send>),
+    /// The generator.
+    Generated(Generated),
+}
+
+/// Everything about a run but its cluster and its source.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The accounts to open and use.
+    pub accounts: Accounts,
+    /// How many gateways send, each on connections of its own.
+    pub gateways: u32,
+    /// How many threads they share. `None` chooses from the cores and the rate.
+    pub threads: Option<NonZero<usize>>,
+    /// How long after it is sent a request becomes `unknown`.
+    pub deadline: Duration,
+    /// How long to wait for a cluster that decides nothing before the load.
+    pub wait: Duration,
+    /// How long to keep trying after the load, to settle unknowns and to read the accounts.
+    pub settle: Duration,
+    /// Where to write the history.
+    pub history: Option<PathBuf>,
+    /// The share of accounts that the history records.
+    pub history_share: f64,
+    /// Whether to hold every final balance against a running sum.
+    pub audit: bool,
+    /// How many profiles to read back at the end.
+    pub verify_profiles: u32,
+}
+
+impl Plan {
+    pub(crate) const DEADLINE_MILLIS: u64 = 2_000;
+    pub(crate) const WAIT_SECONDS: u64 = 60;
+    pub(crate) const SETTLE_SECONDS: u64 = 120;
+
+    /// The command's defaults: no history and no audit.
+    pub fn new(accounts: Accounts, gateways: u32) -> Self {
+        Self {
+            accounts,
+            gateways,
+            threads: None,
+            deadline: Duration::from_millis(Self::DEADLINE_MILLIS),
+            wait: Duration::from_secs(Self::WAIT_SECONDS),
+            settle: Duration::from_secs(Self::SETTLE_SECONDS),
+            history: None,
+            history_share: 1.0,
+            audit: false,
+            verify_profiles: 0,
+        }
+    }
+
+    /// A trace's `rate` is not known ahead, so it gets all that the tool may take: three cores in eight, as the
+    /// nodes often share the machine.
+    pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
+        const RATE_PER_SENDER: f64 = 100_000.0;
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let wanted = rate.map_or(usize::MAX, |rate| (rate / RATE_PER_SENDER).ceil() as usize);
+        self.threads.map_or(wanted.min(cores * 3 / 8), NonZero::get).clamp(1, self.gateways as usize)
+    }
+}

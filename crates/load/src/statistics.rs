@@ -1,0 +1,343 @@
+//! Counts and waits.
+//!
+//! A request belongs to the moment when it was due, and its wait runs from then, so a tool that falls behind
+//! makes the figures worse and never better. A refusal or an unknown is a wait without end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+use wire::{Class, Kind, Outcome, UnixTime};
+
+use crate::history::{Exchange, Phase};
+
+/// Stands for a percentile that falls on a refusal or an unknown. It is a number, so that it fails any limit
+/// that it is compared with.
+pub const MISSED_MS: f64 = 1e9;
+/// The step of a time line.
+pub const TICK: Duration = Duration::from_millis(100);
+
+const TICKS_PER_SECOND: usize = (1000 / TICK.as_millis()) as usize;
+const WINDOW_SECONDS: usize = 10;
+
+/// What became of the requests that were due in some span of time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Figures {
+    /// Requests that were due.
+    pub offered_per_s: f64,
+    /// Those that were decided, sooner or later.
+    pub decided_per_s: f64,
+    /// Authorizations among them that were answered `ok`, retries included.
+    pub approved_per_s: f64,
+    /// Decided answers that *arrived* in the span, whenever they were due. A stall shows here as a gap.
+    pub answered_per_s: f64,
+    /// How many were refused.
+    pub refused: u64,
+    /// How many had no answer by their deadline.
+    pub unknown: u64,
+    /// The median wait, or [`MISSED_MS`].
+    pub p50_ms: f64,
+    /// The 99th percentile, or [`MISSED_MS`].
+    pub p99_ms: f64,
+    /// The 99.9th percentile, or [`MISSED_MS`].
+    pub p999_ms: f64,
+    /// The longest wait, or [`MISSED_MS`] if anything was refused or unknown.
+    pub max_ms: f64,
+    /// The longest wait for a decided answer.
+    pub max_decided_ms: f64,
+}
+
+/// Counts of the requests that have ended so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// All of them.
+    pub offered: u64,
+    /// Those with a position.
+    pub decided: u64,
+    /// Authorizations answered `ok`.
+    pub approved: u64,
+    /// Those that had no effect.
+    pub refused: u64,
+    /// Those with no answer by the deadline.
+    pub unknown: u64,
+}
+
+/// Spans of time, kept to within 1%, and rounded up.
+#[derive(Clone, Debug)]
+struct Waits {
+    nanoseconds: Histogram<u64>,
+    longest_ns: u64,
+}
+
+impl Default for Waits {
+    fn default() -> Self {
+        // Steps of 4 µs keep a tick's histogram to a few kilobytes.
+        let mut nanoseconds = Histogram::new_with_bounds(4096, 8192, 2).expect("the bounds are valid");
+        nanoseconds.auto(true);
+        Self { nanoseconds, longest_ns: 0 }
+    }
+}
+
+impl Waits {
+    #[inline]
+    fn record(&mut self, nanoseconds: u64) {
+        self.nanoseconds.record(nanoseconds).expect("the histogram grows as needed");
+        self.longest_ns = self.longest_ns.max(nanoseconds);
+    }
+
+    /// The wait that `thousandths` of `requests` kept within. Those that were never recorded missed.
+    fn percentile_ms(&self, thousandths: u64, requests: u64) -> f64 {
+        let rank = (requests * thousandths).div_ceil(1000);
+        if rank == 0 {
+            return 0.0;
+        }
+        let mut seen = 0;
+        let step = self.nanoseconds.iter_recorded().find(|step| {
+            seen += step.count_at_value();
+            seen >= rank
+        });
+        step.map_or(MISSED_MS, |step| step.value_iterated_to().min(self.longest_ns) as f64 / 1e6)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Tally {
+    /// Of the decided requests.
+    waits: Waits,
+    approved: u64,
+    answered: u64,
+    refused: u64,
+    unknown: u64,
+}
+
+impl Tally {
+    fn sum(parts: &[Tally]) -> Self {
+        parts.iter().fold(Self::default(), |mut sum, part| {
+            sum.waits.nanoseconds.add(&part.waits.nanoseconds).expect("the histogram grows as needed");
+            sum.waits.longest_ns = sum.waits.longest_ns.max(part.waits.longest_ns);
+            sum.approved += part.approved;
+            sum.answered += part.answered;
+            sum.refused += part.refused;
+            sum.unknown += part.unknown;
+            sum
+        })
+    }
+
+    fn figures(&self, offering: Duration, deciding: Duration) -> Figures {
+        let decided = self.waits.nanoseconds.len();
+        let offered = decided + self.refused + self.unknown;
+        let rate =
+            |count: u64, span: Duration| if span.is_zero() { 0.0 } else { count as f64 / span.as_secs_f64() };
+        Figures {
+            offered_per_s: rate(offered, offering),
+            decided_per_s: rate(decided, deciding),
+            approved_per_s: rate(self.approved, deciding),
+            answered_per_s: rate(self.answered, deciding),
+            refused: self.refused,
+            unknown: self.unknown,
+            p50_ms: self.waits.percentile_ms(500, offered),
+            p99_ms: self.waits.percentile_ms(990, offered),
+            p999_ms: self.waits.percentile_ms(999, offered),
+            max_ms: self.waits.percentile_ms(1000, offered),
+            max_decided_ms: self.waits.longest_ns as f64 / 1e6,
+        }
+    }
+}
+
+/// The figures of a whole run. They cover the load itself: neither settling nor the final reads.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Summary {
+    /// Over the whole run.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// How many requests were due.
+    pub offered: u64,
+    /// How many were decided.
+    pub decided: u64,
+    /// How many got each outcome, by its name.
+    pub outcomes: BTreeMap<String, u64>,
+    /// The worst `p99_ms` of any ten consecutive seconds.
+    pub worst_10s_p99_ms: f64,
+    /// How long after they were due the tool itself sent requests, at the 99th percentile. Waits include it.
+    pub late_p99_ms: f64,
+    /// The same, at worst.
+    pub late_max_ms: f64,
+    /// The Unix time from which the trace or the traffic counts.
+    pub started_ns: u64,
+    /// How long the requests took to offer.
+    pub duration_s: f64,
+    /// Each second from the start. Its rates are plain counts, even if the run ended partway through it.
+    pub seconds: Vec<Figures>,
+    /// Each [`TICK`] from the start.
+    #[serde(skip)]
+    pub ticks: Vec<Figures>,
+}
+
+pub(crate) struct Statistics {
+    start: UnixTime,
+    ticks: Vec<Tally>,
+    outcomes: [u64; 256],
+    counts: Counts,
+    lateness: Waits,
+    last_due: UnixTime,
+    last_sent: UnixTime,
+    last_decided: UnixTime,
+}
+
+impl Statistics {
+    pub fn new(start: UnixTime) -> Self {
+        let (ticks, counts, lateness) = Default::default();
+        let (last_due, last_sent, last_decided) = (start, start, start);
+        Self { start, ticks, outcomes: [0; 256], counts, lateness, last_due, last_sent, last_decided }
+    }
+
+    #[inline]
+    pub fn note(&mut self, exchange: &Exchange) {
+        if exchange.phase != Phase::Load {
+            return;
+        }
+        let due = UnixTime(exchange.arrival.at_ns);
+        self.counts.offered += 1;
+        self.outcomes[usize::from(exchange.outcome.0)] += 1;
+        self.lateness.record(exchange.sent.0 - due.0);
+        self.last_due = self.last_due.max(due);
+        self.last_sent = self.last_sent.max(exchange.sent);
+        match exchange.outcome.class() {
+            Class::Decided => {
+                let approved = exchange.outcome == Outcome::OK && exchange.arrival.kind == Kind::AUTHORIZE;
+                self.counts.decided += 1;
+                self.counts.approved += u64::from(approved);
+                self.last_decided = self.last_decided.max(exchange.answered);
+                self.tick_at(exchange.answered).answered += 1;
+                let tick = self.tick_at(due);
+                tick.approved += u64::from(approved);
+                tick.waits.record(exchange.answered.0 - due.0);
+            }
+            Class::Refused => {
+                self.counts.refused += 1;
+                self.tick_at(due).refused += 1;
+            }
+            Class::Unknown => {
+                self.counts.unknown += 1;
+                self.tick_at(due).unknown += 1;
+            }
+        }
+    }
+
+    #[inline]
+    fn tick_index(&self, time: UnixTime) -> usize {
+        ((time.0 - self.start.0) / TICK.as_nanos() as u64) as usize
+    }
+
+    #[inline]
+    fn tick_at(&mut self, time: UnixTime) -> &mut Tally {
+        let index = self.tick_index(time);
+        if index >= self.ticks.len() {
+            self.ticks.resize_with(index + 1, Tally::default);
+        }
+        &mut self.ticks[index]
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    /// `planned` is how long the load was meant to last, as far as is known. Rates are taken over the time that
+    /// sending or deciding really took, if that was longer.
+    pub fn summary(&self, planned: Duration) -> Summary {
+        let offering = planned.max(self.last_sent - self.start);
+        let deciding = offering.max(self.last_decided - self.start);
+        let mut seconds: Vec<_> = self.ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
+        let whole = Tally::sum(&seconds);
+        // The last answers spill into a second in which nothing was due.
+        seconds.truncate(self.tick_index(self.last_due) / TICKS_PER_SECOND + 1);
+        let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()).max(1));
+        let outcomes = (0..=u8::MAX).map(Outcome).zip(self.outcomes).filter(|&(_, count)| count > 0);
+        let each = |tallies: &[Tally], span| tallies.iter().map(|tally| tally.figures(span, span)).collect();
+        Summary {
+            figures: whole.figures(offering, deciding),
+            offered: self.counts.offered,
+            decided: self.counts.decided,
+            outcomes: outcomes.map(|(outcome, count)| (outcome.to_string(), count)).collect(),
+            worst_10s_p99_ms: windows
+                .map(|window| Tally::sum(window).figures(offering, deciding).p99_ms)
+                .fold(0.0, f64::max),
+            late_p99_ms: self.lateness.percentile_ms(990, self.counts.offered),
+            late_max_ms: self.lateness.percentile_ms(1000, self.counts.offered),
+            started_ns: self.start.0,
+            duration_s: offering.as_secs_f64(),
+            seconds: each(&seconds, Duration::from_secs(1)),
+            ticks: each(&self.ticks, TICK),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::tests::exchange;
+    use crate::trace::tests::arrival;
+
+    const MILLISECOND: u64 = 1_000_000;
+
+    /// One request in each millisecond, changed by `change`. Unchanged, it is approved in 2 ms.
+    fn summarize(seconds: u64, change: impl Fn(u64, &mut Exchange)) -> Summary {
+        let mut statistics = Statistics::new(UnixTime(0));
+        for number in 0..seconds * 1000 {
+            let mut exchange = exchange(arrival(number * MILLISECOND), 2 * MILLISECOND, Outcome::OK);
+            change(number, &mut exchange);
+            statistics.note(&exchange);
+        }
+        statistics.summary(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn a_quick_refusal_or_unknown_is_a_miss_at_every_percentile_that_it_reaches() {
+        for outcome in [Outcome::OVERLOADED, Outcome::UNKNOWN] {
+            let missing = |misses: u64| {
+                let summary = summarize(1, |number, exchange| {
+                    exchange.outcome = if number < misses { outcome } else { Outcome::OK };
+                });
+                let Figures { p50_ms, p99_ms, p999_ms, max_ms, .. } = summary.figures;
+                [p50_ms, p99_ms, p999_ms, max_ms]
+            };
+            assert_eq!(missing(0), [2.0; 4]);
+            assert_eq!(missing(1), [2.0, 2.0, 2.0, MISSED_MS]);
+            assert_eq!(missing(10), [2.0, 2.0, MISSED_MS, MISSED_MS]);
+            assert_eq!(missing(11), [2.0, MISSED_MS, MISSED_MS, MISSED_MS]);
+            assert_eq!(missing(501), [MISSED_MS; 4]);
+        }
+    }
+
+    #[test]
+    fn a_tool_that_falls_behind_lengthens_the_waits_and_lowers_the_rates() {
+        let summary = summarize(1, |number, exchange| {
+            exchange.sent = UnixTime(2 * number * MILLISECOND);
+            exchange.answered = exchange.sent;
+        });
+        assert!((499.0..505.0).contains(&summary.figures.p50_ms));
+        assert!((500.0..501.0).contains(&summary.figures.decided_per_s));
+        assert_eq!(summary.late_max_ms, 999.0);
+    }
+
+    #[test]
+    fn a_stall_shows_in_its_tick_its_second_and_its_window_though_not_overall() {
+        let summary = summarize(30, |number, exchange| {
+            if (15_000..15_200).contains(&number) {
+                exchange.answered = UnixTime(15_200 * MILLISECOND);
+            }
+        });
+        assert!(summary.figures.p99_ms < 2.1);
+        assert!((100.0..102.0).contains(&summary.worst_10s_p99_ms));
+        assert_eq!(summary.seconds.len(), 30);
+        assert_eq!((summary.seconds[14].max_ms, summary.seconds[15].max_ms), (2.0, 200.0));
+        assert_eq!((summary.ticks[151].decided_per_s, summary.ticks[151].answered_per_s), (1000.0, 0.0));
+    }
+
+    #[test]
+    fn settling_does_not_turn_an_unknown_into_a_success() {
+        let summary = summarize(1, |_, exchange| exchange.phase = Phase::Settling);
+        assert_eq!((summary.decided, summary.figures), (0, Figures::default()));
+    }
+}

@@ -1,0 +1,218 @@
+//! Generated traffic, uneven in every way. It is a pure function of its [`Shape`]: no clock, no threads.
+//!
+//! Each new request may have sequels: retries, or a reversal. They are planned when it is made, and each takes
+//! the place of a later new request, so that the mean rate is the one asked for.
+
+mod pace;
+mod popularity;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use wire::{AccountId, Kind, RequestId};
+
+use self::pace::Pace;
+pub use self::popularity::HOTTEST_ACCOUNTS;
+use self::popularity::Popularity;
+use crate::trace::Arrival;
+
+/// Which kinds of request are sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// Mostly authorizations, with reads, credits, retries, reversals and a few unknown accounts
+    #[default]
+    All,
+    /// Only authorizations, some of them retried and some declined
+    Authorize,
+}
+
+/// Everything that generated traffic depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// The same shape with the same seed gives the same traffic.
+    pub seed: u64,
+    /// The mean number of requests a second, over all gateways.
+    pub rate: f64,
+    /// How long it lasts.
+    pub duration: Duration,
+    /// Accounts 1 to this are taken to exist.
+    pub accounts: u32,
+    /// What a new account can spend: its opening balance less its limit. Amounts are scaled to it.
+    pub funds: u64,
+    /// How many gateways send it.
+    pub gateways: u32,
+    /// The share of requests that go to account 1, over and above the Zipf law.
+    pub hot_share: f64,
+    /// Which kinds of request are sent.
+    pub mix: Mix,
+}
+
+/// One account in this many spends so much at a time that it soon runs dry, however rich it was opened.
+const SPENDTHRIFT_EVERY: u64 = 31;
+/// The low bits of a generated ID count the arrivals that carry it.
+const SENDINGS_MASK: u128 = 0b11;
+
+/// How many arrivals of generated traffic carry this ID, unless the traffic ends first. It lets an audit
+/// forget an ID as soon as it has seen them all.
+pub(crate) fn sendings(id: RequestId) -> u8 {
+    (id.0 & SENDINGS_MASK) as u8
+}
+
+/// A planned arrival. The derived order is by time first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Sequel {
+    at_ns: u64,
+    id: RequestId,
+    account: AccountId,
+    amount: u64,
+    gateway: u32,
+    kind: u8,
+}
+
+/// The arrivals of a [`Shape`], sorted by time, which counts from 0 as in a trace.
+#[derive(Clone, Debug)]
+pub struct Traffic {
+    shape: Shape,
+    end_ns: u64,
+    random: Xoshiro256PlusPlus,
+    pace: Pace,
+    popularity: Popularity,
+    next_new_ns: u64,
+    sequels: BinaryHeap<Reverse<Sequel>>,
+    /// New requests still to be left out, for sequels that were sent in their place.
+    displaced: u64,
+}
+
+impl Traffic {
+    /// The shape needs a positive rate, an account and a gateway.
+    pub fn new(shape: Shape) -> Self {
+        assert!(shape.rate > 0.0 && shape.accounts > 0 && shape.gateways > 0, "no traffic has {shape:?}");
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(shape.seed);
+        let mut pace = Pace::new(shape.rate);
+        Self {
+            shape,
+            end_ns: u64::try_from(shape.duration.as_nanos()).unwrap_or(u64::MAX),
+            next_new_ns: pace.next(&mut random),
+            random,
+            pace,
+            popularity: Popularity::new(shape.accounts),
+            sequels: BinaryHeap::new(),
+            displaced: 0,
+        }
+    }
+
+    #[inline]
+    fn new_request(&mut self, at_ns: u64) -> Arrival {
+        const AUTHORIZE: Kind = Kind::AUTHORIZE;
+        const REVERSE: Kind = Kind::REVERSE;
+        let mut account = self.draw_account(at_ns);
+        // In thousandths: the first request, and its sequels.
+        let (kind, sequels): (Kind, &[Kind]) = match (self.random.random_range(0..1000_u32), self.shape.mix) {
+            (0..15, _) => (AUTHORIZE, &[AUTHORIZE]),
+            (15..18, _) => (AUTHORIZE, &[AUTHORIZE, AUTHORIZE]),
+            (_, Mix::Authorize) | (120.., _) => (AUTHORIZE, &[]),
+            (18..25, _) => (AUTHORIZE, &[REVERSE]),
+            (25..27, _) => (AUTHORIZE, &[REVERSE, REVERSE]),
+            (27..29, _) => (AUTHORIZE, &[REVERSE, AUTHORIZE]),
+            (29..31, _) => (REVERSE, &[AUTHORIZE]),
+            (31..32, _) => (Kind::CREDIT, &[Kind::CREDIT]),
+            (32..33, _) => (Kind::CREDIT, &[REVERSE]),
+            (33..68, _) => (Kind::CREDIT, &[]),
+            (68..118, _) => (Kind::READ, &[]),
+            (118..120, _) => {
+                account = AccountId(self.random.random::<u64>() | 1 << 63);
+                (AUTHORIZE, &[])
+            }
+        };
+        let unique = self.random.random::<u128>() & !SENDINGS_MASK | (1 + sequels.len() as u128);
+        let id = RequestId::new(at_ns / 1_000_000, unique);
+        let amount = self.draw_amount(account, kind);
+        let first = Arrival { at_ns, id, account, amount, gateway: self.draw_gateway(), kind };
+        for &kind in sequels {
+            self.plan_sequel(&first, kind);
+        }
+        without_ignored_amount(first)
+    }
+
+    #[inline]
+    fn draw_account(&mut self, at_ns: u64) -> AccountId {
+        if self.shape.hot_share > 0.0 && self.random.random::<f64>() < self.shape.hot_share {
+            return AccountId(1);
+        }
+        self.popularity.draw(at_ns, &mut self.random)
+    }
+
+    /// Most payments are small. Credits are rarer and larger, so a busy account that has run dry keeps
+    /// crossing its limit, where a wrong order shows.
+    #[inline]
+    fn draw_amount(&mut self, account: AccountId, kind: Kind) -> u64 {
+        let largest = if account.0 > HOTTEST_ACCOUNTS && account.0.is_multiple_of(SPENDTHRIFT_EVERY) {
+            self.shape.funds.min(i64::MAX as u64 / 16)
+        } else {
+            (self.shape.funds / 100).clamp(4, 20_000)
+        };
+        let amount = 1 + (largest as f64 * self.random.random::<f64>().powi(3)) as u64;
+        if kind == Kind::CREDIT { amount * 8 } else { amount }
+    }
+
+    /// Gateway 0 is nine times as busy as the last.
+    #[inline]
+    fn draw_gateway(&mut self) -> u32 {
+        let uniform = self.random.random::<f64>();
+        let skewed = uniform * (0.2 + 0.8 * uniform);
+        ((skewed * f64::from(self.shape.gateways)) as u32).min(self.shape.gateways - 1)
+    }
+
+    /// The delay's logarithm is uniform from 10 µs to 1 s, so about half race the first request.
+    fn plan_sequel(&mut self, first: &Arrival, kind: Kind) {
+        let at_ns = first.at_ns + 10_f64.powf(self.random.random_range(4.0..9.0)) as u64;
+        let gateway = if self.random.random() { first.gateway } else { self.draw_gateway() };
+        let Arrival { id, account, amount, .. } = *first;
+        self.sequels.push(Reverse(Sequel { at_ns, id, account, amount, gateway, kind: kind.0 }));
+    }
+
+    #[inline]
+    fn next_endlessly(&mut self) -> Arrival {
+        loop {
+            if let Some(&Reverse(Sequel { at_ns, id, account, amount, gateway, kind })) = self.sequels.peek()
+                && at_ns <= self.next_new_ns
+            {
+                self.sequels.pop();
+                self.displaced += 1;
+                return without_ignored_amount(Arrival {
+                    at_ns,
+                    id,
+                    account,
+                    amount,
+                    gateway,
+                    kind: Kind(kind),
+                });
+            }
+            let at_ns = std::mem::replace(&mut self.next_new_ns, self.pace.next(&mut self.random));
+            if self.displaced == 0 {
+                return self.new_request(at_ns);
+            }
+            self.displaced -= 1;
+        }
+    }
+}
+
+#[inline]
+fn without_ignored_amount(arrival: Arrival) -> Arrival {
+    let ignored = matches!(arrival.kind, Kind::READ | Kind::REVERSE);
+    Arrival { amount: if ignored { 0 } else { arrival.amount }, ..arrival }
+}
+
+impl Iterator for Traffic {
+    type Item = Arrival;
+
+    #[inline]
+    fn next(&mut self) -> Option<Arrival> {
+        Some(self.next_endlessly()).filter(|arrival| arrival.at_ns < self.end_ns)
+    }
+}

@@ -1,0 +1,60 @@
+//! When requests arrive: a Poisson process with bursts.
+
+use rand::Rng;
+
+/// Each cycle has one burst, and is slower around it by just enough to keep the mean rate.
+const CYCLE_NS: f64 = 250e6;
+const BURST_NS: std::ops::Range<f64> = 5e6..25e6;
+/// A burst's rate, over the mean.
+const BURST_HEIGHT: std::ops::Range<f64> = 1.5..2.0;
+
+/// A span of time with one rate.
+#[derive(Clone, Copy, Debug)]
+struct Stretch {
+    end_ns: f64,
+    mean_gap_ns: f64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    mean_gap_ns: f64,
+    now_ns: f64,
+    /// What is left of this cycle, the last stretch first.
+    stretches: Vec<Stretch>,
+}
+
+impl Pace {
+    pub fn new(per_second: f64) -> Self {
+        Self { mean_gap_ns: 1e9 / per_second, now_ns: 0.0, stretches: Vec::new() }
+    }
+
+    /// The time of the next arrival.
+    #[inline]
+    pub fn next(&mut self, random: &mut impl Rng) -> u64 {
+        loop {
+            let Some(stretch) = self.stretches.last() else {
+                self.begin_cycle(random);
+                continue;
+            };
+            let next_ns = self.now_ns - (1.0 - random.random::<f64>()).ln() * stretch.mean_gap_ns;
+            if next_ns < stretch.end_ns {
+                self.now_ns = next_ns;
+                return next_ns as u64;
+            }
+            // A Poisson process has no memory, so starting again at the boundary changes nothing.
+            self.now_ns = stretch.end_ns;
+            self.stretches.pop();
+        }
+    }
+
+    fn begin_cycle(&mut self, random: &mut impl Rng) {
+        let (length, height) = (random.random_range(BURST_NS), random.random_range(BURST_HEIGHT));
+        let begin = self.now_ns + random.random_range(0.0..CYCLE_NS - length);
+        let calm_gap_ns = self.mean_gap_ns * (CYCLE_NS - length) / (CYCLE_NS - length * height);
+        self.stretches.extend([
+            Stretch { end_ns: self.now_ns + CYCLE_NS, mean_gap_ns: calm_gap_ns },
+            Stretch { end_ns: begin + length, mean_gap_ns: self.mean_gap_ns / height },
+            Stretch { end_ns: begin, mean_gap_ns: calm_gap_ns },
+        ]);
+    }
+}
