@@ -1,0 +1,271 @@
+//! Balances and limits: the hot part of every account.
+//!
+//! Accounts lie in one array, in the order of their arrival, and never move. So a snapshot is a cursor that
+//! walks the array. An account ahead of the cursor that is about to change is written out early and stamped,
+//! and the cursor skips it. That costs some ten bytes, once, however hot the account is.
+
+use std::collections::VecDeque;
+use std::num::Wrapping;
+
+use wire::{AccountId, Malformed, Reader};
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::image::{Sum, part_buffer};
+use crate::index::{Index, KeyHash, Table, power_of_two_within};
+use crate::packed::{pack, unpack, unzigzag, zigzag};
+use crate::profiles::ProfileRow;
+use crate::region::{Region, prefetch};
+use crate::{Memory, OutOfMemory, Part, PartKey};
+
+/// What an account is charged of `account_memory`: its cache line and its share of the index.
+pub const ACCOUNT_BYTES: u64 = 80;
+/// How many commands, or loaded accounts, have their memory fetched together.
+pub const BATCH: usize = 32;
+const STEP_ACCOUNTS: usize = 2048;
+/// Widths, and three fields of up to eight bytes.
+const LONGEST_RECORD: usize = 2 + 3 * 8;
+
+/// One cache line.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
+#[repr(C, align(64))]
+pub struct Account {
+    number: u64,
+    pub balance: i64,
+    pub limit: i64,
+    /// The last snapshot that wrote it out early.
+    stamp: u32,
+    /// Its profile's row plus one, or zero.
+    profile: u32,
+    spare: [u64; 4],
+}
+
+impl Account {
+    pub fn new(number: AccountId, balance: i64, limit: i64) -> Self {
+        Self { number: number.0, balance, limit, ..Self::default() }
+    }
+
+    pub fn profile(&self) -> Option<ProfileRow> {
+        self.profile.checked_sub(1).map(ProfileRow)
+    }
+
+    #[inline]
+    fn digest(&self) -> Sum {
+        Wrapping(xxh3_64(
+            [self.number, self.balance as u64, self.limit as u64].map(u64::to_le_bytes).as_flattened(),
+        ))
+    }
+}
+
+/// An account's place in the array. It differs between copies.
+#[derive(Clone, Copy, Debug)]
+pub struct Row(usize);
+
+/// An account's number, with its hash.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AccountKey {
+    number: AccountId,
+    hash: KeyHash,
+}
+
+impl AccountKey {
+    #[inline]
+    pub fn new(number: AccountId) -> Self {
+        Self { number, hash: KeyHash::of(&number.0.to_le_bytes()) }
+    }
+}
+
+pub struct Accounts {
+    rows: Region<Account>,
+    index: Index,
+    table: Table,
+    segment_cells: usize,
+    scan: Scan,
+}
+
+impl Accounts {
+    pub fn new(budget: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let capacity = (budget / ACCOUNT_BYTES).min(u64::from(u32::MAX - 1)) as usize;
+        let segment_cells = power_of_two_within(capacity / 16, 64, 4096);
+        // Over twice what it needs, as address space is free.
+        let mut index = Index::new(capacity * 4 / segment_cells + 8, segment_cells, capacity, memory)?;
+        let table = index.new_table();
+        Ok(Self { rows: Region::new(capacity, memory)?, index, table, segment_cells, scan: Scan::default() })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
+    /// The first of two steps that bring an account into the cache.
+    #[inline]
+    pub fn prefetch_index(&self, key: AccountKey) {
+        self.index.prefetch(&self.table, key.hash);
+    }
+
+    /// The second step, for when the first has had time to finish. Returns where the account probably is.
+    #[inline]
+    pub fn prefetch_row(&self, key: AccountKey) -> Option<Row> {
+        let row = self.index.candidates(&self.table, key.hash).next()?;
+        prefetch(&self.rows[row]);
+        Some(Row(row))
+    }
+
+    #[inline]
+    pub fn find(&self, key: AccountKey, guess: Option<Row>) -> Option<Row> {
+        let is_right = |row: &Row| self.rows[row.0].number == key.number.0;
+        guess
+            .filter(is_right)
+            .or_else(|| self.index.candidates(&self.table, key.hash).map(Row).find(is_right))
+    }
+
+    #[inline]
+    pub fn get(&self, row: Row) -> &Account {
+        &self.rows[row.0]
+    }
+
+    #[inline]
+    pub fn set_balance(&mut self, row: Row, balance: i64) {
+        let account = &mut self.rows[row.0];
+        if self.scan.unvisited.contains(&row.0) && account.stamp != self.scan.stamp {
+            account.stamp = self.scan.stamp;
+            self.scan.write(account);
+        }
+        account.balance = balance;
+    }
+
+    /// A snapshot need not be told: profiles name their accounts, and not the other way round.
+    pub fn set_profile(&mut self, row: Row, profile: ProfileRow) {
+        self.rows[row.0].profile = profile.0 + 1;
+    }
+
+    /// Adds an account that does not exist yet. `None` if there is no room.
+    pub fn open(&mut self, key: AccountKey, account: Account) -> Option<Row> {
+        let growth = self.index.growth(&self.table, key.hash).filter(|growth| !growth.is_lopsided)?;
+        self.push(key, account, growth.segments)
+    }
+
+    fn push(&mut self, key: AccountKey, account: Account, segments: usize) -> Option<Row> {
+        let row = self.rows.len();
+        (row < self.rows.capacity() && segments <= self.index.free_segments()).then(|| {
+            self.index.insert(&mut self.table, key.hash, row);
+            self.rows.push(account);
+            Row(row)
+        })
+    }
+
+    /// A full pass.
+    pub fn sum(&self) -> Sum {
+        self.rows.iter().map(Account::digest).sum()
+    }
+
+    pub fn begin_snapshot(&mut self, part_bytes: usize) {
+        self.scan =
+            Scan { stamp: self.scan.stamp + 1, unvisited: 0..self.rows.len(), part_bytes, ..Scan::default() };
+    }
+
+    pub fn take_part(&mut self) -> Option<Part> {
+        self.scan.ready.pop_front()
+    }
+
+    /// Moves the cursor on. False if there was nothing left to do.
+    pub fn step_snapshot(&mut self) -> bool {
+        let scan = &mut self.scan;
+        if scan.unvisited.is_empty() {
+            return scan.finish_part();
+        }
+        for account in self.rows[scan.unvisited.clone()].iter().take(STEP_ACCOUNTS) {
+            scan.unvisited.start += 1;
+            if account.stamp != scan.stamp {
+                scan.write(account);
+            }
+            if !scan.ready.is_empty() {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Lists the finished snapshot's parts, and returns its digest.
+    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
+        parts.extend((0..self.scan.parts).map(PartKey::Accounts));
+        self.scan.sum
+    }
+
+    /// Has memory warmed for loading this many accounts.
+    pub fn expect(&mut self, accounts: usize) {
+        self.index.expect(accounts / (self.segment_cells * 6 / 10));
+        self.rows.expect(accounts);
+    }
+
+    /// Adds the accounts of a part, and returns their digest.
+    pub fn load(&mut self, bytes: &[u8]) -> Result<Sum, Malformed> {
+        let (mut reader, mut number, mut sum) = (Reader::new(bytes), AccountId(0), Sum::default());
+        let mut batch = Vec::with_capacity(BATCH);
+        while !reader.is_empty() {
+            while batch.len() < BATCH && !reader.is_empty() {
+                let [step, balance, limit] = unpack(reader.u16()?.into(), &mut reader)?.map(unzigzag);
+                number.0 = number.0.wrapping_add_signed(step);
+                let key = AccountKey::new(number);
+                self.prefetch_index(key);
+                batch.push((key, Account::new(number, balance, limit)));
+            }
+            for (key, account) in batch.drain(..) {
+                sum += account.digest();
+                let growth = self.index.growth(&self.table, key.hash);
+                let row = growth.and_then(|growth| self.push(key, account, growth.segments));
+                row.ok_or(Malformed("the checkpoint's accounts do not fit in account_memory"))?;
+            }
+        }
+        Ok(sum)
+    }
+}
+
+/// The accounts' side of the running snapshot, or of the last one.
+///
+/// A part is a run of records: `widths u16 | number less the previous record's | balance | limit`.
+#[derive(Default)]
+struct Scan {
+    stamp: u32,
+    unvisited: std::ops::Range<usize>,
+    part_bytes: usize,
+    filling: Vec<u8>,
+    previous_number: u64,
+    /// Polling empties this first. Without polling it is bounded by the accounts' image.
+    ready: VecDeque<Part>,
+    parts: u32,
+    sum: Sum,
+}
+
+impl Scan {
+    #[inline]
+    fn write(&mut self, account: &Account) {
+        if self.filling.is_empty() {
+            self.filling = part_buffer(self.part_bytes);
+        }
+        let start = self.filling.len();
+        self.filling.extend_from_slice(&[0; LONGEST_RECORD]);
+        let (head, fields) = self.filling[start..].split_at_mut(2);
+        let step = account.number.wrapping_sub(self.previous_number) as i64;
+        let (widths, length) = pack([step, account.balance, account.limit].map(zigzag), fields);
+        head.copy_from_slice(&(widths as u16).to_le_bytes());
+        self.filling.truncate(start + 2 + length);
+        self.previous_number = account.number;
+        self.sum += account.digest();
+        if self.filling.len() + LONGEST_RECORD > self.part_bytes {
+            self.finish_part();
+        }
+    }
+
+    /// False if there was nothing in it.
+    fn finish_part(&mut self) -> bool {
+        if self.filling.is_empty() {
+            return false;
+        }
+        self.ready
+            .push_back(Part { key: PartKey::Accounts(self.parts), bytes: std::mem::take(&mut self.filling) });
+        self.parts += 1;
+        self.previous_number = 0;
+        true
+    }
+}

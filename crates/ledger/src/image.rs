@@ -1,0 +1,98 @@
+//! What a snapshot gives out.
+
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Epoch, Point};
+
+/// One step of a snapshot.
+#[derive(Debug)]
+pub enum SnapshotStep {
+    /// Some work was done. Poll again.
+    Working,
+    /// Store this, and poll again.
+    Part(Part),
+    /// The snapshot is complete.
+    Done(Image),
+}
+
+/// One file's worth of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// How the image refers to it.
+    pub key: PartKey,
+    /// What to store.
+    pub bytes: Vec<u8>,
+}
+
+/// Names a part among those of one copy's images. Another copy may use the same key for other bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PartKey {
+    /// Balances and limits. Every snapshot writes them all.
+    Accounts(u32),
+    /// Profiles. Where two parts have an account's, the higher number is right.
+    Profiles(u32),
+    /// A page of remembered requests. It is written once, and again only if it was not yet full.
+    Remembered(u64),
+}
+
+/// A ledger at one slot: everything small, and the list of the parts that hold the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    /// The last entry that was applied.
+    pub applied: Point,
+    /// That entry's epoch.
+    pub applied_epoch: Epoch,
+    /// Covers the whole state. Copies at one slot have the same, however it is divided into parts.
+    pub digest: Digest,
+    /// In the order of loading. Each came from this snapshot, or else is listed by the previous image.
+    pub parts: Vec<PartKey>,
+    pub(crate) totals: Totals,
+}
+
+impl Image {
+    /// The image of a new ledger.
+    pub fn empty() -> Self {
+        let totals = Totals::default();
+        let digest = totals.digest(Sums::default());
+        Self { applied: Point::default(), applied_epoch: Epoch::default(), digest, parts: Vec::new(), totals }
+    }
+}
+
+/// The state that is not in any part, and the sizes that a loader should prepare for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub accounts: u64,
+    pub profiles: u64,
+    pub profile_size: u64,
+    pub horizon_millis: u64,
+    pub bytes_since_checkpoint: u64,
+}
+
+impl Totals {
+    pub fn digest(&self, sums: Sums) -> Digest {
+        let Self { accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint } = *self;
+        let totals = [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint];
+        let sums = [sums.accounts.0, sums.profiles.0, sums.pages.0];
+        Digest::default()
+            .then(totals.map(u64::to_le_bytes).as_flattened())
+            .then(sums.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+/// A sum of hashes: a digest that does not depend on order, and that an item can be taken out of.
+pub type Sum = std::num::Wrapping<u64>;
+
+/// The digests of the three kinds of parts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sums {
+    pub accounts: Sum,
+    pub profiles: Sum,
+    pub pages: Sum,
+}
+
+/// What one poll of a snapshot copies. Fresh memory for it may have to be faulted in, at 2 ns a byte.
+pub const STEP_BYTES: usize = 32 << 10;
+
+/// Room for a part, so that filling it never moves it.
+pub fn part_buffer(part_bytes: usize) -> Vec<u8> {
+    Vec::with_capacity(part_bytes.min(64 << 20))
+}

@@ -1,0 +1,225 @@
+//! The ledger as its users see it: entries go in, results and snapshots come out.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId};
+
+use crate::accounts::{AccountKey, BATCH};
+use crate::image::{Sums, Totals};
+use crate::remembered::{Framed, Remembered, RequestKey};
+use crate::rules::{Command, State};
+use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
+
+/// A snapshot takes about 12 bytes for an account. With twice that much log between two snapshots, accounts
+/// are a third of what is written.
+const INTERVAL_BYTES_PER_ACCOUNT: u64 = 24;
+const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
+
+/// How big a ledger is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// How many accounts are open.
+    pub accounts: u64,
+    /// How many of them have a profile.
+    pub profiles: u64,
+    /// How much of `account_memory` is taken.
+    pub account_bytes: u64,
+    /// How many requests are remembered.
+    pub remembered: u64,
+    /// How much of `id_memory` is taken.
+    pub id_bytes: u64,
+    /// IDs made before this Unix millisecond are too old.
+    pub horizon_millis: u64,
+}
+
+/// One shard's accounts and remembered requests.
+pub struct Ledger {
+    pub(crate) state: State,
+    applied: Point,
+    applied_epoch: Epoch,
+    checkpoint_every: u64,
+    bytes_since_checkpoint: u64,
+    checkpoint_is_due: bool,
+    /// The running snapshot's image, as yet without its parts and digest.
+    snapshot: Option<Image>,
+    /// Stored parts that the next snapshot must do without.
+    rotten: BTreeSet<PartKey>,
+    results: Vec<u8>,
+}
+
+impl Ledger {
+    /// An empty ledger. It reserves address space for its budgets, and takes memory only as it grows.
+    pub fn new(shard: ShardId, settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
+        Self::at(&Image::empty(), shard, settings, memory)
+    }
+
+    /// A ledger at the image's slot, with nothing in it yet.
+    pub(crate) fn at(
+        image: &Image,
+        shard: ShardId,
+        settings: &Settings,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
+        Ok(Self {
+            state: State::new(shard, settings, memory)?,
+            applied: image.applied,
+            applied_epoch: image.applied_epoch,
+            checkpoint_every: settings.checkpoint_every,
+            bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
+            checkpoint_is_due: false,
+            snapshot: None,
+            rotten: BTreeSet::new(),
+            results: Vec::new(),
+        })
+    }
+
+    /// Applies a committed entry, and calls `results` for each of its frames, in order, with the encoded
+    /// answers to the frame's commands.
+    pub fn apply(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) {
+        assert!(entry.point.slot > self.applied.slot, "entries are applied in order, and once");
+        for (lane, commands) in entry.frames() {
+            self.apply_frame(
+                Framed { slot: entry.point.slot, lane, index: 0 },
+                commands,
+                entry.time.millis(),
+            );
+            results(lane, &self.results);
+        }
+        (self.applied, self.applied_epoch) = (entry.point, entry.epoch);
+
+        let interval =
+            (self.state.accounts.count() * INTERVAL_BYTES_PER_ACCOUNT).max(SHORTEST_INTERVAL_BYTES);
+        let bytes = self.bytes_since_checkpoint + entry.body.len() as u64;
+        self.checkpoint_is_due = bytes >= interval.min(self.checkpoint_every);
+        self.bytes_since_checkpoint = if self.checkpoint_is_due { 0 } else { bytes };
+    }
+
+    /// Finding an account is two cache misses, one after the other. A batch takes each of them for all its
+    /// commands at once, and only then are the commands executed, in order.
+    fn apply_frame(&mut self, mut framed: Framed, commands: &[u8], now_millis: u64) {
+        let state = &mut self.state;
+        let mut requests = Requests::new(commands);
+        let mut batch = Vec::with_capacity(BATCH);
+        self.results.clear();
+        loop {
+            batch.clear();
+            for request in requests.by_ref().take(BATCH) {
+                let (account, key) =
+                    (AccountKey::new(request.account), RequestKey::new(request.account, request.id));
+                state.accounts.prefetch_index(account);
+                state.remembered.prefetch(&key);
+                batch.push(Command { request, account, key, likely_row: None });
+            }
+            for command in &mut batch {
+                command.likely_row = state.accounts.prefetch_row(command.account);
+            }
+            for command in &batch {
+                let position = state.position(framed);
+                state.execute(command, framed, now_millis).encode_result(position, &mut self.results);
+                framed.index += 1;
+            }
+            if batch.len() < BATCH {
+                return;
+            }
+        }
+    }
+
+    /// The last entry that was applied, or that the loaded checkpoint had.
+    pub fn applied(&self) -> Point {
+        self.applied
+    }
+
+    /// That entry's epoch.
+    pub fn applied_epoch(&self) -> Epoch {
+        self.applied_epoch
+    }
+
+    /// Whether the entry just applied ended a checkpoint interval. Every copy says so at the same slots.
+    pub fn checkpoint_is_due(&self) -> bool {
+        self.checkpoint_is_due
+    }
+
+    /// Starts a snapshot of the ledger as it is now, in parts of about `part_bytes`. None may be running.
+    pub fn begin_snapshot(&mut self, part_bytes: usize) {
+        assert!(self.snapshot.is_none(), "one snapshot runs at a time");
+        let State { accounts, profiles, remembered, .. } = &mut self.state;
+        for key in std::mem::take(&mut self.rotten) {
+            match key {
+                PartKey::Accounts(_) => {}
+                PartKey::Profiles(part) => profiles.give_up_part(part),
+                PartKey::Remembered(page) => remembered.ring.give_up_part(page),
+            }
+        }
+        accounts.begin_snapshot(part_bytes);
+        profiles.begin_snapshot(part_bytes);
+        remembered.ring.begin_snapshot();
+        let (applied, applied_epoch) = (self.applied, self.applied_epoch);
+        self.snapshot = Some(Image { applied, applied_epoch, totals: self.totals(), ..Image::empty() });
+    }
+
+    /// Does some tens of microseconds of the running snapshot's work.
+    pub fn poll_snapshot(&mut self) -> SnapshotStep {
+        let State { accounts, profiles, remembered: Remembered { ring, .. }, .. } = &mut self.state;
+        if let Some(part) = accounts.take_part().or_else(|| profiles.take_part()).or_else(|| ring.take_part())
+        {
+            return SnapshotStep::Part(part);
+        }
+        // Accounts go first, as they change the most.
+        if accounts.step_snapshot() || profiles.step_snapshot() || ring.step_snapshot() {
+            return SnapshotStep::Working;
+        }
+        let mut image = self.snapshot.take().expect("a snapshot is begun before it is polled");
+        image.digest = image.totals.digest(Sums {
+            accounts: accounts.finish_snapshot(&mut image.parts),
+            profiles: profiles.finish_snapshot(&mut image.parts),
+            pages: ring.finish_snapshot(&mut image.parts),
+        });
+        SnapshotStep::Done(image)
+    }
+
+    /// Says that a stored part has rotted. The next snapshot to begin will not rely on it.
+    pub fn rewrite_part(&mut self, key: PartKey) {
+        self.rotten.insert(key);
+    }
+
+    /// How big it is.
+    pub fn stats(&self) -> Stats {
+        let State { accounts, profiles, remembered, .. } = &self.state;
+        Stats {
+            accounts: accounts.count(),
+            profiles: profiles.count(),
+            account_bytes: self.state.account_bytes(),
+            remembered: remembered.count(),
+            id_bytes: remembered.used_bytes(),
+            horizon_millis: remembered.horizon_millis(),
+        }
+    }
+
+    /// The digest that a snapshot begun now would have. It takes a pass over the accounts and the memos.
+    pub fn state_digest(&self) -> Digest {
+        let State { accounts, profiles, remembered, .. } = &self.state;
+        self.totals().digest(Sums {
+            accounts: accounts.sum(),
+            profiles: profiles.sum(),
+            pages: remembered.ring.sum(),
+        })
+    }
+
+    pub(crate) fn totals(&self) -> Totals {
+        Totals {
+            accounts: self.state.accounts.count(),
+            profiles: self.state.profiles.count(),
+            profile_size: self.state.profiles.size() as u64,
+            horizon_millis: self.state.remembered.horizon_millis(),
+            bytes_since_checkpoint: self.bytes_since_checkpoint,
+        }
+    }
+}
+
+impl fmt::Debug for Ledger {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Ledger").field("applied", &self.applied).field("stats", &self.stats()).finish()
+    }
+}

@@ -1,0 +1,25 @@
+//! Accounts and remembered requests: one shard's pure state machine.
+//!
+//! A [`Ledger`] applies committed entries and answers each command. Every answer, the horizon and the use of
+//! each memory budget are functions of the log and the shared settings alone, so copies agree whether they
+//! applied the whole log or loaded a checkpoint on the way.
+//!
+//! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
+//! [`Image`] that lists them, from which a [`Loader`] builds the ledger again.
+
+mod accounts;
+mod image;
+mod index;
+mod ledger;
+mod loader;
+mod memory;
+mod packed;
+mod profiles;
+mod region;
+mod remembered;
+mod rules;
+
+pub use image::{Image, Part, PartKey, SnapshotStep};
+pub use ledger::{Ledger, Stats};
+pub use loader::{LoadError, Loader};
+pub use memory::{Memory, OutOfMemory, Warmer};

@@ -1,0 +1,96 @@
+//! Builds a ledger from an image and its parts, trusting neither.
+
+use wire::{AccountId, Digest, Malformed, Reader, Settings, ShardId};
+
+use crate::accounts::AccountKey;
+use crate::image::Sums;
+use crate::rules::State;
+use crate::{Image, Ledger, Memory, OutOfMemory, PartKey};
+
+/// Why a checkpoint could not be loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LoadError {
+    /// No other checkpoint would do better.
+    #[error(transparent)]
+    OutOfMemory(#[from] OutOfMemory),
+    /// The checkpoint is damaged. Copy another node's.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+/// A ledger that is being loaded. After an error it is of no further use.
+#[derive(Debug)]
+pub struct Loader {
+    ledger: Ledger,
+    awaited: std::vec::IntoIter<PartKey>,
+    digest: Digest,
+    sums: Sums,
+}
+
+impl Loader {
+    /// Starts to load `image`, and has all the memory that it needs warmed, in the order of its use.
+    pub fn new(
+        shard: ShardId,
+        settings: &Settings,
+        memory: &Memory,
+        image: &Image,
+    ) -> Result<Self, LoadError> {
+        let mut ledger = Ledger::at(image, shard, settings, memory)?;
+        let State { accounts, profiles, remembered, .. } = &mut ledger.state;
+        let pages = image.parts.iter().filter(|key| matches!(key, PartKey::Remembered(_))).count();
+        accounts.expect(image.totals.accounts as usize);
+        profiles.expect(image.totals.profiles as usize, image.totals.profile_size as usize)?;
+        remembered.expect(pages, image.totals.horizon_millis);
+        Ok(Self {
+            ledger,
+            awaited: image.parts.clone().into_iter(),
+            digest: image.digest,
+            sums: Sums::default(),
+        })
+    }
+
+    /// Takes the next part, in the order of [`Image::parts`].
+    pub fn add(&mut self, key: PartKey, bytes: &[u8]) -> Result<(), LoadError> {
+        if self.awaited.next() != Some(key) {
+            return Err(Malformed("a part is not the next one that the image lists").into());
+        }
+        let state = &mut self.ledger.state;
+        match key {
+            PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(bytes)?,
+            PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
+            PartKey::Remembered(page) => self.sums.pages += state.remembered.load(page, bytes)?,
+        }
+        Ok(())
+    }
+
+    /// Checks that what was loaded has the image's digest.
+    pub fn finish(self) -> Result<Ledger, LoadError> {
+        if self.awaited.len() > 0 {
+            return Err(Malformed("a part of the checkpoint is missing").into());
+        }
+        let sums = Sums { profiles: self.ledger.state.profiles.sum(), ..self.sums };
+        if self.ledger.totals().digest(sums) != self.digest {
+            return Err(Malformed("the checkpoint's parts do not have its digest").into());
+        }
+        Ok(self.ledger)
+    }
+}
+
+fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malformed> {
+    state.profiles.begin_loading_part(part)?;
+    let mut reader = Reader::new(bytes);
+    while !reader.is_empty() {
+        let (account, profile) = (AccountId(reader.u64()?), reader.bytes(state.profiles.size())?);
+        if let Ok(next) = reader.clone().u64() {
+            state.accounts.prefetch_index(AccountKey::new(AccountId(next)));
+        }
+        let row = state
+            .accounts
+            .find(AccountKey::new(account), None)
+            .ok_or(Malformed("a profile has no account"))?;
+        let written = state.write_profile(row, account, profile);
+        let written = written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;
+        state.profiles.move_into_last_part(written);
+    }
+    Ok(())
+}

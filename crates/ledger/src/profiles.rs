@@ -1,0 +1,275 @@
+//! Profiles: nine tenths of the state, and almost never changed.
+//!
+//! On disk they form a log. A snapshot writes only the profiles that have no *home*, that is no stored part
+//! with their present bytes, and keeps the older parts. Changing a profile takes its home away and leaves a
+//! dead record there. When the dead take too much room, the emptiest parts are given up, which makes their
+//! remaining profiles homeless too. A part that rotted on disk is given up in the same way.
+//!
+//! As with accounts, a cursor walks the rows, and a row ahead of it is written early if it is about to change.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::Wrapping;
+
+use wire::{AccountId, Malformed, Request};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::accounts::ACCOUNT_BYTES;
+use crate::image::{STEP_BYTES, Sum, part_buffer};
+use crate::region::Region;
+use crate::{Memory, OutOfMemory, Part, PartKey};
+
+/// What a profile is charged of `account_memory`, besides its own bytes.
+pub const LABEL_BYTES: u64 = size_of::<Label>() as u64;
+/// Dead records on disk may come to this share of the live ones.
+const DEAD_PERCENT: u64 = 15;
+/// Once there are more parts than this that are under half full, they are merged.
+const SMALL_PARTS: usize = 8;
+const STEP_ROWS: usize = 8192;
+/// Parts are numbered from 1.
+const NO_HOME: u32 = 0;
+
+/// A profile's place in the array. It differs between copies.
+#[derive(Clone, Copy, Debug)]
+pub struct ProfileRow(pub u32);
+
+#[derive(Clone, Copy, FromBytes, IntoBytes)]
+#[repr(C)]
+struct Label {
+    account: u64,
+    home: u32,
+    /// The last snapshot that had begun when it was changed.
+    stamp: u32,
+}
+
+/// How many records a stored part has, and how many of them are still right.
+#[derive(Clone, Copy, Default)]
+struct Home {
+    records: u64,
+    live: u64,
+}
+
+pub struct Profiles {
+    /// Zero until the first profile is written.
+    size: usize,
+    labels: Region<Label>,
+    bytes: Region<u8>,
+    homes: BTreeMap<u32, Home>,
+    last_part: u32,
+    sum: Sum,
+    scan: Scan,
+}
+
+/// The profiles' side of the running snapshot, or of the last one.
+///
+/// A part is a run of records: `account u64 | profile`.
+#[derive(Default)]
+struct Scan {
+    stamp: u32,
+    unvisited: std::ops::Range<usize>,
+    part_bytes: usize,
+    filling: Vec<u8>,
+    /// Polling empties this first. Without polling it is bounded by the profiles that changed.
+    ready: VecDeque<Part>,
+    sum: Sum,
+}
+
+fn digest(account: u64, profile: &[u8]) -> Sum {
+    Wrapping(xxh3_64_with_seed(profile, account))
+}
+
+impl Profiles {
+    pub fn new(budget: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+        Ok(Self {
+            size: 0,
+            labels: Region::new((budget / ACCOUNT_BYTES) as usize, memory)?,
+            bytes: Region::new(budget as usize, memory)?,
+            homes: BTreeMap::new(),
+            last_part: NO_HOME,
+            sum: Sum::default(),
+            scan: Scan::default(),
+        })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.labels.len() as u64
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn charged_bytes(&self) -> u64 {
+        self.count() * (LABEL_BYTES + self.size as u64)
+    }
+
+    /// Whether `profile` has the right size, or is the first.
+    pub fn accepts(&self, profile: &[u8]) -> bool {
+        self.size == 0 || self.size == profile.len()
+    }
+
+    /// An account that has no profile reads zeros.
+    pub fn read(&self, row: Option<ProfileRow>) -> &[u8] {
+        static ZEROS: [u8; Request::MAX_PROFILE_BYTES] = [0; _];
+        row.map_or(&ZEROS[..self.size], |row| &self.bytes[self.span(row.0 as usize)])
+    }
+
+    /// Replaces the profile in `row`, or adds one, and returns where it is.
+    pub fn write(&mut self, row: Option<ProfileRow>, account: AccountId, profile: &[u8]) -> ProfileRow {
+        self.size = profile.len();
+        let label = Label { account: account.0, home: NO_HOME, stamp: self.scan.stamp };
+        let row = row.map_or(self.labels.len(), |row| row.0 as usize);
+        let span = self.span(row);
+        if row == self.labels.len() {
+            self.labels.push(label);
+            self.bytes.grow_to(span.end);
+        } else {
+            if self.scan.unvisited.contains(&row) && self.is_owed(self.labels[row]) {
+                self.write_to_part(row);
+            }
+            let old = std::mem::replace(&mut self.labels[row], label);
+            self.homes.entry(old.home).and_modify(|home| home.live -= 1);
+            self.sum -= digest(account.0, &self.bytes[span.clone()]);
+        }
+        self.bytes[span].copy_from_slice(profile);
+        self.sum += digest(account.0, profile);
+        ProfileRow(row as u32)
+    }
+
+    fn span(&self, row: usize) -> std::ops::Range<usize> {
+        row * self.size..(row + 1) * self.size
+    }
+
+    fn record_bytes(&self) -> usize {
+        size_of::<u64>() + self.size
+    }
+
+    /// The running digest.
+    pub fn sum(&self) -> Sum {
+        self.sum
+    }
+
+    /// Makes the snapshot that is about to begin do without a stored part.
+    pub fn give_up_part(&mut self, part: u32) {
+        self.homes.remove(&part);
+    }
+
+    pub fn begin_snapshot(&mut self, part_bytes: usize) {
+        self.give_up_wasteful_parts((part_bytes / self.record_bytes()) as u64);
+        let all_have_homes = self.homes.values().map(|home| home.live).sum::<u64>() == self.count();
+        let unvisited = if all_have_homes { 0..0 } else { 0..self.labels.len() };
+        self.scan =
+            Scan { stamp: self.scan.stamp + 1, unvisited, part_bytes, sum: self.sum, ..Scan::default() };
+    }
+
+    fn give_up_wasteful_parts(&mut self, full_records: u64) {
+        let is_small = |home: &Home| home.records < full_records / 2;
+        let merge = self.homes.values().filter(|home| is_small(home)).count() > SMALL_PARTS;
+        self.homes.retain(|_, home| home.live > 0 && !(merge && is_small(home)));
+
+        let allowed = self.count() * DEAD_PERCENT / 100;
+        let mut dead: u64 = self.homes.values().map(|home| home.records - home.live).sum();
+        if dead <= allowed {
+            return;
+        }
+        let mut emptiest_last: Vec<(u32, Home)> =
+            self.homes.iter().map(|(&part, &home)| (part, home)).collect();
+        emptiest_last.sort_by_cached_key(|(_, home)| (home.records - home.live) * 1024 / home.records);
+        while dead > allowed
+            && let Some((part, home)) = emptiest_last.pop()
+        {
+            dead -= home.records - home.live;
+            self.homes.remove(&part);
+        }
+    }
+
+    pub fn take_part(&mut self) -> Option<Part> {
+        self.scan.ready.pop_front()
+    }
+
+    /// Moves the cursor on. False if there was nothing left to do.
+    pub fn step_snapshot(&mut self) -> bool {
+        if self.scan.unvisited.is_empty() {
+            return self.finish_part();
+        }
+        let enough = self.scan.filling.len() + STEP_BYTES;
+        // Neighbours mostly share a home, so remembering the last one saves the look-up.
+        let mut standing_home = None;
+        for row in self.scan.unvisited.clone().take(STEP_ROWS) {
+            self.scan.unvisited.start += 1;
+            let label = self.labels[row];
+            if standing_home == Some(label.home) {
+                continue;
+            }
+            if self.is_owed(label) {
+                self.write_to_part(row);
+            } else if label.home != NO_HOME {
+                standing_home = Some(label.home);
+            }
+            if self.scan.filling.len() >= enough || !self.scan.ready.is_empty() {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Whether the snapshot still has to write a profile that is ahead of the cursor.
+    fn is_owed(&self, label: Label) -> bool {
+        label.stamp != self.scan.stamp && !self.homes.contains_key(&label.home)
+    }
+
+    fn write_to_part(&mut self, row: usize) {
+        if self.scan.filling.is_empty() {
+            self.scan.filling = part_buffer(self.scan.part_bytes);
+            self.last_part += 1;
+        }
+        self.scan.filling.extend_from_slice(&self.labels[row].account.to_le_bytes());
+        self.scan.filling.extend_from_slice(&self.bytes[row * self.size..][..self.size]);
+        self.move_into_last_part(ProfileRow(row as u32));
+        if self.scan.filling.len() + self.record_bytes() > self.scan.part_bytes {
+            self.finish_part();
+        }
+    }
+
+    /// Makes the part that is being written, or loaded, the home of a homeless profile.
+    pub fn move_into_last_part(&mut self, row: ProfileRow) {
+        self.labels[row.0 as usize].home = self.last_part;
+        let home = self.homes.entry(self.last_part).or_default();
+        home.records += 1;
+        home.live += 1;
+    }
+
+    /// False if there was nothing in it.
+    fn finish_part(&mut self) -> bool {
+        let bytes = std::mem::take(&mut self.scan.filling);
+        let has_records = !bytes.is_empty();
+        self.scan.ready.extend(has_records.then_some(Part { key: PartKey::Profiles(self.last_part), bytes }));
+        has_records
+    }
+
+    /// Lists the finished snapshot's parts, old and new, and returns its digest.
+    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
+        parts.extend(self.homes.keys().copied().map(PartKey::Profiles));
+        self.scan.sum
+    }
+
+    /// Prepares to load this many profiles of this size.
+    pub fn expect(&mut self, profiles: usize, size: usize) -> Result<(), Malformed> {
+        if size > Request::MAX_PROFILE_BYTES || (size == 0) != (profiles == 0) {
+            return Err(Malformed("the checkpoint's profiles have an impossible size"));
+        }
+        self.size = size;
+        self.labels.expect(profiles);
+        self.bytes.expect(profiles.saturating_mul(size));
+        Ok(())
+    }
+
+    /// Says which part is loaded next.
+    pub fn begin_loading_part(&mut self, part: u32) -> Result<(), Malformed> {
+        if self.size == 0 || part <= self.last_part {
+            return Err(Malformed("a part of profiles is out of place"));
+        }
+        self.last_part = part;
+        Ok(())
+    }
+}

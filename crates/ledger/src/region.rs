@@ -1,0 +1,146 @@
+//! Arrays that grow in place, and the only unsafe code of the ledger.
+//!
+//! A `Vec` that doubles would stop the shard for seconds. A region reserves address space for its whole
+//! budget at the start, which costs nothing, and takes real memory only as it grows.
+
+#![allow(unsafe_code)]
+
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use memmap2::{MmapOptions, MmapRaw};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::{Memory, OutOfMemory};
+
+const HUGE_PAGE: usize = 2 << 20;
+/// A region is warmed ahead by half its size, within these limits, so that a small ledger stays small.
+const LEAST_LEAD: usize = 2 * HUGE_PAGE;
+const MOST_LEAD: usize = 32 * HUGE_PAGE;
+
+/// Reserved address space. A warmer shares it with the region, so that it outlives a touch.
+pub struct Mapping(MmapRaw);
+
+impl Mapping {
+    /// Makes the huge page at `offset` real without changing it, even while its region writes there.
+    ///
+    /// Asking the kernel to populate it would hold the lock on the whole address space meanwhile, and every
+    /// thread that allocates would wait. A plain fault locks only this mapping.
+    #[cfg(target_arch = "x86_64")]
+    pub fn touch(&self, offset: usize) {
+        for page in (offset..self.0.len().min(offset + HUGE_PAGE)).step_by(4096) {
+            let byte = self.0.as_mut_ptr().wrapping_add(page);
+            // SAFETY: the byte is inside the mapping. The instruction is atomic and leaves it as it was, so
+            // no other thread's read or write can tell that it ran.
+            unsafe { std::arch::asm!("lock or byte ptr [{}], 0", in(reg) byte, options(nostack)) };
+        }
+    }
+
+    /// Makes the huge page at `offset` real without changing it, even while its region writes there.
+    #[cfg(not(target_arch = "x86_64"))]
+    pub fn touch(&self, offset: usize) {
+        // If the kernel cannot, the region takes the fault itself.
+        #[cfg(target_os = "linux")]
+        let _ =
+            self.0.advise_range(memmap2::Advice::PopulateWrite, offset, HUGE_PAGE.min(self.0.len() - offset));
+    }
+}
+
+/// An array that only grows, up to a fixed capacity. New items are all zeros.
+pub struct Region<T> {
+    mapping: Arc<Mapping>,
+    memory: Memory,
+    capacity: usize,
+    length: usize,
+    /// The warmer has been asked for every byte before this.
+    asked: usize,
+    items: PhantomData<T>,
+}
+
+impl<T: FromBytes + IntoBytes> Region<T> {
+    pub fn new(capacity: usize, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let bytes = capacity.saturating_mul(size_of::<T>()).max(1);
+        let refused = OutOfMemory { bytes: bytes as u64 };
+        // The kernel aligns a mapping for huge pages only if it is a whole number of them.
+        let unit = if memory.is_warmed() && bytes > HUGE_PAGE { HUGE_PAGE } else { 1 };
+        let bytes = bytes.checked_next_multiple_of(unit).ok_or(refused)?;
+        let raw = MmapRaw::from(MmapOptions::new().len(bytes).no_reserve_swap().map_anon().or(Err(refused))?);
+        #[cfg(target_os = "linux")]
+        if memory.is_warmed() {
+            // A kernel without huge pages refuses, and is only slower.
+            let _ = raw.advise(memmap2::Advice::HugePage);
+        }
+        let mapping = Arc::new(Mapping(raw));
+        let mut region =
+            Self { mapping, memory: memory.clone(), capacity, length: 0, asked: 0, items: PhantomData };
+        region.expect(0);
+        Ok(region)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Has memory warmed for `length` items and some more.
+    #[inline]
+    pub fn expect(&mut self, length: usize) {
+        let bytes = length.min(self.capacity) * size_of::<T>();
+        let wanted = self.mapping.0.len().min(bytes + (bytes / 2).clamp(LEAST_LEAD, MOST_LEAD));
+        while self.asked < wanted && self.memory.ask_to_warm(&self.mapping, self.asked) {
+            self.asked += HUGE_PAGE;
+        }
+    }
+
+    /// Makes it at least `length` items long.
+    #[inline]
+    pub fn grow_to(&mut self, length: usize) {
+        assert!(length <= self.capacity, "the budget is checked before a region grows");
+        self.length = self.length.max(length);
+        if self.memory.is_warmed() {
+            self.expect(length);
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, item: T) {
+        let place = self.length;
+        self.grow_to(place + 1);
+        self[place] = item;
+    }
+}
+
+impl<T: FromBytes + IntoBytes> Deref for Region<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: the mapping is page-aligned and has room for `capacity` items, and any bytes are a valid
+        // `T`. Only this region makes references into it.
+        unsafe { std::slice::from_raw_parts(self.mapping.0.as_ptr().cast(), self.length) }
+    }
+}
+
+impl<T: FromBytes + IntoBytes> DerefMut for Region<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as for `deref`, and `&mut self` rules out any other reference.
+        unsafe { std::slice::from_raw_parts_mut(self.mapping.0.as_mut_ptr().cast(), self.length) }
+    }
+}
+
+/// Starts to bring `item` into the cache.
+#[inline]
+pub fn prefetch<T>(item: &T) {
+    let address = std::ptr::from_ref(item).cast::<i8>();
+    // SAFETY: a prefetch has no effect that a program can see, and every x86-64 has the instruction.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
+    }
+    // SAFETY: a prefetch has no effect that a program can see.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}

@@ -1,0 +1,179 @@
+//! Finds memos: one hash table for each stretch of ID time.
+//!
+//! Almost every request has an ID made just now, so the one or two tables in use stay in the cache, and the
+//! horizon frees a whole table at a time.
+
+use std::collections::BTreeMap;
+
+use wire::{AccountId, RequestId};
+
+use crate::index::{Growth, Index, KeyHash, Table, power_of_two_within};
+use crate::{Memory, OutOfMemory};
+
+/// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
+/// bookkeeping, since at a low rate each bucket has just one segment.
+const SEGMENT_OVERHEAD: usize = 160;
+const RECENT: usize = 256;
+
+/// The name of a request, with its hash. An original and its reversal have the same.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestKey {
+    pub account: AccountId,
+    pub id: RequestId,
+    hash: KeyHash,
+}
+
+impl RequestKey {
+    #[inline]
+    pub fn new(account: AccountId, id: RequestId) -> Self {
+        let words = [account.0, id.0 as u64, (id.0 >> 64) as u64];
+        Self { account, id, hash: KeyHash::of(words.map(u64::to_le_bytes).as_flattened()) }
+    }
+}
+
+/// A time in milliseconds, less its last bits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Bucket(u64);
+
+pub struct Buckets {
+    index: Index,
+    segment_bytes: usize,
+    width_bits: u32,
+    tables: Vec<Table>,
+    vacant: Vec<usize>,
+    /// Each bucket's place in `tables`.
+    places: BTreeMap<Bucket, usize>,
+    /// The same for the buckets that were last written to, without a walk through the tree.
+    recent: [Option<(Bucket, usize)>; RECENT],
+    count: u64,
+}
+
+impl Buckets {
+    pub fn new(
+        budget: usize,
+        offset_limit: usize,
+        window_millis: usize,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
+        let segment_cells = power_of_two_within(budget / 2048, 16, 512);
+        let segment_bytes = segment_cells * size_of::<u64>() + SEGMENT_OVERHEAD;
+        let segments = (budget / segment_bytes).max(8);
+        // Narrow buckets stay in the cache and follow the horizon closely, but each takes a segment at least.
+        let buckets_in_window = (segments / 4).clamp(4, 4096);
+        Ok(Self {
+            index: Index::new(segments, segment_cells, offset_limit, memory)?,
+            segment_bytes,
+            width_bits: (window_millis / buckets_in_window).clamp(1, 1 << 32).ilog2(),
+            tables: Vec::new(),
+            vacant: Vec::new(),
+            places: BTreeMap::new(),
+            recent: [None; RECENT],
+            count: 0,
+        })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        (self.index.used_segments() * self.segment_bytes) as u64
+    }
+
+    /// Has about this much memory warmed.
+    pub fn expect(&mut self, bytes: usize) {
+        self.index.expect(bytes / self.segment_bytes);
+    }
+
+    /// The first millisecond of the bucket after that of `millis`.
+    pub fn end_of(&self, millis: u64) -> u64 {
+        (self.bucket_of(millis).0 + 1) << self.width_bits
+    }
+
+    /// A millisecond of the oldest bucket.
+    pub fn oldest(&self) -> Option<u64> {
+        self.places.first_key_value().map(|(bucket, _)| bucket.0 << self.width_bits)
+    }
+
+    #[inline]
+    fn bucket_of(&self, millis: u64) -> Bucket {
+        Bucket(millis >> self.width_bits)
+    }
+
+    #[inline]
+    fn recent_place(&self, bucket: Bucket) -> Option<usize> {
+        self.recent[bucket.0 as usize % RECENT]
+            .filter(|&(recent, _)| recent == bucket)
+            .map(|(_, place)| place)
+    }
+
+    #[inline]
+    fn table_of(&self, key: &RequestKey) -> Option<&Table> {
+        let bucket = self.bucket_of(key.id.millis());
+        let place = self.recent_place(bucket).or_else(|| self.places.get(&bucket).copied())?;
+        Some(&self.tables[place])
+    }
+
+    #[inline]
+    pub fn prefetch(&self, key: &RequestKey) {
+        if let Some(place) = self.recent_place(self.bucket_of(key.id.millis())) {
+            self.index.prefetch(&self.tables[place], key.hash);
+        }
+    }
+
+    /// Shows `visit` the offset of every memo that may have this key.
+    #[inline]
+    pub fn visit_candidates(&self, key: &RequestKey, visit: impl FnMut(usize)) {
+        if let Some(table) = self.table_of(key) {
+            self.index.candidates(table, key.hash).for_each(visit);
+        }
+    }
+
+    /// As [`Index::growth`].
+    #[inline]
+    pub fn growth(&self, key: &RequestKey) -> Option<Growth> {
+        match self.table_of(key) {
+            Some(table) => self.index.growth(table, key.hash),
+            None => Some(Growth { segments: 1, is_lopsided: false }),
+        }
+    }
+
+    #[inline]
+    pub fn has_room_for(&self, growth: Growth) -> bool {
+        growth.segments <= self.index.free_segments()
+    }
+
+    /// There must be room for the key's [`Self::growth`].
+    #[inline]
+    pub fn insert(&mut self, key: &RequestKey, offset: usize) {
+        let bucket = self.bucket_of(key.id.millis());
+        let place = self.recent_place(bucket).unwrap_or_else(|| self.make_recent(bucket));
+        self.index.insert(&mut self.tables[place], key.hash, offset);
+        self.count += 1;
+    }
+
+    #[cold]
+    fn make_recent(&mut self, bucket: Bucket) -> usize {
+        let place = *self.places.entry(bucket).or_insert_with(|| {
+            let place = self.vacant.pop().unwrap_or(self.tables.len());
+            self.tables.resize_with(self.tables.len().max(place + 1), Table::default);
+            self.tables[place] = self.index.new_table();
+            place
+        });
+        self.recent[bucket.0 as usize % RECENT] = Some((bucket, place));
+        place
+    }
+
+    /// Drops every bucket that ends by `millis`.
+    pub fn forget_before(&mut self, millis: u64) {
+        let first_kept = self.bucket_of(millis);
+        while let Some(oldest) = self.places.first_entry().filter(|oldest| *oldest.key() < first_kept) {
+            let (bucket, place) = oldest.remove_entry();
+            self.recent[bucket.0 as usize % RECENT].take_if(|(recent, _)| *recent == bucket);
+            let table = std::mem::take(&mut self.tables[place]);
+            self.count -= table.values();
+            self.index.recycle(table);
+            self.vacant.push(place);
+        }
+    }
+}
