@@ -1,0 +1,46 @@
+//! What a door is told when it opens.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use wire::{ClusterId, Grid, NodeId};
+
+/// Whose door it is, and how large.
+#[derive(Clone, Copy, Debug)]
+pub struct DoorConfig {
+    /// Gateways of any other cluster are turned away.
+    pub cluster: ClusterId,
+    /// Gives the node its name.
+    pub grid: Grid,
+    /// The node.
+    pub me: NodeId,
+    /// How many threads share the connections, from 1 to 256.
+    pub threads: usize,
+    /// The most requests that may wait for their answers, over all connections.
+    pub room: usize,
+    /// The length of a slot.
+    pub slot: Duration,
+}
+
+/// What gateways may cost the node.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most connections at one time.
+    pub connections: usize,
+    /// How long a new connection has to say hello.
+    pub hello: Duration,
+    /// How long a connection may go without reading any of the answers that wait for it.
+    pub reading: Duration,
+}
+
+impl Default for Limits {
+    /// Leaves a quarter of the process's descriptors alone: a node that cannot open its own files stops.
+    fn default() -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self {
+            connections: (descriptors / 4 * 3).min(16_384) as usize,
+            hello: Duration::from_secs(5),
+            reading: Duration::from_secs(10),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! One of the door's threads, and the connections that it keeps.
+//!
+//! It works in rounds: take the core's answers, read each socket once, hand the requests to the core, write
+//! each socket once. One read for each means that a flood cannot keep the others waiting. When busy it starts
+//! only a few rounds in a slot and rests between them, so that neither a packet nor the core has to wake it.
+//!
+//! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the
+//! node is alive, and the gateways of a frozen node must go elsewhere.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
+use std::time::Duration;
+use std::{mem, thread};
+
+use crossbeam_channel::Receiver;
+use mio::{Events, Poll, Token, Waker};
+use wire::Moment;
+use wire::gateway::MAX_MESSAGE_BYTES;
+
+use crate::connection::Connection;
+use crate::handoff::{Giver, Taker};
+use crate::lane::Lane;
+use crate::seats::{End, Seats};
+use crate::stream::Stream;
+use crate::turns::Phase;
+
+const BELL: Token = Token(usize::MAX);
+const ROUNDS_IN_A_SLOT: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_micros(500);
+/// How often a keeper that has something for a frozen core, or to say for it, looks whether it is back.
+const WATCH_CORE_EVERY: Duration = Duration::from_millis(1);
+/// How often connections are checked against their time limits.
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+
+/// Wakes a keeper, at the cost of a system call only if it is asleep.
+#[derive(Debug)]
+pub struct Bell {
+    waker: Waker,
+    is_asleep: AtomicBool,
+}
+
+impl Bell {
+    /// Call it after leaving the news where the keeper will look.
+    pub fn ring(&self) {
+        fence(SeqCst);
+        if self.is_asleep.swap(false, SeqCst) {
+            self.waker.wake().expect("an event counter that is still open can be written");
+        }
+    }
+}
+
+/// A keeper's ends of its queues.
+pub struct Queues {
+    pub arrivals: Receiver<(Stream, Phase)>,
+    pub requests: Giver,
+    pub answers: Taker,
+    pub wake_core: Arc<dyn Fn() + Send + Sync>,
+}
+
+pub struct Keeper {
+    number: u8,
+    lane: Arc<Lane>,
+    queues: Queues,
+    poll: Poll,
+    bell: Arc<Bell>,
+    seats: Seats,
+    was_serving: bool,
+    next_sweep: Moment,
+    buffer: Vec<u8>,
+}
+
+impl Keeper {
+    pub fn new(number: u8, lane: Arc<Lane>, queues: Queues) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let bell = Bell { waker: Waker::new(poll.registry(), BELL)?, is_asleep: AtomicBool::new(false) };
+        Ok(Self {
+            number,
+            seats: Seats::new(Arc::clone(&lane)),
+            lane,
+            queues,
+            poll,
+            bell: Arc::new(bell),
+            was_serving: false,
+            next_sweep: Moment::default(),
+            buffer: vec![0; MAX_MESSAGE_BYTES],
+        })
+    }
+
+    pub fn bell(&self) -> Arc<Bell> {
+        Arc::clone(&self.bell)
+    }
+
+    pub fn run(mut self) {
+        let rhythm = (self.lane.config.slot / ROUNDS_IN_A_SLOT).min(LONGEST_REST);
+        let mut events = Events::with_capacity(4_096);
+        let mut has_more_to_read = false;
+        while !self.lane.is_closed() {
+            let idle_since = self.lane.now();
+            self.wait(&mut events, has_more_to_read);
+            let start = self.lane.now();
+            has_more_to_read = self.round(start, &events);
+            let is_busy = start - idle_since < rhythm;
+            if is_busy && !has_more_to_read {
+                thread::sleep(start + rhythm - self.lane.now());
+            }
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events, has_more_to_read: bool) {
+        // Whoever leaves news after this look at the queues finds the flag set, and wakes the poll.
+        self.bell.is_asleep.store(true, SeqCst);
+        fence(SeqCst);
+        let has_news = !self.queues.answers.is_empty()
+            || !self.queues.arrivals.is_empty()
+            || self.lane.is_serving() != self.was_serving
+            || self.lane.is_closed();
+        let timeout = if has_news || has_more_to_read {
+            Duration::ZERO
+        } else if !self.seats.any_is_stirred() && self.queues.requests.is_empty() {
+            SWEEP_EVERY
+        } else {
+            WATCH_CORE_EVERY
+        };
+        if let Err(error) = self.poll.poll(events, Some(timeout)) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "an open poll can be read");
+        }
+        self.bell.is_asleep.store(false, SeqCst);
+    }
+
+    /// Returns whether a socket has more to read.
+    fn round(&mut self, now: Moment, events: &Events) -> bool {
+        for event in events.iter().filter(|event| event.token() != BELL) {
+            if let Some((stream, _)) = self.seats.stir(event.token().0) {
+                stream.handle_event(event);
+            }
+        }
+        self.seat_arrivals(now);
+        self.take_answers();
+        let serving = self.lane.is_serving();
+        if mem::replace(&mut self.was_serving, serving) != serving {
+            self.seats.stir_all();
+        }
+        self.read_requests();
+        if self.queues.requests.flush() && self.queues.requests.is_filling_up() {
+            (self.queues.wake_core)();
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.seats.sweep(|connection| connection.check_time(now, &self.lane));
+        }
+        self.lane.core_is_alive(now) && self.write_answers(now)
+    }
+
+    fn seat_arrivals(&mut self, now: Moment) {
+        for (mut stream, phase) in self.queues.arrivals.try_iter().take(self.queues.arrivals.len()) {
+            self.seats.add(|seat| {
+                stream.register(self.poll.registry(), Token(seat)).ok()?;
+                Some((stream, Connection::new(self.number, seat, phase, now)))
+            });
+        }
+    }
+
+    fn take_answers(&mut self) {
+        self.queues.answers.take(|mut handed| {
+            let mut count = 0;
+            while let Some((ticket, answer)) = handed.next_item() {
+                self.seats.deliver(ticket.into(), &answer);
+                count += 1;
+            }
+            self.lane.room.give_back(count);
+        });
+    }
+
+    fn read_requests(&mut self) {
+        self.seats.visit_stirred(|stream, connection| {
+            if stream.is_readable() && connection.takes_input() {
+                let bytes = stream.read(&mut self.buffer).map_err(|_| End::Broken)?;
+                connection
+                    .handle_bytes(bytes, &self.lane, &mut self.queues.requests)
+                    .map_err(End::TurnedAway)?;
+            }
+            Ok(true)
+        });
+    }
+
+    /// Returns whether a socket has more to read.
+    fn write_answers(&mut self, now: Moment) -> bool {
+        let mut writes = 0;
+        self.seats.visit_stirred(|stream, connection| {
+            if stream.is_writable() {
+                let output = connection.output(now, &self.lane);
+                if !output.is_empty() {
+                    let written = stream.write(output).map_err(|_| End::Broken)?;
+                    connection.handle_written(now, written);
+                    writes += 1;
+                }
+            }
+            Ok(stream.is_readable() && connection.takes_input())
+        });
+        self.lane.counters.writes.add(writes);
+        self.seats.any_is_stirred()
+    }
+}

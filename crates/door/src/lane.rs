@@ -1,0 +1,146 @@
+//! What the core and the door's threads all know about the lane.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use wire::Moment;
+
+use crate::room::Room;
+use crate::turns::Traffic;
+use crate::{DoorConfig, Limits};
+
+/// A core that has not flushed for this long, or for two slots if that is longer, counts as frozen.
+const HEARTBEAT: Duration = Duration::from_millis(20);
+
+/// How a door is doing. Counts run from when it opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoorStats {
+    /// Connections open now.
+    pub connections: u64,
+    /// Requests that wait for their answers now.
+    pub in_flight: u64,
+    /// The time between a gateway's turns now. Zero if gateways send at once.
+    pub period_micros: u64,
+    /// Batches of requests received.
+    pub messages: u64,
+    /// Requests received, the refused included.
+    pub requests: u64,
+    /// Writes to sockets.
+    pub writes: u64,
+    /// Requests refused for lack of room.
+    pub overloaded: u64,
+    /// Requests refused because the node was not serving.
+    pub unavailable: u64,
+    /// Connections that the door closed for a fault of theirs, or because there were too many.
+    pub turned_away: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Relaxed);
+    }
+
+    pub fn decrement(&self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// See [`DoorStats`].
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub connections: Counter,
+    pub messages: Counter,
+    pub requests: Counter,
+    pub writes: Counter,
+    pub overloaded: Counter,
+    pub unavailable: Counter,
+    pub turned_away: Counter,
+}
+
+#[derive(Debug)]
+pub struct Lane {
+    pub config: DoorConfig,
+    pub limits: Limits,
+    pub room: Room,
+    pub counters: Counters,
+    origin: Instant,
+    heartbeat: AtomicU64,
+    period_micros: AtomicU64,
+    is_serving: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+impl Lane {
+    pub fn new(config: DoorConfig, limits: Limits) -> Self {
+        Self {
+            config,
+            limits,
+            room: Room::new(config.room),
+            counters: Counters::default(),
+            origin: Instant::now(),
+            heartbeat: AtomicU64::new(0),
+            period_micros: AtomicU64::new(0),
+            is_serving: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn now(&self) -> Moment {
+        Moment(0) + self.origin.elapsed()
+    }
+
+    /// The core's heartbeat. Returns whether `serving` is news.
+    pub fn beat(&self, now: Moment, period: Duration, serving: bool) -> bool {
+        self.heartbeat.store(now.0, Relaxed);
+        self.period_micros.store(period.as_micros() as u64, Relaxed);
+        self.is_serving.swap(serving, SeqCst) != serving
+    }
+
+    pub fn core_is_alive(&self, now: Moment) -> bool {
+        now - Moment(self.heartbeat.load(Relaxed)) <= HEARTBEAT.max(2 * self.config.slot)
+    }
+
+    pub fn period(&self) -> Duration {
+        Duration::from_micros(self.period_micros.load(Relaxed))
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.is_serving.load(SeqCst)
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(SeqCst)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { messages: self.counters.messages.get(), requests: self.counters.requests.get() }
+    }
+
+    pub fn stats(&self) -> DoorStats {
+        let counters = &self.counters;
+        DoorStats {
+            connections: counters.connections.get(),
+            in_flight: self.room.taken() as u64,
+            period_micros: self.period_micros.load(Relaxed),
+            messages: counters.messages.get(),
+            requests: counters.requests.get(),
+            writes: counters.writes.get(),
+            overloaded: counters.overloaded.get(),
+            unavailable: counters.unavailable.get(),
+            turned_away: counters.turned_away.get(),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Where gateways enter a node.
+//!
+//! Thousands of sockets cost more than everything else that a node does, so they get threads of their own.
+//! These read requests, refuse what the lane has no room for, and pass the rest to the node's core in batches.
+//! The core holds the other end, [`Doors`], and never waits for a socket or a lock.
+//!
+//! ```text
+//! acceptor --> keeper (one for each thread) == handoff ==> Doors (the core's thread)
+//!                |  stream: the socket       <== handoff ==
+//!                |  connection: the messages, with no I/O
+//! ```
+
+mod acceptor;
+mod config;
+mod connection;
+mod doors;
+mod handoff;
+mod keeper;
+mod lane;
+mod room;
+mod seats;
+mod stream;
+mod turns;
+
+pub use config::{DoorConfig, Limits};
+pub use doors::{Doors, open, open_with_limits};
+pub use lane::DoorStats;

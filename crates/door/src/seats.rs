@@ -1,0 +1,135 @@
+//! The connections of one keeper, by the number that their tickets carry.
+//!
+//! A seat is not given to another connection until every ticket of the last one is back. So a late answer
+//! finds its own connection or an empty seat, and never a stranger.
+
+use std::mem;
+use std::sync::Arc;
+
+use wire::Answer;
+
+use crate::connection::{Connection, Goodbye};
+use crate::handoff::Origin;
+use crate::lane::Lane;
+use crate::stream::Stream;
+
+/// Why a connection ends.
+pub enum End {
+    Broken,
+    TurnedAway(Goodbye),
+}
+
+pub struct Seats {
+    lane: Arc<Lane>,
+    all: Vec<Seat>,
+    free: Vec<usize>,
+    /// The seats that have something to read or write.
+    stirred: Vec<usize>,
+}
+
+#[derive(Default)]
+struct Seat {
+    guest: Option<(Stream, Connection)>,
+    /// Tickets that the core still holds for a connection that has ended.
+    orphans: usize,
+    is_stirred: bool,
+}
+
+impl Seats {
+    pub fn new(lane: Arc<Lane>) -> Self {
+        Self { lane, all: Vec::new(), free: Vec::new(), stirred: Vec::new() }
+    }
+
+    /// Seats a new connection, which `connect` makes from the seat's number.
+    pub fn add(&mut self, connect: impl FnOnce(usize) -> Option<(Stream, Connection)>) {
+        let number = self.free.pop().unwrap_or_else(|| {
+            self.all.push(Seat::default());
+            self.all.len() - 1
+        });
+        self.all[number].guest = connect(number);
+        if self.all[number].guest.is_none() {
+            self.lane.counters.connections.decrement();
+            self.free.push(number);
+        }
+    }
+
+    /// Marks a seat as having something to do, and returns its connection if it has one.
+    #[inline]
+    pub fn stir(&mut self, number: usize) -> Option<&mut (Stream, Connection)> {
+        let seat = &mut self.all[number];
+        if !mem::replace(&mut seat.is_stirred, true) {
+            self.stirred.push(number);
+        }
+        seat.guest.as_mut()
+    }
+
+    pub fn stir_all(&mut self) {
+        for number in 0..self.all.len() {
+            self.stir(number);
+        }
+    }
+
+    pub fn any_is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    #[inline]
+    pub fn deliver(&mut self, Origin { seat: number, tag, .. }: Origin, answer: &Answer<'_>) {
+        if let Some((_, connection)) = self.stir(number) {
+            if let Err(goodbye) = connection.handle_answer(tag, answer) {
+                self.end(number, End::TurnedAway(goodbye));
+            }
+        } else {
+            let orphans = self.all[number].orphans.checked_sub(1).expect("a ticket is answered once");
+            self.leave_orphans(number, orphans);
+        }
+    }
+
+    /// Calls `visit` for each stirred connection. It says whether the connection stays stirred, or ends it.
+    pub fn visit_stirred(
+        &mut self,
+        mut visit: impl FnMut(&mut Stream, &mut Connection) -> Result<bool, End>,
+    ) {
+        let mut stirred = mem::take(&mut self.stirred);
+        stirred.retain(|&number| {
+            let guest = self.all[number].guest.as_mut();
+            let visited = guest.map_or(Ok(false), |(stream, connection)| visit(stream, connection));
+            self.all[number].is_stirred = visited.unwrap_or_else(|end| {
+                self.end(number, end);
+                false
+            });
+            self.all[number].is_stirred
+        });
+        self.stirred = stirred;
+    }
+
+    /// Ends each connection that fails `check`.
+    pub fn sweep(&mut self, check: impl Fn(&Connection) -> Result<(), Goodbye>) {
+        for number in 0..self.all.len() {
+            if let Some((_, connection)) = &self.all[number].guest
+                && let Err(goodbye) = check(connection)
+            {
+                self.end(number, End::TurnedAway(goodbye));
+            }
+        }
+    }
+
+    fn end(&mut self, number: usize, end: End) {
+        let (mut stream, mut connection) = self.all[number].guest.take().expect("a connection ends once");
+        self.lane.counters.connections.decrement();
+        if let End::TurnedAway(goodbye) = end {
+            self.lane.counters.turned_away.add(1);
+            tracing::debug!("turned a gateway away: {}", goodbye.text);
+            // A gateway that does not read gets no more than this one try.
+            let _ = stream.write(connection.say_goodbye(&goodbye));
+        }
+        self.leave_orphans(number, connection.held());
+    }
+
+    fn leave_orphans(&mut self, number: usize, orphans: usize) {
+        self.all[number].orphans = orphans;
+        if orphans == 0 {
+            self.free.push(number);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! A gateway that misbehaves hurts only itself.
+
+use std::io::Write;
+use std::time::Duration;
+
+use clockwork_door::Limits;
+use wire::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
+use wire::{ClusterId, Kind, Outcome};
+
+use crate::harness::{CLUSTER, Node, Raw, eventually, request};
+
+fn assert_is_served(gateway: &mut Raw) {
+    gateway.send(1, request(Kind::AUTHORIZE, 77)).unwrap();
+    assert_eq!(gateway.answers(1), [(Outcome::OK, 77)]);
+}
+
+#[test]
+fn another_version_or_cluster_is_told_why_it_is_turned_away() {
+    let node = Node::start(0);
+    for (version, cluster, reason) in
+        [(VERSION + 1, CLUSTER, Reason::WRONG_VERSION), (VERSION, ClusterId(8), Reason::WRONG_CLUSTER)]
+    {
+        let mut stranger = Raw::connect(&node);
+        stranger.say(&ToNode::Hello { version, cluster });
+        assert_eq!(stranger.goodbye(), reason);
+    }
+}
+
+#[test]
+fn garbage_ends_its_own_connection_and_reaches_no_core() {
+    let node = Node::start(0);
+    let mut bystander = Raw::greet(&node);
+
+    let mut one_request = Outbox::default();
+    one_request.push(Tag(0), &request(Kind::CREDIT, 5));
+    let mut with_a_torn_second = [one_request.unsent(), &[1, 2, 3]].concat();
+    with_a_torn_second[0] += 3;
+    for (mut gateway, bytes) in [
+        (Raw::connect(&node), &b"GET / HTTP/1.1\r\n\r\n"[..]),
+        (Raw::connect(&node), one_request.unsent()),
+        (Raw::greet(&node), &[0, 0, 0, 0]),
+        (Raw::greet(&node), &[1, 0, 0, 0, 99]),
+        (Raw::greet(&node), &with_a_torn_second),
+    ] {
+        gateway.0.write_all(bytes).unwrap();
+        assert_eq!(gateway.goodbye(), Reason::MALFORMED);
+    }
+    assert_eq!(node.stats().requests, 0);
+    assert_is_served(&mut bystander);
+}
+
+#[test]
+fn a_connection_that_never_says_hello_is_closed() {
+    let node = Node::start_with(0, 100, Limits { hello: Duration::from_millis(50), ..Limits::default() });
+    assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_SLOW);
+}
+
+#[test]
+fn connections_beyond_the_limit_are_turned_away_until_one_leaves() {
+    let node = Node::start_with(0, 100, Limits { connections: 2, ..Limits::default() });
+    let (first, _second) = (Raw::greet(&node), Raw::greet(&node));
+    assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
+    drop(first);
+    eventually(|| node.stats().connections == 1);
+    assert_is_served(&mut Raw::greet(&node));
+}
+
+#[test]
+fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
+    let node =
+        Node::start_with(0, 1_000, Limits { reading: Duration::from_millis(200), ..Limits::default() });
+    let mut bystanders = [Raw::greet(&node), Raw::greet(&node)];
+    let mut deaf = Raw::greet(&node);
+    let flood =
+        std::thread::spawn(move || while deaf.send(1_000, request(Kind::READ_PROFILE, 4096)).is_ok() {});
+    eventually(|| {
+        bystanders.iter_mut().for_each(assert_is_served);
+        flood.is_finished()
+    });
+    eventually(|| node.stats().in_flight == 0);
+    assert_eq!((node.stats().turned_away, node.stats().connections), (1, 2));
+}
+
+#[test]
+fn a_gateway_that_reads_late_loses_nothing() {
+    let node = Node::start(0);
+    let mut late = Raw::greet(&node);
+    let mut writer = Raw(late.0.try_clone().unwrap());
+    let writing = std::thread::spawn(move || writer.send(10_000, request(Kind::READ_PROFILE, 4096)));
+    eventually(|| node.stats().requests > 0 && node.stats().in_flight == 0);
+    assert_eq!(late.answers(10_000), [(Outcome::OK, 4096); 10_000]);
+    writing.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_flood_is_refused_at_once_and_leaves_room_for_the_modest() {
+    let node = Node::start_with(0, 1_000, Limits::default());
+    node.core().is_answering = false;
+    let (mut flood, mut modest) = (Raw::greet(&node), Raw::greet(&node));
+    flood.send(1_500, request(Kind::AUTHORIZE, 1)).unwrap();
+    assert_eq!(flood.answers(750), [(Outcome::OVERLOADED, 0); 750]);
+
+    modest.send(50, request(Kind::AUTHORIZE, 2)).unwrap();
+    eventually(|| node.stats().in_flight == 800);
+    node.core().is_answering = true;
+    assert_eq!(modest.answers(50), [(Outcome::OK, 2); 50]);
+    assert_eq!(flood.answers(750), [(Outcome::OK, 1); 750]);
+}
+
+#[test]
+fn a_late_answer_for_a_closed_connection_reaches_nobody_else() {
+    let node = Node::start(0);
+    node.core().is_answering = false;
+    for _ in 0..4 {
+        Raw::greet(&node).send(3, request(Kind::AUTHORIZE, 666)).unwrap();
+    }
+    eventually(|| node.stats().in_flight == 12 && node.stats().connections == 0);
+
+    let mut successors = [(); 4].map(|()| Raw::greet(&node));
+    node.core().is_answering = true;
+    eventually(|| node.stats().in_flight == 0);
+    successors.iter_mut().for_each(assert_is_served);
+}

@@ -1,0 +1,181 @@
+//! A real door in front of a pretend core, and a gateway that speaks bytes.
+
+use std::collections::VecDeque;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use client::Endpoints;
+use clockwork_door::{DoorConfig, DoorStats, Doors, Limits, open_with_limits};
+use wire::gateway::{Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
+use wire::{
+    AccountId, Answer, ClusterId, Grid, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket,
+};
+
+pub const CLUSTER: ClusterId = ClusterId(7);
+pub const GRID: Grid = Grid { replicas: 2, shards: 1 };
+/// Reached only if something hangs.
+pub const LONG: Duration = Duration::from_secs(60);
+
+/// Approves everything, with the amount as the balance. A profile that is read is as long as the amount.
+pub struct Core {
+    doors: Doors,
+    held: VecDeque<(Ticket, Kind, u64)>,
+    /// Each request that reached it, encoded.
+    pub seen: Vec<u8>,
+    pub is_serving: bool,
+    pub is_answering: bool,
+    pub is_frozen: bool,
+}
+
+impl Core {
+    fn turn(&mut self) {
+        if self.is_frozen {
+            return;
+        }
+        self.doors.take_requests(|ticket, request| {
+            request.encode(&mut self.seen);
+            self.held.push_back((ticket, request.kind, request.amount));
+        });
+        while let Some((ticket, kind, amount)) = self.held.pop_front_if(|_| self.is_answering) {
+            let payload = &[0; 4096][..if kind == Kind::READ_PROFILE { amount as usize } else { 0 }];
+            let position = Position { slot: Slot(1), place: amount };
+            self.doors
+                .answer(ticket, Answer { outcome: Outcome::OK, position, balance: amount as i64, payload });
+        }
+        self.doors.flush(self.is_serving);
+    }
+}
+
+/// Dropping it closes its port and its connections, as a crash would.
+pub struct Node {
+    pub address: SocketAddr,
+    core: Arc<Mutex<Core>>,
+}
+
+impl Node {
+    pub fn start(me: u8) -> Self {
+        Self::start_with(me, 100_000, Limits::default())
+    }
+
+    pub fn start_with(me: u8, room: usize, limits: Limits) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let slot = Duration::from_millis(1);
+        let config = DoorConfig { cluster: CLUSTER, grid: GRID, me: NodeId(me), threads: 2, room, slot };
+        let mut doors = open_with_limits(listener, config, limits, Arc::new(|| {})).unwrap();
+        doors.flush(true);
+        let (held, seen) = Default::default();
+        let core = Core { doors, held, seen, is_serving: true, is_answering: true, is_frozen: false };
+        let core = Arc::new(Mutex::new(core));
+        let running = Arc::downgrade(&core);
+        thread::spawn(move || {
+            while let Some(core) = running.upgrade() {
+                core.lock().unwrap().turn();
+                drop(core);
+                thread::sleep(slot);
+            }
+        });
+        Self { address, core }
+    }
+
+    pub fn core(&self) -> MutexGuard<'_, Core> {
+        self.core.lock().unwrap()
+    }
+
+    pub fn stats(&self) -> DoorStats {
+        self.core().doors.stats()
+    }
+}
+
+pub fn endpoints(nodes: &[Node; 2]) -> Endpoints {
+    Endpoints::resolve(CLUSTER, GRID, nodes.iter().map(|node| node.address)).unwrap()
+}
+
+#[track_caller]
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < LONG, "it never happened");
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+pub fn request(kind: Kind, amount: u64) -> Request<'static> {
+    Request { kind, id: RequestId(amount.into()), account: AccountId(1), amount, payload: &[] }
+}
+
+/// A connection with no client behind it.
+pub struct Raw(pub TcpStream);
+
+impl Raw {
+    pub fn connect(node: &Node) -> Self {
+        let socket = TcpStream::connect(node.address).unwrap();
+        socket.set_read_timeout(Some(LONG)).unwrap();
+        Self(socket)
+    }
+
+    /// Connects to a node that is serving.
+    pub fn greet(node: &Node) -> Self {
+        let mut raw = Self::connect(node);
+        raw.say(&ToNode::Hello { version: VERSION, cluster: CLUSTER });
+        assert!(matches!(ToGateway::decode(&raw.read_message()), Ok(ToGateway::Welcome(_))));
+        raw.expect(&ToGateway::Serving(true));
+        raw
+    }
+
+    pub fn say(&mut self, message: &ToNode<'_>) {
+        let mut outbox = Outbox::default();
+        message.encode(&mut outbox);
+        self.0.write_all(outbox.unsent()).unwrap();
+    }
+
+    /// Sends `count` copies of `request`, tagged from 0.
+    pub fn send(&mut self, count: u32, request: Request<'_>) -> std::io::Result<()> {
+        let mut outbox = Outbox::default();
+        (0..count).for_each(|tag| outbox.push(Tag(tag), &request));
+        self.0.write_all(outbox.unsent())
+    }
+
+    #[track_caller]
+    pub fn expect(&mut self, message: &ToGateway<'_>) {
+        assert_eq!(ToGateway::decode(&self.read_message()).as_ref(), Ok(message));
+    }
+
+    /// Reads at least `count` answers, and returns their outcomes and balances.
+    pub fn answers(&mut self, count: usize) -> Vec<(Outcome, i64)> {
+        let mut answers = Vec::new();
+        while answers.len() < count {
+            match ToGateway::decode(&self.read_message()).unwrap() {
+                ToGateway::Answers(batch) => answers.extend(batch.map(|(_, it)| (it.outcome, it.balance))),
+                other => panic!("expected answers, not {other:?}"),
+            }
+        }
+        answers
+    }
+
+    /// Reads a goodbye, and then the end of the stream.
+    pub fn goodbye(mut self) -> Reason {
+        let message = self.read_message();
+        let Ok(ToGateway::Goodbye { reason, .. }) = ToGateway::decode(&message) else {
+            panic!("{message:?}")
+        };
+        assert_eq!(self.0.read(&mut [0]).unwrap_or(0), 0);
+        reason
+    }
+
+    /// The next message that is not a turn.
+    pub fn read_message(&mut self) -> Vec<u8> {
+        loop {
+            let mut length = [0; 4];
+            self.0.read_exact(&mut length).unwrap();
+            let mut message = vec![0; u32::from_le_bytes(length) as usize];
+            self.0.read_exact(&mut message).unwrap();
+            if !matches!(ToGateway::decode(&message), Ok(ToGateway::Turn { .. })) {
+                return message;
+            }
+        }
+    }
+}

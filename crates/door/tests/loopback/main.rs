@@ -1,0 +1,6 @@
+//! The door and the client on real sockets.
+
+mod bad_gateways;
+mod clients;
+mod harness;
+mod serving;
