@@ -1,0 +1,145 @@
+//! A data folder on a real file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+use super::{Access, Disk, DiskFaults, DiskFile};
+use crate::StoreError;
+use crate::folder::PARTS;
+
+/// A data folder on a real file system.
+#[derive(Debug)]
+pub struct FileDisk {
+    root: PathBuf,
+    /// Held for as long as the disk is. A read-only disk has none.
+    lock: Option<File>,
+    faults: DiskFaults,
+}
+
+impl FileDisk {
+    /// Creates the folder if need be, and locks it against other processes.
+    pub fn open(root: impl AsRef<Path>) -> Result<Self, StoreError> {
+        let root = root.as_ref();
+        let folder = root.display().to_string();
+        let failed = |action, cause| StoreError::of(action, folder.clone(), cause);
+        create_directory(&root.join(PARTS)).map_err(|cause| failed("create", cause))?;
+        let lock = File::create(root.join("lock")).map_err(|cause| failed("lock", cause))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { lock: Some(lock), ..Self::read_only(root) }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked { folder }),
+            Err(TryLockError::Error(cause)) => Err(failed("lock", cause)),
+        }
+    }
+
+    /// A view of the folder that takes no lock and opens files only for reading.
+    pub(crate) fn read_only(root: &Path) -> Self {
+        Self { root: root.to_owned(), lock: None, faults: DiskFaults::default() }
+    }
+
+    /// The handle by which a test makes this disk misbehave.
+    pub fn faults(&self) -> DiskFaults {
+        self.faults.clone()
+    }
+
+    fn wrap(&self, file: File, access: Access) -> io::Result<OpenFile> {
+        if access == Access::Direct {
+            match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+                // This file system has no direct I/O. After a failed sync its cache may show pages that the
+                // disk never got, so at least those are dropped.
+                Err(Errno::INVAL) => rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?,
+                other => other?,
+            }
+        }
+        Ok(OpenFile { file, faults: self.faults() })
+    }
+}
+
+/// Makes a private directory, and any missing parents, so that a power cut cannot take them away again.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for FileDisk {
+    type File = OpenFile;
+
+    fn describe(&self, name: &str) -> String {
+        self.root.join(name).display().to_string()
+    }
+
+    fn allows_threads(&self) -> bool {
+        true
+    }
+
+    fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<OpenFile> {
+        self.faults.before_write()?;
+        let file = File::create_new(self.root.join(name))?;
+        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes) {
+            // The file system cannot set space aside, or there is none to set aside.
+            Err(Errno::OPNOTSUPP | Errno::INVAL) => file.set_len(bytes)?,
+            other => other?,
+        }
+        self.wrap(file, access)
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<OpenFile> {
+        self.wrap(File::options().read(true).write(self.lock.is_some()).open(self.root.join(name))?, access)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(name))
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.root.join(directory))? {
+            names.push(entry?.file_name().to_string_lossy().into_owned());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.faults.before_sync()?;
+        File::open(self.root.join(directory))?.sync_all()
+    }
+}
+
+/// An open file of a [`FileDisk`].
+#[derive(Debug)]
+pub struct OpenFile {
+    file: File,
+    faults: DiskFaults,
+}
+
+impl DiskFile for OpenFile {
+    fn bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.faults.before_write()?;
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.faults.before_sync()?;
+        self.file.sync_data()
+    }
+}

@@ -1,0 +1,92 @@
+//! What stops the process, and what is only damage.
+
+use std::io;
+
+use rustix::io::Errno;
+
+use crate::{FORMAT, Identity};
+
+/// A failure after which the process must stop (Rule 11).
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its fields are")]
+pub enum StoreError {
+    #[error("another process is using the data folder {folder}; stop it, or give this node its own folder")]
+    Locked { folder: String },
+    #[error(
+        "the data folder {folder} belongs to {found}, but this is {expected}; correct data_dir in the \
+         cluster file, or move that folder away"
+    )]
+    Foreign { folder: String, found: Identity, expected: Identity },
+    #[error(
+        "the data folder {folder} has format {found}, but this program knows only format {FORMAT}; run the \
+         version that wrote it"
+    )]
+    UnknownFormat { folder: String, found: u32 },
+    #[error(
+        "the data folder {folder} was written under other settings than the cluster file's; put them back to \
+         {found}"
+    )]
+    OtherSettings { folder: String, found: String },
+    #[error(
+        "the disk is full, writing {path}; free some space or move the data folder to a larger disk, then \
+         start the node again"
+    )]
+    Full { path: String },
+    #[error(
+        "the disk failed to sync {path} ({cause}), so nothing written since the last sync can be trusted; \
+         check or replace the disk, then start the node again and it will repair itself from another copy"
+    )]
+    SyncFailed { path: String, cause: io::Error },
+    #[error("cannot {action} {path} ({cause}); check the disk and the folder's permissions, then try again")]
+    Io { action: &'static str, path: String, cause: io::Error },
+    #[error(transparent)]
+    OutOfMemory(#[from] ledger::OutOfMemory),
+}
+
+impl StoreError {
+    pub(crate) fn of(action: &'static str, path: String, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full { path },
+            _ if action == "sync" => Self::SyncFailed { path, cause },
+            _ => Self::Io { action, path, cause },
+        }
+    }
+}
+
+/// Why something could not be read.
+#[derive(Debug)]
+pub(crate) enum ReadError {
+    /// The data is gone or wrong, as the text says. Another copy has it.
+    Damage(String),
+    Fatal(StoreError),
+}
+
+impl ReadError {
+    /// Damage makes a node give up its folder, so a mere lack of permission or of file descriptors must not
+    /// pass for it.
+    pub fn of(path: String, cause: io::Error) -> Self {
+        let is_bad_media =
+            matches!(Errno::from_io_error(&cause), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN));
+        match cause.kind() {
+            io::ErrorKind::NotFound => Self::Damage(format!("{path} is missing")),
+            io::ErrorKind::UnexpectedEof => Self::Damage(format!("{path} is cut short")),
+            _ if is_bad_media => Self::Damage(format!("{path} is unreadable ({cause})")),
+            _ => Self::Fatal(StoreError::of("read", path, cause)),
+        }
+    }
+}
+
+impl From<StoreError> for ReadError {
+    fn from(error: StoreError) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+/// Separates damage, which becomes the inner error, from what is fatal.
+pub(crate) fn survive<T>(result: Result<T, ReadError>) -> Result<Result<T, String>, StoreError> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(ReadError::Damage(reason)) => Ok(Err(reason)),
+        Err(ReadError::Fatal(error)) => Err(error),
+    }
+}

@@ -1,0 +1,147 @@
+//! What the protocol asks of its disk, and what comes back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledger::{Part, PartKey};
+use wire::{Entry, Epoch, Record};
+
+use crate::{Batch, Checkpoint, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
+
+/// Work for [`Store::run`](crate::Store::run).
+///
+/// `Recover`, `Clear` and `Install` run alone. `Remove` never overlaps `WritePart` or `StorePart`, nor one
+/// `Publish` another.
+#[derive(Debug)]
+pub enum Job {
+    /// Write and sync a batch of the log.
+    Append(Batch),
+    /// Load the checkpoint and replay the log.
+    Recover,
+    /// Give up this folder's state before copying another's: durably mark it blank, and remove its files.
+    Clear {
+        /// Parts to spare, if they are intact.
+        keep: Vec<PartId>,
+    },
+    /// Store a part that came from another copy.
+    StorePart {
+        /// What it should be.
+        id: PartId,
+        /// What arrived.
+        bytes: Bytes,
+    },
+    /// Start a fresh log in a blank folder, and recover from it.
+    Install {
+        /// What the log follows. Its parts are all present.
+        checkpoint: Arc<Checkpoint>,
+        /// The newest record. The folder is born in its epoch.
+        record: Record,
+    },
+    /// Store a part of this copy's own snapshot.
+    WritePart(Part),
+    /// Atomically and durably make a checkpoint the folder's own.
+    Publish {
+        /// The checkpoint. Its parts are all present.
+        checkpoint: Arc<Checkpoint>,
+        /// Where the log holds every live entry after it.
+        replay_from: LogPosition,
+        /// The newest record.
+        record: Record,
+        /// The epoch in which the folder was installed.
+        born_in: Epoch,
+    },
+    /// Remove parts that the published checkpoint does not list. They need not exist.
+    Remove(Vec<PartId>),
+    /// Read and check a part.
+    ReadPart {
+        /// Comes back with the result.
+        reader: u64,
+        /// The part.
+        id: PartId,
+    },
+    /// Read and check entries of the log.
+    ReadLog {
+        /// Comes back with the result.
+        reader: u64,
+        /// Which.
+        read: LogRead,
+    },
+    /// Check a stretch of the log for rot.
+    ScrubLog(LogScrub),
+    /// Check the manifest for rot.
+    ScrubManifest,
+}
+
+/// Which threads run a job, so that a sync of the log never waits for a thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    /// Appends, one at a time.
+    Log,
+    /// All else, in parallel and in any order.
+    Bulk,
+}
+
+impl Job {
+    /// Where it should run.
+    pub fn queue(&self) -> Queue {
+        if matches!(self, Self::Append(_)) { Queue::Log } else { Queue::Bulk }
+    }
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub enum Done {
+    /// Of `Append`.
+    Synced(Synced),
+    /// Of `Recover` and `Install`.
+    Recovered(Recovery),
+    /// Of `Clear`.
+    Cleared {
+        /// The parts to keep that are there and intact.
+        present: Vec<PartId>,
+    },
+    /// Of `StorePart`.
+    PartStored {
+        /// The part.
+        id: PartId,
+        /// False if the bytes were not that part's. Then nothing was stored.
+        intact: bool,
+    },
+    /// Of `WritePart`.
+    PartWritten {
+        /// The ledger's name for the part.
+        key: PartKey,
+        /// Its file.
+        id: PartId,
+    },
+    /// Of `Publish`.
+    Published,
+    /// Of `Remove`.
+    Removed,
+    /// Of `ReadPart`.
+    PartRead {
+        /// As in the job.
+        reader: u64,
+        /// The part.
+        id: PartId,
+        /// `None` if it is missing or rotten.
+        bytes: Option<Bytes>,
+    },
+    /// Of `ReadLog`.
+    LogRead {
+        /// As in the job.
+        reader: u64,
+        /// `None` if they were overwritten or are rotten.
+        entries: Option<Vec<Entry>>,
+    },
+    /// Of `ScrubLog`.
+    LogScrubbed {
+        /// Whether recovery could read that stretch.
+        intact: bool,
+    },
+    /// Of `ScrubManifest`.
+    ManifestScrubbed {
+        /// Whether recovery could read it.
+        intact: bool,
+    },
+}

@@ -1,0 +1,37 @@
+//! A copy's log and checkpoints, over a disk that the simulator can fail.
+//!
+//! The crate has two halves. [`Log`] does no I/O and lives in the protocol core: it gathers batches and
+//! knows where things are. [`Store`] runs each [`Job`] on a [`Disk`], blocking, and returns a [`Done`].
+//!
+//! What goes wrong falls in two classes (Rule 11). A write or a sync that fails is a [`StoreError`], and
+//! the process must stop. Damage found by reading is an ordinary result, which the protocol repairs from
+//! another copy. `docs/storage.md` describes the files.
+
+mod buffer;
+mod checkpoint;
+mod disk;
+mod error;
+mod folder;
+mod identity;
+pub mod inspect;
+mod job;
+mod log;
+mod manifest;
+mod parts;
+mod read_ahead;
+mod recovery;
+mod store;
+
+pub use checkpoint::{Checkpoint, PartId};
+pub use disk::{Access, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
+#[cfg(feature = "simulated")]
+pub use disk::{DiskSnapshot, FileKind, MemoryDisk};
+pub use error::StoreError;
+pub use identity::Identity;
+pub use job::{Done, Job, Queue};
+pub use log::{Batch, Log, LogPosition, LogRead, LogScrub, Synced};
+pub use recovery::{Recovered, Recovery};
+pub use store::Store;
+
+/// The version of the on-disk formats that this program reads and writes.
+pub const FORMAT: u32 = 1;

@@ -1,0 +1,132 @@
+//! What one write to the log holds.
+//!
+//! A batch counts wholly or not at all, so the order of the calls that built it need not be kept. It holds
+//! at most one trim, one record and one seal, which bounds it however long it waits.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Entry, Epoch, Malformed, Point, Reader, Record, Slot, UnixTime};
+
+use super::ring::{HEADER, PAYLOAD, Ring};
+use crate::LogPosition;
+use crate::buffer::{Buffer, PAGE};
+use crate::disk::SECTOR;
+
+/// One write to the log.
+#[derive(Debug)]
+pub struct Batch {
+    pub(super) place: Range<LogPosition>,
+    pub(super) contents: Contents,
+}
+
+/// Proof that a batch is on disk. Only [`Store::run`](crate::Store::run) can make one.
+#[derive(Debug)]
+pub struct Synced(pub(super) Range<LogPosition>);
+
+/// Laid out as `committed u64 | length u32 | notes | count u32 | entries`, and then zeros.
+#[derive(Debug, Default)]
+pub(crate) struct Contents {
+    pub notes: Notes,
+    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | length u32 | body`.
+    pub entries: Vec<Entry>,
+    /// Live entries of this batch and earlier ones are committed up to here.
+    pub committed: Slot,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// Voids the entries of earlier batches that lie after this point.
+    pub trim: Option<Point>,
+    pub record: Option<Record>,
+    pub seal: Option<Epoch>,
+}
+
+impl Notes {
+    pub(super) fn bytes(&self) -> usize {
+        let counter = postcard::ser_flavors::Size::default();
+        postcard::serialize_with_flavor(self, counter).expect("notes can be encoded")
+    }
+}
+
+pub(super) fn entry_bytes(body_bytes: usize) -> usize {
+    4 * 8 + 4 + body_bytes
+}
+
+pub(super) fn bytes_on_disk(note_bytes: usize, entry_bytes: usize) -> u64 {
+    let sectors = (8 + 4 + note_bytes + 4 + entry_bytes).div_ceil(PAYLOAD);
+    (sectors * SECTOR).next_multiple_of(PAGE) as u64
+}
+
+/// Writes a stream of bytes into sectors, around their headers.
+struct Packer<'a> {
+    sectors: &'a mut [u8],
+    at: usize,
+}
+
+impl Packer<'_> {
+    fn put(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            if self.at.is_multiple_of(SECTOR) {
+                self.at += HEADER;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(SECTOR - self.at % SECTOR));
+            self.sectors[self.at..][..now.len()].copy_from_slice(now);
+            self.at += now.len();
+            bytes = later;
+        }
+    }
+
+    fn put_sized(&mut self, bytes: &[u8]) {
+        self.put(&(bytes.len() as u32).to_le_bytes());
+        self.put(bytes);
+    }
+}
+
+impl Batch {
+    /// How much it writes.
+    pub fn bytes(&self) -> u64 {
+        self.place.end - self.place.start
+    }
+
+    /// Makes `buffer` the sectors to write.
+    pub(super) fn pack(&self, ring: Ring, buffer: &mut Buffer) {
+        let Contents { notes, entries, committed } = &self.contents;
+        buffer.resize(self.bytes() as usize);
+        let mut packer = Packer { sectors: buffer, at: 0 };
+        packer.put(&committed.0.to_le_bytes());
+        packer.put_sized(&postcard::to_stdvec(notes).expect("notes can be encoded"));
+        packer.put(&(entries.len() as u32).to_le_bytes());
+        for Entry { epoch, point, time, body } in entries {
+            packer.put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
+            packer.put_sized(body);
+        }
+        packer.sectors[packer.at..].fill(0);
+        ring.stamp(self.place.start, buffer.as_chunks_mut().0);
+    }
+}
+
+impl Contents {
+    /// Whether nothing in it is worth a write.
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.notes == Notes::default()
+    }
+
+    /// Reads the payloads of a batch's sectors, joined. The entries share `payload`.
+    pub(super) fn decode(payload: &Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(payload);
+        let committed = Slot(reader.u64()?);
+        let notes = postcard::from_bytes(reader.sized()?).map_err(|_| Malformed("a batch's notes"))?;
+        let mut entries = Vec::new();
+        for _ in 0..reader.u32()? {
+            entries.push(Entry {
+                epoch: Epoch(reader.u64()?),
+                point: Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) },
+                time: UnixTime(reader.u64()?),
+                body: payload.slice_ref(reader.sized()?),
+            });
+        }
+        Ok(Self { notes, entries, committed })
+    }
+}

@@ -1,0 +1,103 @@
+//! Tells the true end of the log from damage that looks like one (Rule 11).
+//!
+//! Reading stops at the first batch that is not whole. If its sync never finished, nobody relied on it and
+//! it can be dropped. If it did, dropping it would lose answers. A write that was cut off leaves a narrow
+//! pattern, and anything else is damage:
+//!
+//! - Each of the batch's sectors is either current or stale, and at least one is stale.
+//! - No later batch has a sector anywhere, because a batch starts only once the one before is synced.
+//!
+//! A garbled sector outside that batch is rot in dead space, and harms nobody. If no sector says that there
+//! is such a batch, its first page decides, since every batch fills at least one.
+
+use std::ops::Range;
+
+use wire::planted::Bug;
+
+use super::file::Sectors;
+use super::ring::{Found, whole_pages};
+use super::{LogFile, LogPosition};
+use crate::DiskFile;
+use crate::buffer::PAGE;
+use crate::disk::SECTOR;
+use crate::error::ReadError;
+
+/// Every sector this close to the end is examined. It is about twice the largest batch.
+const NEAR_BYTES: u64 = 32 << 20;
+/// How many pages are sampled from the rest of the ring.
+const PROBES: u64 = 256;
+
+/// Examines `free`, which runs from the end of the last whole batch to where the ring holds live data again.
+/// Returns the place of a torn batch, if there is one.
+pub(crate) fn examine_end<F: DiskFile>(
+    log: &LogFile<F>,
+    free: Range<LogPosition>,
+) -> Result<Option<Range<LogPosition>>, ReadError> {
+    let near = free.start..free.end.min(free.start + NEAR_BYTES);
+    if Bug::TruncateCorruption.is_planted() {
+        return Ok(Some(near).filter(|near| !near.is_empty()));
+    }
+    let mut evidence = Evidence { free: free.clone(), torn: None, first_stale: None, garbled: Vec::new() };
+    evidence.gather(log, near.clone())?;
+    let stride = whole_pages((free.end - near.end) / PROBES);
+    for probe in (near.end.0..free.end.0).step_by(stride as usize).map(LogPosition) {
+        evidence.gather(log, probe..probe + PAGE as u64)?;
+    }
+    evidence.judge().map_err(|(position, what)| log.damage(position, what))
+}
+
+struct Evidence {
+    free: Range<LogPosition>,
+    torn: Option<Range<LogPosition>>,
+    first_stale: Option<LogPosition>,
+    /// The first few garbled sectors, in order.
+    garbled: Vec<LogPosition>,
+}
+
+impl Evidence {
+    const SECTORS_IN_PAGE: usize = PAGE / SECTOR;
+
+    fn gather<F: DiskFile>(
+        &mut self,
+        log: &LogFile<F>,
+        stretch: Range<LogPosition>,
+    ) -> Result<(), ReadError> {
+        let mut sectors = Sectors::new(log, stretch);
+        while let Some((position, found, _)) = sectors.next()? {
+            match found {
+                Found::Stale => self.first_stale = self.first_stale.or(Some(position)),
+                Found::Garbled if self.garbled.len() < Self::SECTORS_IN_PAGE => self.garbled.push(position),
+                Found::Garbled => {}
+                Found::Overwritten => {
+                    return Err(log.damage(position, "a lap that the manifest is too old for"));
+                }
+                Found::Current(batch) if self.could_be_torn(&batch) => self.torn = Some(batch),
+                Found::Current(_) => {
+                    return Err(log.damage(self.free.start, "a broken batch before later ones"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn could_be_torn(&self, batch: &Range<LogPosition>) -> bool {
+        batch.start == self.free.start
+            && batch.end <= self.free.end
+            && self.torn.as_ref().is_none_or(|torn| torn == batch)
+    }
+
+    fn judge(self) -> Result<Option<Range<LogPosition>>, (LogPosition, &'static str)> {
+        let end = self.free.start;
+        let garbled_before = |limit| self.garbled.iter().filter(|position| **position < limit).count();
+        match &self.torn {
+            Some(torn) if garbled_before(torn.end) > 0 => Err((self.garbled[0], "a rotten sector")),
+            Some(torn) if self.first_stale.is_none_or(|stale| stale >= torn.end) => {
+                Err((end, "a batch that reads differently each time"))
+            }
+            None if garbled_before(end + PAGE as u64) >= Self::SECTORS_IN_PAGE / 2 => {
+                Err((end, "a rotten page"))
+            }
+            _ => Ok(self.torn),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Writing and reading the log's file.
+
+use std::ops::Range;
+
+use wire::Entry;
+
+use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector};
+use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};
+use crate::buffer::Buffer;
+use crate::disk::SECTOR;
+use crate::error::ReadError;
+use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES};
+use crate::{Access, Disk, DiskFile, StoreError};
+
+pub(crate) struct LogFile<F> {
+    file: NamedFile<F>,
+    pub ring: Ring,
+}
+
+impl<F: DiskFile> LogFile<F> {
+    /// Makes an empty log. It is a new file, so it holds nothing of an earlier one.
+    pub fn create(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<(), StoreError> {
+        folder.remove(LOG)?;
+        folder.create(LOG, ring.bytes(), Access::Direct)?.sync()
+    }
+
+    pub fn open(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<Self, ReadError> {
+        let file = folder.open(LOG, Access::Direct)?;
+        if file.bytes()? < ring.bytes() {
+            return Err(ReadError::Damage(format!("{} is cut short", file.path)));
+        }
+        Ok(Self { file, ring })
+    }
+
+    pub(super) fn damage(&self, position: LogPosition, what: &str) -> ReadError {
+        ReadError::Damage(format!("{} has {what} at position {position}", self.file.path))
+    }
+
+    fn write(&self, position: LogPosition, bytes: &[u8]) -> Result<(), StoreError> {
+        let (offset, fitting) = self.ring.locate(position, bytes.len());
+        let (first, wrapped) = bytes.split_at(fitting);
+        self.file.write_at(offset, first)?;
+        if wrapped.is_empty() { Ok(()) } else { self.file.write_at(0, wrapped) }
+    }
+
+    pub fn append(&self, batch: Batch, buffer: &mut Buffer) -> Result<Synced, StoreError> {
+        batch.pack(self.ring, buffer);
+        self.write(batch.place.start, buffer)?;
+        self.file.sync()?;
+        Ok(Synced(batch.place))
+    }
+
+    /// Erases what is left of a torn batch, and makes all that was read durable. A new batch in that place
+    /// could otherwise be completed, when torn in its turn, by sectors of the old one.
+    pub fn settle(&self, torn: Option<Range<LogPosition>>) -> Result<(), StoreError> {
+        if let Some(torn) = torn {
+            let mut zeros = Buffer::default();
+            zeros.resize((torn.end - torn.start) as usize);
+            zeros.fill(0);
+            self.write(torn.start, &zeros)?;
+        }
+        self.file.sync()
+    }
+
+    pub fn read_entries(&self, read: &LogRead) -> Result<Vec<Entry>, ReadError> {
+        let mut batches = Batches::new(self, read.batches.clone());
+        let mut entries: Vec<Entry> = Vec::new();
+        for batch in &mut batches {
+            let contents = batch?.contents;
+            if let Some(keep) = contents.notes.trim {
+                entries.retain(|entry| entry.point.slot <= keep.slot);
+            }
+            let is_wanted = |entry: &Entry| read.after < entry.point.slot && entry.point.slot <= read.through;
+            entries.extend(contents.entries.into_iter().filter(is_wanted));
+        }
+        if batches.position() != read.batches.end {
+            return Err(self.damage(batches.position(), "no whole batch"));
+        }
+        let mut bytes = 0;
+        let fitting = entries.iter().take_while(|entry| {
+            bytes += entry.body.len();
+            bytes <= read.max_bytes
+        });
+        entries.truncate(fitting.count().max(1));
+        Ok(entries)
+    }
+
+    /// The log may have come round since the scrub was planned, and what it overwrote is no loss.
+    pub fn scrub(&self, scrub: &LogScrub) -> Result<(), ReadError> {
+        let mut sectors = Sectors::new(self, scrub.0.clone());
+        while let Some((position, found, _)) = sectors.next()? {
+            if matches!(found, Found::Stale | Found::Garbled) {
+                return Err(self.damage(position, "a rotten sector"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The sectors of a stretch of the log, in order.
+pub(super) struct Sectors<'a, F> {
+    log: &'a LogFile<F>,
+    left: Range<LogPosition>,
+    window: Buffer,
+    /// How many sectors of the window have been handed out.
+    taken: usize,
+}
+
+impl<'a, F: DiskFile> Sectors<'a, F> {
+    pub fn new(log: &'a LogFile<F>, stretch: Range<LogPosition>) -> Self {
+        Self { log, left: stretch, window: Buffer::default(), taken: 0 }
+    }
+
+    pub fn next(&mut self) -> Result<Option<(LogPosition, Found, &Sector)>, ReadError> {
+        if self.left.is_empty() {
+            return Ok(None);
+        }
+        let position = self.left.start;
+        if self.taken * SECTOR == self.window.len() {
+            // Requests start small, as many logs are nearly empty.
+            let wanted = (2 * self.window.len()).clamp(REQUEST_BYTES / 16, REQUEST_BYTES);
+            let (offset, bytes) =
+                self.log.ring.locate(position, wanted.min((self.left.end - position) as usize));
+            self.window.resize(bytes);
+            self.log.file.read_at(offset, &mut self.window)?;
+            self.taken = 0;
+        }
+        let sector = &self.window.as_chunks().0[self.taken];
+        self.taken += 1;
+        self.left.start = position + SECTOR as u64;
+        Ok(Some((position, self.log.ring.examine(position, sector), sector)))
+    }
+}
+
+/// A whole batch, read back.
+pub(crate) struct Stored {
+    pub place: Range<LogPosition>,
+    pub contents: Contents,
+}
+
+/// The batches of a stretch of the log, up to the first that is not whole, for whatever reason.
+pub(crate) struct Batches<'a, F> {
+    sectors: Sectors<'a, F>,
+    position: LogPosition,
+}
+
+impl<'a, F: DiskFile> Batches<'a, F> {
+    pub fn new(log: &'a LogFile<F>, stretch: Range<LogPosition>) -> Self {
+        Self { position: stretch.start, sectors: Sectors::new(log, stretch) }
+    }
+
+    /// The end of the last whole batch.
+    pub fn position(&self) -> LogPosition {
+        self.position
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Stored>, ReadError> {
+        let limit = self.sectors.left.end;
+        let Some((_, Found::Current(place), first)) = self.sectors.next()? else { return Ok(None) };
+        if place.start != self.position || place.end > limit {
+            return Ok(None);
+        }
+        let count = (place.end - place.start) as usize / SECTOR;
+        let mut payload = Vec::with_capacity(count * PAYLOAD);
+        payload.extend_from_slice(&first[HEADER..]);
+        for _ in 1..count {
+            match self.sectors.next()? {
+                Some((_, Found::Current(its), sector)) if its == place => {
+                    payload.extend_from_slice(&sector[HEADER..]);
+                }
+                _ => return Ok(None),
+            }
+        }
+        let contents = Contents::decode(&payload.into())
+            .map_err(|_| self.sectors.log.damage(place.start, "a malformed batch"))?;
+        self.position = place.end;
+        Ok(Some(Stored { place, contents }))
+    }
+}
+
+impl<F: DiskFile> Iterator for Batches<'_, F> {
+    type Item = Result<Stored, ReadError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let batch = self.read_batch().transpose();
+        if !matches!(batch, Some(Ok(_))) {
+            self.sectors.left.end = self.position;
+        }
+        batch
+    }
+}

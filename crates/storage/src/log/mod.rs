@@ -1,0 +1,236 @@
+//! The log: one file used as a ring, written in batches, one at a time.
+//!
+//! This file is the half that does no I/O. It runs on the protocol's thread, so it copies and checksums
+//! nothing: a [`Batch`] only shares the entries' bodies.
+
+mod batch;
+mod end;
+mod file;
+mod index;
+mod replay;
+mod ring;
+
+use std::ops::Range;
+
+use wire::{Entry, Epoch, Point, Record, Slot};
+
+pub(crate) use batch::Contents;
+pub use batch::{Batch, Synced};
+pub(crate) use end::examine_end;
+pub(crate) use file::{Batches, LogFile, Stored};
+use index::Index;
+pub(crate) use replay::Replay;
+pub use ring::LogPosition;
+pub(crate) use ring::Ring;
+
+/// A batch takes no further entry beyond this many bytes, or an eighth of the ring.
+const BATCH_BYTES: u64 = 8 << 20;
+
+/// Builds the batches of a log, and knows where its entries are. Only recovery makes one.
+#[derive(Debug)]
+pub struct Log {
+    ring: Ring,
+    index: Index,
+    pending: Contents,
+    /// The encoded length of the pending entries.
+    pending_bytes: usize,
+    /// Where the pending batch will go.
+    head: LogPosition,
+    /// The last live entry before the pending batch.
+    written: Point,
+    /// The end of what is on disk. It is short of `head` just while a batch is in flight.
+    synced_head: LogPosition,
+    synced: Point,
+    committed: Slot,
+    kept_from: LogPosition,
+    scrubbed_to: LogPosition,
+}
+
+/// Where to find some entries. Made by [`Log::plan_read`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogRead {
+    pub(crate) batches: Range<LogPosition>,
+    pub(crate) after: Slot,
+    /// Later entries in those batches were voided by a trim that lies beyond them.
+    pub(crate) through: Slot,
+    pub(crate) max_bytes: usize,
+}
+
+impl LogRead {
+    /// Whether there is nothing to read.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+}
+
+/// A stretch of the log to check. Made by [`Log::plan_scrub`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogScrub(pub(crate) Range<LogPosition>);
+
+impl LogScrub {
+    /// How much it reads.
+    pub fn bytes(&self) -> u64 {
+        self.0.end - self.0.start
+    }
+}
+
+impl Log {
+    /// A log whose batches fill `live`, all on disk.
+    fn resume(ring: Ring, index: Index, live: Range<LogPosition>, end: Point, committed: Slot) -> Self {
+        Self {
+            ring,
+            index,
+            pending: Contents::default(),
+            pending_bytes: 0,
+            head: live.end,
+            written: end,
+            synced_head: live.end,
+            synced: end,
+            committed,
+            kept_from: live.start,
+            scrubbed_to: live.start,
+        }
+    }
+
+    /// Adds an entry after [`Self::end`]. There must be room for it.
+    pub fn append_entry(&mut self, entry: &Entry) {
+        assert!(self.has_room_for(entry.body.len()), "the log has no room for the entry");
+        assert!(entry.point.slot > self.end().slot, "entries go in the order of their slots");
+        self.pending_bytes += batch::entry_bytes(entry.body.len());
+        self.pending.entries.push(entry.clone());
+    }
+
+    /// Voids every entry so far whose slot is after `keep`'s (Rule 9).
+    pub fn append_trim(&mut self, keep: Point) {
+        assert!(keep.slot <= self.end().slot, "a trim cannot lengthen the log");
+        while let Some(voided) = self.pending.entries.pop_if(|entry| entry.point.slot > keep.slot) {
+            self.pending_bytes -= batch::entry_bytes(voided.body.len());
+        }
+        self.committed = self.committed.min(keep.slot);
+        if keep.slot < self.written.slot {
+            self.pending.notes.trim = Some(keep);
+            self.index.trim(keep.slot);
+            self.written = keep;
+            self.synced = self.synced.min(keep);
+        }
+    }
+
+    /// Adds a record. Of those in one batch, only the newest is written.
+    pub fn append_record(&mut self, record: &Record) {
+        if self.pending.notes.record.as_ref().is_none_or(|pending| pending.epoch <= record.epoch) {
+            self.pending.notes.record = Some(record.clone());
+        }
+    }
+
+    /// Adds this node's seal of `epoch`. Of those in one batch, only the newest is written.
+    pub fn append_seal(&mut self, epoch: Epoch) {
+        self.pending.notes.seal = self.pending.notes.seal.max(Some(epoch));
+    }
+
+    /// Notes that the entries so far are committed up to `slot`. This rides in the next batch, and causes none.
+    pub fn note_committed(&mut self, slot: Slot) {
+        self.committed = self.committed.max(slot.min(self.end().slot));
+    }
+
+    /// The next batch to write, unless one is in flight, nothing is pending, or it would overwrite what is kept.
+    pub fn poll_batch(&mut self) -> Option<Batch> {
+        if self.synced_head != self.head || self.pending.is_empty() {
+            return None;
+        }
+        let bytes = batch::bytes_on_disk(self.pending.notes.bytes(), self.pending_bytes);
+        if bytes > self.free_bytes() {
+            return None;
+        }
+        let place = self.head..self.head + bytes;
+        self.written = self.end();
+        self.head = place.end;
+        self.index.forget_before(self.ring.oldest_beside(self.head));
+        if !self.pending.entries.is_empty() {
+            self.index.push(place.clone(), self.written.slot);
+        }
+        self.pending_bytes = 0;
+        let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
+        Some(Batch { place, contents })
+    }
+
+    /// Takes note that the batch in flight is on disk.
+    pub fn handle_synced(&mut self, synced: Synced) {
+        assert_eq!(synced.0, self.synced_head..self.head, "this is not the batch in flight");
+        self.synced_head = self.head;
+        self.synced = self.written;
+    }
+
+    /// The last live entry, or the checkpoint's point if there is none.
+    pub fn end(&self) -> Point {
+        self.pending.entries.last().map_or(self.written, |entry| entry.point)
+    }
+
+    /// The last live entry that is on disk.
+    pub fn synced(&self) -> Point {
+        self.synced
+    }
+
+    /// Whether nothing is pending or in flight.
+    pub fn is_synced(&self) -> bool {
+        self.synced_head == self.head && self.pending.is_empty()
+    }
+
+    /// Whether an entry with such a body may be appended now. Entries leave the last of the ring to trims,
+    /// records and seals, so that a full log cannot hold up a change of epoch.
+    pub fn has_room_for(&self, body_bytes: usize) -> bool {
+        let capacity = self.ring.bytes();
+        let entry_bytes = self.pending_bytes + batch::entry_bytes(body_bytes);
+        let fits_batch = self.pending_bytes == 0 || entry_bytes as u64 <= BATCH_BYTES.min(capacity / 8);
+        let reserve = (capacity / 16).clamp(16 << 10, 16 << 20);
+        fits_batch
+            && batch::bytes_on_disk(self.pending.notes.bytes(), entry_bytes) + reserve <= self.free_bytes()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.ring.bytes() - self.bytes_after(self.kept_from)
+    }
+
+    /// How much of the ring has been taken since `position`.
+    pub fn bytes_after(&self, position: LogPosition) -> u64 {
+        self.head - position
+    }
+
+    /// The share of the ring that may not be overwritten, from 0 to 1.
+    pub fn fullness(&self) -> f64 {
+        self.bytes_after(self.kept_from) as f64 / self.ring.bytes() as f64
+    }
+
+    /// Where reading must start to see every live entry after `slot`. `None` if some are no longer here.
+    pub fn position_after(&self, slot: Slot) -> Option<LogPosition> {
+        Some(self.index.after(slot)?.next().map_or(self.head, |span| span.place.start))
+    }
+
+    /// Protects everything from `position` on, and nothing before it, from being overwritten.
+    pub fn keep_from(&mut self, position: LogPosition) {
+        let is_in_ring = (self.ring.oldest_beside(self.head)..=self.head).contains(&position);
+        assert!(is_in_ring, "only what is still in the ring can be kept");
+        self.kept_from = position;
+    }
+
+    /// Plans to read the live, synced entries after `after`: at least one if there is any, and then up to
+    /// about `max_bytes`. `None` if some are no longer here.
+    pub fn plan_read(&self, after: Slot, max_bytes: usize) -> Option<LogRead> {
+        let mut spans = self.index.after(after)?.take_while(|span| span.place.end <= self.synced_head);
+        let Some(first) = spans.next() else {
+            return Some(LogRead { batches: self.head..self.head, after, through: after, max_bytes });
+        };
+        let start = first.place.start;
+        let last =
+            spans.take_while(|span| span.place.end - start <= max_bytes as u64).last().unwrap_or(first);
+        Some(LogRead { batches: start..last.place.end, after, through: last.last_slot, max_bytes })
+    }
+
+    /// Plans to check the next stretch of what is kept and synced, round and round. `None` if there is none.
+    pub fn plan_scrub(&mut self, max_bytes: usize) -> Option<LogScrub> {
+        let kept = self.kept_from..self.synced_head;
+        let start = if kept.contains(&self.scrubbed_to) { self.scrubbed_to } else { kept.start };
+        let bytes = ring::whole_pages(self.ring.bytes().min(max_bytes as u64));
+        self.scrubbed_to = kept.end.min(start + bytes);
+        (!kept.is_empty()).then_some(LogScrub(start..self.scrubbed_to))
+    }
+}

@@ -1,0 +1,146 @@
+//! Positions in the log, and the sectors that vouch for them.
+//!
+//! A disk writes a sector wholly or not at all, so a checksum for each sector tells a write that was torn
+//! from one that has rotted; a checksum for each batch could not. Each sector also says where in the log it
+//! belongs, which tells this lap from the last, and which batch it is part of.
+
+use std::fmt;
+use std::ops::{Add, Range, Sub};
+
+use serde::{Deserialize, Serialize};
+
+use crate::buffer::PAGE;
+use crate::disk::SECTOR;
+
+/// `checksum u32 | sector number u64 | index in the batch u32 | sectors in the batch u32`
+pub(super) const HEADER: usize = 20;
+pub(super) const PAYLOAD: usize = SECTOR - HEADER;
+pub(super) type Sector = [u8; SECTOR];
+
+/// How many bytes the log had taken before some place in it. It only grows, however often the ring wraps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition(pub(crate) u64);
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Add<u64> for LogPosition {
+    type Output = Self;
+
+    fn add(self, bytes: u64) -> Self {
+        Self(self.0 + bytes)
+    }
+}
+
+/// The bytes between two positions.
+impl Sub for LogPosition {
+    type Output = u64;
+
+    fn sub(self, earlier: Self) -> u64 {
+        self.0.checked_sub(earlier.0).expect("positions are in order")
+    }
+}
+
+/// Rounds down to whole pages, but to one at least.
+pub(super) fn whole_pages(bytes: u64) -> u64 {
+    (bytes / PAGE as u64).max(1) * PAGE as u64
+}
+
+/// What a sector turns out to be, when read for some position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Found {
+    /// Written for that position, as part of the batch with this place.
+    Current(Range<LogPosition>),
+    /// Never written, erased, or left from an earlier lap.
+    Stale,
+    /// Written in a later lap.
+    Overwritten,
+    /// No write of this log can have left it so.
+    Garbled,
+}
+
+/// The shape of one log, fixed when it is made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ring {
+    bytes: u64,
+    /// Goes into every checksum, so that another log's sectors are garbled in this one.
+    salt: u32,
+}
+
+impl Ring {
+    const SIZES: Range<u64> = 32 << 10..1 << 48;
+
+    pub fn new(bytes: u64, salt: u32) -> Self {
+        assert!(Self::SIZES.contains(&bytes), "a log cannot have {bytes} bytes");
+        Self { bytes: whole_pages(bytes), salt }
+    }
+
+    /// Whether a ring and a position that were read from a file make sense.
+    pub fn admits(self, position: LogPosition) -> bool {
+        Self::SIZES.contains(&self.bytes)
+            && (self.bytes | position.0).is_multiple_of(PAGE as u64)
+            && position.0 < 1 << 62
+    }
+
+    pub fn bytes(self) -> u64 {
+        self.bytes
+    }
+
+    /// The first position that is still there once the log has reached `head`.
+    pub(super) fn oldest_beside(self, head: LogPosition) -> LogPosition {
+        LogPosition(head.0.saturating_sub(self.bytes))
+    }
+
+    /// The offset in the file, and how many of `bytes` fit before the ring wraps.
+    pub(super) fn locate(self, position: LogPosition, bytes: usize) -> (u64, usize) {
+        let offset = position.0 % self.bytes;
+        (offset, bytes.min((self.bytes - offset) as usize))
+    }
+
+    fn checksum(self, sector: &Sector) -> [u8; 4] {
+        (crc_fast::crc32_iscsi(&sector[4..]) ^ self.salt).to_le_bytes()
+    }
+
+    /// Fills in the headers of a batch that starts at `start`.
+    pub(super) fn stamp(self, start: LogPosition, sectors: &mut [Sector]) {
+        let count = sectors.len() as u32;
+        for (sector, index) in sectors.iter_mut().zip(0u32..) {
+            let number = start.0 / SECTOR as u64 + u64::from(index);
+            sector[4..12].copy_from_slice(&number.to_le_bytes());
+            sector[12..16].copy_from_slice(&index.to_le_bytes());
+            sector[16..HEADER].copy_from_slice(&count.to_le_bytes());
+            let checksum = self.checksum(sector);
+            sector[..4].copy_from_slice(&checksum);
+        }
+    }
+
+    pub(super) fn examine(self, position: LogPosition, sector: &Sector) -> Found {
+        if *sector == [0; SECTOR] {
+            return Found::Stale;
+        }
+        match self.claim(sector) {
+            Some((own, batch)) if own == position => Found::Current(batch),
+            Some((own, _)) if own.0 % self.bytes != position.0 % self.bytes => Found::Garbled,
+            Some((own, _)) if own < position => Found::Stale,
+            Some(_) => Found::Overwritten,
+            None => Found::Garbled,
+        }
+    }
+
+    /// Where an intact sector says that it and its batch belong.
+    fn claim(self, sector: &Sector) -> Option<(LogPosition, Range<LogPosition>)> {
+        let mut header = wire::Reader::new(sector);
+        if header.array() != Ok(self.checksum(sector)) {
+            return None;
+        }
+        let own = header.u64().ok()?.checked_mul(SECTOR as u64)?;
+        let before = u64::from(header.u32().ok()?) * SECTOR as u64;
+        let length = u64::from(header.u32().ok()?) * SECTOR as u64;
+        let start = own.checked_sub(before)?;
+        let batch = LogPosition(start)..LogPosition(start.checked_add(length)?);
+        (before < length && (start | length).is_multiple_of(PAGE as u64)).then_some((LogPosition(own), batch))
+    }
+}

@@ -1,0 +1,82 @@
+//! The one file that says what a data folder holds. Replacing it is the only way that this ever changes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, Reader, Record};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::buffer::Buffer;
+use crate::error::ReadError;
+use crate::folder::{Folder, LOG, MANIFEST, ROOT};
+use crate::log::Ring;
+use crate::{Access, Checkpoint, Disk, FORMAT, Identity, LogPosition, StoreError};
+
+const MAGIC: [u8; 8] = *b"CLKWMNFT";
+const CHECKSUM_BYTES: usize = 8;
+/// Enough to list millions of parts.
+const MOST_BYTES: u64 = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub identity: Identity,
+    /// `None` marks the folder as blank, whatever else lies in it.
+    pub published: Option<Published>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Published {
+    pub checkpoint: Arc<Checkpoint>,
+    pub replay_from: LogPosition,
+    pub record: Record,
+    pub born_in: Epoch,
+    pub ring: Ring,
+}
+
+impl Published {
+    /// All that the log can hold while this checkpoint is the published one.
+    pub fn lap(&self) -> Range<LogPosition> {
+        self.replay_from..self.replay_from + self.ring.bytes()
+    }
+
+    fn is_consistent(&self) -> bool {
+        self.checkpoint.parts.len() == self.checkpoint.image.parts.len() && self.ring.admits(self.replay_from)
+    }
+}
+
+impl Manifest {
+    /// Lays out `checksum u64 | magic | format u32 | contents | zeros`, in whole pages.
+    pub fn write<D: Disk>(&self, folder: &Folder<D>) -> Result<(), StoreError> {
+        let head = [&[0; CHECKSUM_BYTES][..], &MAGIC, &FORMAT.to_le_bytes()].concat();
+        let mut buffer = Buffer::default();
+        buffer.fill_from(&postcard::to_extend(self, head).expect("a manifest can be encoded"));
+        let (checksum, rest) = buffer.split_at_mut(CHECKSUM_BYTES);
+        checksum.copy_from_slice(&xxh3_64(rest).to_le_bytes());
+        folder.replace(MANIFEST, &buffer, Access::Direct)
+    }
+
+    /// `None` if the folder is new. A log is never made before a manifest, so beside one it is damage.
+    pub fn read<D: Disk>(folder: &Folder<D>) -> Result<Option<Self>, ReadError> {
+        if !folder.has(MANIFEST)? && !folder.has(LOG)? {
+            return Ok(None);
+        }
+        let mut buffer = Buffer::default();
+        folder.read(MANIFEST, Access::Direct, MOST_BYTES, &mut buffer)?;
+        let garbled = || ReadError::Damage(format!("{} is garbled", folder.describe(MANIFEST)));
+        let (found, contents) = checked_contents(&buffer).ok_or_else(garbled)?;
+        if found != FORMAT {
+            return Err(StoreError::UnknownFormat { folder: folder.describe(ROOT), found }.into());
+        }
+        let manifest: Self = postcard::from_bytes(contents).map_err(|_| garbled())?;
+        let is_consistent = manifest.published.as_ref().is_none_or(Published::is_consistent);
+        if is_consistent { Ok(Some(manifest)) } else { Err(garbled()) }
+    }
+}
+
+/// The format, and what is written in it.
+fn checked_contents(file: &[u8]) -> Option<(u32, &[u8])> {
+    let mut reader = Reader::new(file);
+    let is_intact = reader.u64().ok()? == xxh3_64(reader.rest()) && reader.array() == Ok(MAGIC);
+    is_intact.then_some((reader.u32().ok()?, reader.rest()))
+}

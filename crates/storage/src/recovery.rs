@@ -1,0 +1,143 @@
+//! Finds out what a data folder holds: loads its checkpoint, and replays its log.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledger::{Ledger, LoadError, Loader, Memory};
+use wire::{Entry, Epoch, Record, Settings, ShardId};
+
+use crate::error::ReadError;
+use crate::folder::Folder;
+use crate::log::{Batches, LogFile, Replay, Stored, examine_end};
+use crate::manifest::Published;
+use crate::parts::Parts;
+use crate::read_ahead::read_ahead;
+use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition};
+
+/// What a data folder turned out to hold.
+#[derive(Debug)]
+pub enum Recovery {
+    /// Nothing: it is new, or was cleared.
+    Blank,
+    /// Less than it once held. It must be cleared, and copied from another node.
+    Damaged {
+        /// What is wrong, for the operator.
+        reason: String,
+        /// The newest record that could still be read.
+        record: Option<Record>,
+    },
+    /// Everything that was ever synced to it.
+    Intact(Box<Recovered>),
+}
+
+/// The state in an intact folder. All of it is durable.
+pub struct Recovered {
+    /// With every entry applied that the log marks as committed.
+    pub ledger: Ledger,
+    /// The rest of the log: not known to be committed, and not applied.
+    pub tail: VecDeque<Entry>,
+    /// Ready for more. It keeps everything from `replay_from`.
+    pub log: Log,
+    /// The published checkpoint.
+    pub checkpoint: Arc<Checkpoint>,
+    /// Where the log holds every live entry after the checkpoint.
+    pub replay_from: LogPosition,
+    /// The newest in the manifest or the log.
+    pub record: Record,
+    /// The epoch in which the folder was installed.
+    pub born_in: Epoch,
+}
+
+impl fmt::Debug for Recovered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Recovered")
+            .field("checkpoint", &self.checkpoint.image.applied)
+            .field("applied", &self.ledger.applied())
+            .field("end", &self.log.end())
+            .field("epoch", &self.record.epoch)
+            .finish_non_exhaustive()
+    }
+}
+
+impl From<LoadError> for ReadError {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::OutOfMemory(error) => Self::Fatal(error.into()),
+            LoadError::Malformed(error) => Self::Damage(format!("the checkpoint does not load ({error})")),
+        }
+    }
+}
+
+/// What a ledger is made with.
+pub(crate) struct LedgerTerms {
+    pub shard: ShardId,
+    pub settings: Settings,
+    pub memory: Memory,
+}
+
+pub(crate) fn load<D: Disk>(
+    folder: &Folder<D>,
+    parts: &Parts,
+    terms: &LedgerTerms,
+    checkpoint: &Checkpoint,
+) -> Result<Ledger, ReadError> {
+    let mut loader = Loader::new(terms.shard, &terms.settings, &terms.memory, &checkpoint.image)?;
+    parts.read_all(folder, &checkpoint.parts, |loaded| {
+        for (key, part) in checkpoint.image.parts.iter().zip(loaded) {
+            loader.add(*key, part?.bytes())?;
+        }
+        Ok(loader.finish()?)
+    })
+}
+
+/// A log that was read to its true end.
+pub(crate) struct Replayed {
+    pub log: Log,
+    pub tail: VecDeque<Entry>,
+    /// The place of a last batch whose write was cut off.
+    pub torn: Option<Range<LogPosition>>,
+}
+
+/// Reads the log behind a checkpoint, and changes nothing. `observe` sees each whole batch, and `committed`
+/// each entry that the log marks so.
+pub(crate) fn replay<F: DiskFile>(
+    file: &LogFile<F>,
+    published: &Published,
+    threaded: bool,
+    mut observe: impl FnMut(&Stored),
+    mut committed: impl FnMut(Entry),
+) -> Result<Replayed, ReadError> {
+    let lap = published.lap();
+    let mut replay = Replay::new(published.checkpoint.image.applied);
+    let mut batches = Batches::new(file, lap.clone());
+    read_ahead(threaded, vec![&mut batches], |batches| {
+        for batch in batches {
+            let batch = batch?;
+            observe(&batch);
+            replay.add(batch, &mut committed)?;
+        }
+        Ok::<_, ReadError>(())
+    })?;
+    let end = batches.position();
+    let torn = examine_end(file, end..lap.end)?;
+    let (log, tail) = replay.finish(file.ring, lap.start..end)?;
+    Ok(Replayed { log, tail, torn })
+}
+
+/// Makes `newest` the batch's record, if that is newer.
+pub(crate) fn note_record(newest: &mut Record, batch: &Stored) {
+    if let Some(record) = batch.contents.notes.record.as_ref().filter(|record| record.epoch > newest.epoch) {
+        newest.clone_from(record);
+    }
+}
+
+/// The newest record that a damaged folder still shows.
+pub(crate) fn salvage_record<D: Disk>(folder: &Folder<D>, published: &Published) -> Record {
+    let mut newest = published.record.clone();
+    if let Ok(file) = LogFile::open(folder, published.ring) {
+        Batches::new(&file, published.lap()).flatten().for_each(|batch| note_record(&mut newest, &batch));
+    }
+    newest
+}

@@ -1,0 +1,199 @@
+//! Runs jobs on one data folder.
+//!
+//! A crash at any step leaves the old state, a blank folder or the new state, because of two habits. What a
+//! manifest names is durable before that manifest is. Nothing is removed until a manifest that does not name
+//! it is durable.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use ledger::Memory;
+use wire::{Digest, Record, Settings, Tuning};
+
+use crate::buffer::Buffer;
+use crate::error::{ReadError, survive};
+use crate::folder::{Folder, LOG, MANIFEST, PARTS, ROOT, TEMPORARY};
+use crate::log::{LogFile, Ring};
+use crate::manifest::{Manifest, Published};
+use crate::parts::Parts;
+use crate::recovery::{self, LedgerTerms, Replayed};
+use crate::{Checkpoint, Disk, Done, Identity, Job, LogPosition, PartId, Recovered, Recovery, StoreError};
+
+/// One node's data folder. Its methods block, and may be called from several threads at once.
+pub struct Store<D: Disk> {
+    folder: Folder<D>,
+    identity: Identity,
+    terms: LedgerTerms,
+    /// For the next log to be made.
+    log_bytes: u64,
+    parts: Parts,
+    /// There from a recovery that finds the folder intact, until it is cleared.
+    log: Mutex<Option<Arc<LogFile<D::File>>>>,
+    append_buffer: Mutex<Buffer>,
+}
+
+impl<D: Disk> Store<D> {
+    /// Checks that the folder is this node's and in a known format, or claims it if it is nobody's.
+    pub fn open(
+        disk: D,
+        identity: Identity,
+        settings: Settings,
+        tuning: Tuning,
+        memory: Memory,
+    ) -> Result<Self, StoreError> {
+        let folder = Folder::new(disk);
+        let written = Identity::read(&folder)?;
+        let manifest = survive(Manifest::read(&folder))?.ok().flatten();
+        let mut owners = written.into_iter().chain(manifest.as_ref().map(|manifest| manifest.identity));
+        if let Some(found) = owners.find(|owner| *owner != identity) {
+            return Err(StoreError::Foreign { folder: folder.describe(ROOT), found, expected: identity });
+        }
+        // Under other settings a sound checkpoint might not load, and would then be thrown away as damaged.
+        let published = manifest.and_then(|manifest| manifest.published);
+        if let Some(found) = published.map(|it| it.record.settings).filter(|found| *found != settings) {
+            return Err(StoreError::OtherSettings {
+                folder: folder.describe(ROOT),
+                found: format!("{found:?}"),
+            });
+        }
+        if written.is_none() {
+            identity.write(&folder)?;
+        }
+        let parts = Parts::default();
+        parts.sweep(&folder, |_| true)?;
+        Ok(Self {
+            folder,
+            identity,
+            terms: LedgerTerms { shard: identity.shard, settings, memory },
+            log_bytes: tuning.log_bytes,
+            parts,
+            log: Mutex::default(),
+            append_buffer: Mutex::default(),
+        })
+    }
+
+    /// Does one job. An error is fatal to the process (Rule 11). Damage is no error: the result tells of it.
+    pub fn run(&self, job: Job) -> Result<Done, StoreError> {
+        let Self { folder, parts, .. } = self;
+        Ok(match job {
+            Job::Append(batch) => {
+                Done::Synced(self.log().append(batch, &mut self.append_buffer.lock().unwrap())?)
+            }
+            Job::Recover => Done::Recovered(self.recover()?),
+            Job::Clear { keep } => Done::Cleared { present: self.clear(&keep)? },
+            Job::StorePart { id, bytes } => {
+                let intact = PartId::of(&bytes) == id;
+                if intact {
+                    parts.write(folder, id, &bytes)?;
+                }
+                Done::PartStored { id, intact }
+            }
+            Job::Install { checkpoint, record } => Done::Recovered(self.install(checkpoint, record)?),
+            Job::WritePart(part) => {
+                let id = PartId::of(&part.bytes);
+                parts.write(folder, id, &part.bytes)?;
+                Done::PartWritten { key: part.key, id }
+            }
+            Job::Publish { checkpoint, replay_from, record, born_in } => {
+                self.publish(Published { checkpoint, replay_from, record, born_in, ring: self.log().ring })?;
+                Done::Published
+            }
+            Job::Remove(ids) => parts.remove(folder, &ids).map(|()| Done::Removed)?,
+            Job::ReadPart { reader, id } => {
+                let part = survive(parts.read(folder, id))?.ok();
+                Done::PartRead { reader, id, bytes: part.map(|part| Bytes::copy_from_slice(part.bytes())) }
+            }
+            Job::ReadLog { reader, read } => {
+                Done::LogRead { reader, entries: survive(self.log().read_entries(&read))?.ok() }
+            }
+            Job::ScrubLog(scrub) => {
+                // Opened by name, as recovery would: the open file would still read well after its removal.
+                let scrubbed = LogFile::open(folder, self.log().ring).and_then(|log| log.scrub(&scrub));
+                Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
+            }
+            Job::ScrubManifest => {
+                Done::ManifestScrubbed { intact: matches!(survive(Manifest::read(folder))?, Ok(Some(_))) }
+            }
+        })
+    }
+
+    fn log(&self) -> Arc<LogFile<D::File>> {
+        self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
+    }
+
+    fn publish(&self, published: Published) -> Result<(), StoreError> {
+        assert_eq!(published.checkpoint.parts.len(), published.checkpoint.image.parts.len());
+        self.folder.sync_directory(PARTS)?;
+        Manifest { identity: self.identity, published: Some(published) }.write(&self.folder)
+    }
+
+    fn mark_blank(&self) -> Result<(), StoreError> {
+        *self.log.lock().unwrap() = None;
+        Manifest { identity: self.identity, published: None }.write(&self.folder)
+    }
+
+    fn clear(&self, keep: &[PartId]) -> Result<Vec<PartId>, StoreError> {
+        self.mark_blank()?;
+        self.folder.remove(LOG)?;
+        let mut present = Vec::new();
+        self.parts.read_all(&self.folder, keep, |loaded| {
+            for (id, part) in keep.iter().zip(loaded) {
+                present.extend(survive(part)?.is_ok().then_some(id));
+            }
+            Ok::<_, StoreError>(())
+        })?;
+        self.parts.keep_only(&self.folder, &present)?;
+        Ok(present)
+    }
+
+    fn install(&self, checkpoint: Arc<Checkpoint>, record: Record) -> Result<Recovery, StoreError> {
+        assert!(self.log.lock().unwrap().is_none(), "only a blank folder takes a checkpoint");
+        // A new folder has no manifest yet, and a log without one would look like damage.
+        self.mark_blank()?;
+        let Identity { cluster, node, .. } = self.identity;
+        let origin = [cluster.0, node.0.into(), record.epoch.0, checkpoint.image.applied.digest.0];
+        let salt = Digest::default().then(origin.map(u64::to_le_bytes).as_flattened());
+        let ring = Ring::new(self.log_bytes, salt.0 as u32);
+        LogFile::create(&self.folder, ring)?;
+        self.folder.sync_directory(ROOT)?;
+        let born_in = record.epoch;
+        self.publish(Published { checkpoint, replay_from: LogPosition::default(), record, born_in, ring })?;
+        self.recover()
+    }
+
+    fn recover(&self) -> Result<Recovery, StoreError> {
+        *self.log.lock().unwrap() = None;
+        // The last process may have died between replacing the manifest and making that durable.
+        self.folder.sync_directory(ROOT)?;
+        self.folder.remove(&format!("{MANIFEST}{TEMPORARY}"))?;
+        let published = match survive(Manifest::read(&self.folder))? {
+            Ok(manifest) => manifest.and_then(|manifest| manifest.published),
+            Err(reason) => return Ok(Recovery::Damaged { reason, record: None }),
+        };
+        // A blank folder keeps its parts, so that a copy that was interrupted need not start over.
+        let Some(published) = published else { return self.folder.remove(LOG).map(|()| Recovery::Blank) };
+        Ok(match survive(self.resume(&published))? {
+            Ok(recovered) => Recovery::Intact(Box::new(recovered)),
+            Err(reason) => {
+                Recovery::Damaged { reason, record: Some(recovery::salvage_record(&self.folder, &published)) }
+            }
+        })
+    }
+
+    fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
+        let Published { checkpoint, replay_from, mut record, born_in, ring } = published.clone();
+        let file = LogFile::open(&self.folder, ring)?;
+        let mut ledger = recovery::load(&self.folder, &self.parts, &self.terms, &checkpoint)?;
+        let Replayed { log, tail, torn } = recovery::replay(
+            &file,
+            published,
+            self.folder.allows_threads(),
+            |batch| recovery::note_record(&mut record, batch),
+            |entry| ledger.apply(&entry, |_, _| {}),
+        )?;
+        file.settle(torn)?;
+        self.parts.keep_only(&self.folder, &checkpoint.parts)?;
+        *self.log.lock().unwrap() = Some(Arc::new(file));
+        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, record, born_in })
+    }
+}

@@ -1,0 +1,145 @@
+//! A crash at every step of every job.
+
+use std::collections::BTreeSet;
+
+use storage::{Checkpoint, Done, FileKind, Job, MemoryDisk, PartId, Recovery, StoreError};
+use wire::Point;
+
+use crate::rig::{LOG_BYTES, Rig, intact, open, record, recover, snapshot};
+
+/// What recovery finds: a log's end, or `None` for a blank folder.
+type Outcome = Option<Point>;
+
+fn outcome(disk: &MemoryDisk) -> Result<Outcome, String> {
+    match recover(disk) {
+        Recovery::Blank => Ok(None),
+        Recovery::Intact(found) => Ok(Some(found.log.end())),
+        Recovery::Damaged { reason, .. } => Err(reason),
+    }
+}
+
+/// Stops `work` at each of its steps. Either the power fails then, or only the process does and the power
+/// fails after the next recovery, which must change nothing. Returns what was found after the stops, and
+/// after the runs that finished.
+fn stop_at_every_step(
+    start: &MemoryDisk,
+    work: impl Fn(&MemoryDisk) -> Result<(), StoreError>,
+) -> (BTreeSet<Outcome>, BTreeSet<Outcome>) {
+    let (mut stopped, mut finished) = (BTreeSet::new(), BTreeSet::new());
+    for steps in 0.. {
+        for seed in 0..40 {
+            let disk = MemoryDisk::new(seed);
+            disk.restore(&start.snapshot());
+            disk.fail_after(Some(steps));
+            let outcomes = if work(&disk).is_ok() { &mut finished } else { &mut stopped };
+            if seed % 4 == 0 {
+                disk.fail_after(None)
+            } else {
+                disk.crash()
+            }
+            let found = outcome(&disk);
+            disk.crash();
+            assert_eq!(outcome(&disk), found, "after {steps} steps with seed {seed}");
+            outcomes.insert(
+                found.unwrap_or_else(|reason| panic!("after {steps} steps with seed {seed}: {reason}")),
+            );
+        }
+        if !finished.is_empty() {
+            break;
+        }
+    }
+    (stopped, finished)
+}
+
+/// Clears the folder, and gives it a checkpoint with several parts.
+fn copy_in(disk: &MemoryDisk, clears: bool) -> Result<Point, StoreError> {
+    let (_, mut source) = Rig::new();
+    (0..3).for_each(|_| drop(source.write(100)));
+    let (checkpoint, parts) = snapshot(&mut source.state.ledger, &Checkpoint::empty());
+    let store = open(disk.clone(), LOG_BYTES)?;
+    if clears {
+        store.run(Job::Clear { keep: checkpoint.parts.clone() })?;
+    }
+    for part in parts {
+        store.run(Job::StorePart { id: PartId::of(&part.bytes), bytes: part.bytes.into() })?;
+    }
+    store.run(Job::Install { checkpoint, record: record(3) })?;
+    Ok(source.state.log.end())
+}
+
+/// A restart whose steps may fail.
+fn restart(disk: &MemoryDisk) -> Result<Rig, StoreError> {
+    let store = open(disk.clone(), LOG_BYTES)?;
+    Ok(Rig { state: intact(crate::rig::recovery(store.run(Job::Recover)?)), store })
+}
+
+#[test]
+fn a_new_folder_is_blank_until_it_is_installed() {
+    let copied = Some(copy_in(&MemoryDisk::new(0), false).unwrap());
+    let (stopped, finished) = stop_at_every_step(&MemoryDisk::new(0), |disk| copy_in(disk, false).map(drop));
+    assert_eq!((stopped, finished), ([None, copied].into(), [copied].into()));
+}
+
+#[test]
+fn a_copy_over_an_old_state_leaves_the_old_one_or_none_or_the_new_one() {
+    let copied = Some(copy_in(&MemoryDisk::new(0), false).unwrap());
+    let (disk, mut rig) = Rig::new();
+    rig.write(100);
+    rig.checkpoint().unwrap();
+    let old = Some(rig.write(1).point);
+    let (stopped, finished) = stop_at_every_step(&disk, |disk| copy_in(disk, true).map(drop));
+    assert_eq!((stopped, finished), ([old, None, copied].into(), [copied].into()));
+}
+
+#[test]
+fn checkpoints_lose_nothing() {
+    let (disk, mut rig) = Rig::new();
+    rig.write(100);
+    rig.checkpoint().unwrap();
+    rig.write(100);
+    let middle = rig.append(1, 100).point;
+    let end = Some(rig.append(1, 1).point);
+    rig.sync().unwrap();
+    let (stopped, finished) = stop_at_every_step(&disk, |disk| {
+        let mut rig = restart(disk)?;
+        rig.checkpoint()?;
+        rig.commit(middle.slot);
+        rig.checkpoint()
+    });
+    assert_eq!((stopped, finished), ([end].into(), [end].into()));
+}
+
+#[test]
+fn an_append_behind_a_torn_tail_counts_wholly_or_not_at_all() {
+    let (disk, mut rig) = Rig::new();
+    let old = rig.write(1).point;
+    rig.append(1, 150);
+    disk.fail_after(Some(1));
+    rig.sync().unwrap_err();
+    let mut keeps = false;
+    disk.crash_keeping(|| {
+        keeps = !keeps;
+        keeps
+    });
+    let new = Some(crate::rig::entry_after(old, 2, 1).point);
+    let (stopped, finished) = stop_at_every_step(&disk, |disk| {
+        let mut rig = restart(disk)?;
+        rig.append(2, 1);
+        rig.sync()
+    });
+    assert_eq!((stopped, finished), ([Some(old), new].into(), [new].into()));
+}
+
+#[test]
+fn clearing_spares_only_the_wanted_parts_that_are_intact() {
+    let disk = MemoryDisk::new(0);
+    copy_in(&disk, false).unwrap();
+    let rig = Rig::restart(disk.clone());
+    assert!(disk.flip_bit(FileKind::Part));
+    let mut keep = rig.state.checkpoint.parts.clone();
+    keep.push(PartId::of(b"absent"));
+    let Ok(Done::Cleared { present }) = rig.store.run(Job::Clear { keep: keep.clone() }) else { panic!() };
+    assert_eq!(present.len(), keep.len() - 2);
+    assert_eq!(outcome(&disk), Ok(None));
+    assert_eq!(storage::Disk::list(&disk, "parts").unwrap().len(), present.len());
+}

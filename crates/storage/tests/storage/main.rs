@@ -1,0 +1,8 @@
+//! Storage through its public interface, on simulated and real disks.
+
+mod crashes;
+mod damage;
+mod folders;
+mod log;
+mod model;
+mod rig;

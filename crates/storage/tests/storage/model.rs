@@ -1,0 +1,190 @@
+//! Random uses of the log and the store, with crashes, against a plain list of entries.
+
+use proptest::prelude::*;
+use storage::{Batch, Done, Job, MemoryDisk};
+use wire::{Entry, Point};
+
+use crate::rig::{LOG_BYTES, Rig, entry_after, record};
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append { commands: u64 },
+    Trim { dropped: usize },
+    Commit { more: usize },
+    Poll,
+    Finish,
+    Checkpoint,
+    Read { back: usize, max_bytes: usize },
+    Crash { steps: u64 },
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let step = prop_oneof![
+        8 => prop_oneof![1..5u64, 1..180u64].prop_map(|commands| Step::Append { commands }),
+        2 => (0..5usize).prop_map(|dropped| Step::Trim { dropped }),
+        4 => (0..5usize).prop_map(|more| Step::Commit { more }),
+        6 => Just(Step::Poll),
+        6 => Just(Step::Finish),
+        2 => Just(Step::Checkpoint),
+        4 => (0..20usize, 0..30_000usize).prop_map(|(back, max_bytes)| Step::Read { back, max_bytes }),
+        1 => (0..4u64).prop_map(|steps| Step::Crash { steps }),
+    ];
+    prop::collection::vec(step, 0..400)
+}
+
+/// Every live entry since the beginning, how many of them are committed, and the newest record's epoch.
+#[derive(Clone, Debug, PartialEq)]
+struct History {
+    entries: Vec<Entry>,
+    committed: usize,
+    epoch: u64,
+}
+
+impl History {
+    fn point(&self, count: usize) -> Point {
+        self.entries[..count].last().map_or(Point::default(), |entry| entry.point)
+    }
+
+    /// Makes this what recovery finds behind a checkpoint of `now`. Only the first `live` entries are still
+    /// live. If the checkpoint covers them all, replay starts beyond this log, and so skips any entries whose
+    /// trim has not reached the disk yet.
+    fn put_behind_checkpoint(&mut self, now: &Self, live: usize) {
+        if live <= now.committed {
+            self.entries = now.entries[..now.committed].to_vec();
+        }
+        (self.committed, self.epoch) = (now.committed, now.epoch);
+    }
+}
+
+struct World {
+    disk: MemoryDisk,
+    rig: Rig,
+    now: History,
+    in_flight: Option<(Batch, History)>,
+    durable: History,
+    /// How many entries the checkpoint has.
+    checkpointed: usize,
+    /// How many live entries are synced, and how many will be once the batch in flight is.
+    synced: usize,
+    written: usize,
+    /// How many entries the checkpoint had at the last recovery.
+    recovered_from: usize,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let disk = MemoryDisk::new(seed);
+        let empty = History { entries: Vec::new(), committed: 0, epoch: 1 };
+        Self {
+            rig: Rig::install(disk.clone(), LOG_BYTES),
+            disk,
+            now: empty.clone(),
+            in_flight: None,
+            durable: empty,
+            checkpointed: 0,
+            synced: 0,
+            written: 0,
+            recovered_from: 0,
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Append { commands } => self.append(commands),
+            Step::Trim { dropped } => self.trim(dropped),
+            Step::Commit { more } => {
+                self.now.committed = self.now.entries.len().min(self.now.committed + more);
+                self.rig.commit(self.now.point(self.now.committed).slot);
+            }
+            Step::Poll => {
+                if let Some(batch) = self.rig.state.log.poll_batch() {
+                    assert!(self.in_flight.replace((batch, self.now.clone())).is_none());
+                    self.written = self.now.entries.len();
+                }
+            }
+            Step::Finish => self.finish(),
+            Step::Checkpoint => {
+                self.rig.checkpoint().unwrap();
+                self.checkpointed = self.now.committed;
+                self.durable.put_behind_checkpoint(&self.now, self.synced);
+                if let Some((_, history)) = &mut self.in_flight {
+                    history.put_behind_checkpoint(&self.now, self.written);
+                }
+            }
+            Step::Read { back, max_bytes } => {
+                self.read(self.now.entries.len().saturating_sub(back), max_bytes)
+            }
+            Step::Crash { steps } => self.crash(steps),
+        }
+        let log = &self.rig.state.log;
+        assert_eq!(log.end(), self.now.point(self.now.entries.len()));
+        assert_eq!(log.synced(), self.now.point(self.synced));
+    }
+
+    fn append(&mut self, commands: u64) {
+        if self.rig.state.log.has_room_for(entry_after(Point::default(), 1, commands).body.len()) {
+            self.now.entries.push(self.rig.append(self.now.epoch, commands));
+        }
+    }
+
+    fn trim(&mut self, dropped: usize) {
+        let kept = self.now.entries.len().saturating_sub(dropped).max(self.now.committed);
+        self.now.entries.truncate(kept);
+        self.now.epoch += 1;
+        (self.synced, self.written) = (self.synced.min(kept), self.written.min(kept));
+        self.rig.trim(self.now.point(kept));
+        self.rig.state.record = record(self.now.epoch);
+        self.rig.state.log.append_record(&self.rig.state.record);
+    }
+
+    fn finish(&mut self) {
+        let Some((batch, history)) = self.in_flight.take() else { return };
+        let Ok(Done::Synced(synced)) = self.rig.store.run(Job::Append(batch)) else { unreachable!() };
+        self.rig.state.log.handle_synced(synced);
+        (self.durable, self.synced) = (history, self.written);
+        assert!(self.rig.scrub_log());
+    }
+
+    fn read(&self, count: usize, max_bytes: usize) {
+        let Some(found) = self.rig.read(self.now.point(count).slot, max_bytes) else {
+            return assert!(count < self.checkpointed, "what follows the checkpoint is kept");
+        };
+        assert!(count >= self.recovered_from);
+        let expected = &self.now.entries[count..self.synced.max(count)];
+        assert!(expected.starts_with(&found));
+        assert_eq!(found.is_empty(), expected.is_empty());
+        assert!(found.len() == 1 || found.iter().map(|entry| entry.body.len()).sum::<usize>() <= max_bytes);
+    }
+
+    fn crash(&mut self, steps: u64) {
+        let mut possible = vec![self.durable.clone()];
+        if let Some((batch, history)) = self.in_flight.take() {
+            self.disk.fail_after(Some(steps));
+            if self.rig.store.run(Job::Append(batch)).is_ok() {
+                possible.clear();
+            }
+            possible.push(history);
+        }
+        self.disk.crash();
+        self.rig = Rig::restart(self.disk.clone());
+        let found = &self.rig.state;
+        let is_found = |history: &&History| {
+            found.ledger.applied() == history.point(history.committed)
+                && found.tail.iter().eq(&history.entries[history.committed..])
+                && found.record.epoch.0 == history.epoch
+        };
+        self.now =
+            possible.iter().find(is_found).unwrap_or_else(|| panic!("{found:?} is impossible")).clone();
+        self.durable = self.now.clone();
+        (self.synced, self.written) = (self.now.entries.len(), self.now.entries.len());
+        self.recovered_from = self.checkpointed;
+    }
+}
+
+proptest! {
+    #[test]
+    fn the_log_behaves_like_a_list_through_trims_checkpoints_and_crashes(seed: u64, steps in steps()) {
+        let mut world = World::new(seed);
+        steps.into_iter().chain([Step::Crash { steps: 1 }]).for_each(|step| world.take(step));
+    }
+}
