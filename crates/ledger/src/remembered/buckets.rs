@@ -13,6 +13,8 @@ use crate::{Memory, OutOfMemory};
 /// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
 /// bookkeeping, since at a low rate each bucket has just one segment.
 const SEGMENT_OVERHEAD: usize = 160;
+const LEAST_CELLS: usize = 16;
+const LEAST_SEGMENTS: usize = 8;
 const RECENT: usize = 256;
 
 /// The name of a request, with its hash. An original and its reversal have the same.
@@ -49,21 +51,24 @@ pub struct Buckets {
 }
 
 impl Buckets {
+    /// The smallest budget that works.
+    pub const LEAST_BYTES: usize = LEAST_SEGMENTS * (LEAST_CELLS * size_of::<u64>() + SEGMENT_OVERHEAD);
+
     pub fn new(
         budget: usize,
         offset_limit: usize,
         window_millis: usize,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
-        let segment_cells = power_of_two_within(budget / 2048, 16, 512);
+        let segment_cells = power_of_two_within(budget / 2048, LEAST_CELLS, 512);
         let segment_bytes = segment_cells * size_of::<u64>() + SEGMENT_OVERHEAD;
-        let segments = (budget / segment_bytes).max(8);
+        let segments = budget / segment_bytes;
         // Narrow buckets stay in the cache and follow the horizon closely, but each takes a segment at least.
-        let buckets_in_window = (segments / 4).clamp(4, 4096);
+        let buckets_in_window = (segments / 4).clamp(4, 8192);
         Ok(Self {
             index: Index::new(segments, segment_cells, offset_limit, memory)?,
             segment_bytes,
-            width_bits: (window_millis / buckets_in_window).clamp(1, 1 << 32).ilog2(),
+            width_bits: (window_millis / buckets_in_window).min(1 << 32).next_power_of_two().ilog2(),
             tables: Vec::new(),
             vacant: Vec::new(),
             places: BTreeMap::new(),

@@ -25,6 +25,7 @@ use crate::image::Sum;
 use crate::{Memory, OutOfMemory};
 
 /// How `id_memory` is divided. A payment takes about 29 bytes in the ring and 14 in its bucket.
+/// A budget under 4 KiB is taken to be about that.
 const RING_SHARE: usize = 11;
 const BUCKETS_SHARE: usize = 5;
 
@@ -45,11 +46,11 @@ pub struct Remembered {
 
 impl Remembered {
     pub fn new(settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
-        let share = settings.id_memory as usize / (RING_SHARE + BUCKETS_SHARE);
+        let budget = settings.id_memory as usize;
+        let for_buckets = (budget / (RING_SHARE + BUCKETS_SHARE) * BUCKETS_SHARE).max(Buckets::LEAST_BYTES);
         let retry_window_millis = settings.retry_window_millis;
-        let ring = Ring::new(share * RING_SHARE, memory)?;
-        let buckets =
-            Buckets::new(share * BUCKETS_SHARE, ring.capacity(), retry_window_millis as usize, memory)?;
+        let ring = Ring::new(budget.saturating_sub(for_buckets), memory)?;
+        let buckets = Buckets::new(for_buckets, ring.capacity(), retry_window_millis as usize, memory)?;
         Ok(Self { ring, buckets, horizon_millis: 0, retry_window_millis })
     }
 

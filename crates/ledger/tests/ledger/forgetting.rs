@@ -1,0 +1,88 @@
+//! The horizon and the budget for IDs (Rule 12).
+
+use wire::{Kind, Outcome, RequestId, Settings};
+
+use crate::support::{Ask, START_MILLIS, Shard, tiny};
+
+fn fill(shard: &mut Shard) {
+    shard.open(1, 0, 0, &[]);
+    while shard.send_new(Kind::CREDIT, 1, 1).0 == Outcome::OK {}
+}
+
+#[test]
+fn nothing_is_forgotten_while_there_is_room() {
+    let mut shard = Shard::new(tiny());
+    let first = Ask::open(1, shard.new_id(), 0, 0, &[]);
+    let answer = shard.ask(&first);
+    shard.now_millis += 86_400_000;
+    shard.send_new(Kind::CREDIT, 1, 1);
+    assert_eq!(shard.ask(&first), answer);
+}
+
+#[test]
+fn a_full_budget_refuses_new_ids_until_the_old_have_left_the_retry_window() {
+    let mut shard = Shard::new(tiny());
+    let id = shard.new_id();
+    shard.send(Kind::CREDIT, 2, id, 1);
+    fill(&mut shard);
+    shard.now_millis += 100;
+    let refused = std::iter::repeat_with(|| shard.send_new(Kind::CREDIT, 1, 1).0)
+        .find(|&outcome| outcome != Outcome::OK);
+    assert_eq!(refused, Some(Outcome::OVERLOADED));
+    assert_eq!(shard.send(Kind::CREDIT, 2, id, 1).0, Outcome::UNKNOWN_ACCOUNT);
+    assert_eq!(shard.send_new(Kind::READ, 1, 0).0, Outcome::OK);
+
+    shard.now_millis += 50;
+    assert_eq!(shard.send_new(Kind::CREDIT, 1, 1).0, Outcome::OK);
+    assert_eq!(shard.send(Kind::CREDIT, 2, id, 1).0, Outcome::TOO_OLD);
+    assert_eq!(shard.send(Kind::REVERSE, 2, id, 0).0, Outcome::TOO_OLD);
+}
+
+#[test]
+fn a_request_that_pushes_the_horizon_past_itself_is_too_old() {
+    let mut shard = Shard::new(tiny());
+    fill(&mut shard);
+    shard.now_millis += 1_000;
+    assert_eq!(shard.send(Kind::CREDIT, 1, RequestId::new(START_MILLIS - 500, 0), 1).0, Outcome::TOO_OLD);
+}
+
+#[test]
+fn a_trickle_is_never_refused_and_stays_within_the_budget() {
+    for id_memory in [8 << 10, 1 << 20] {
+        let mut shard = Shard::new(Settings { id_memory, ..Settings::default() });
+        shard.open(1, 0, 0, &[]);
+        for _ in 0..20_000 {
+            shard.now_millis += 5_000;
+            assert_eq!(shard.send_new(Kind::CREDIT, 1, 1).0, Outcome::OK);
+            assert!(shard.ledger.stats().id_bytes <= id_memory);
+        }
+    }
+}
+
+#[test]
+fn patterned_accounts_and_ids_of_one_millisecond_are_all_found_again() {
+    let mut shard = Shard::new(Settings { id_memory: 16 << 20, ..Settings::default() });
+    let open = |number: u64| {
+        Ask::open(number << 40, RequestId::new(START_MILLIS, u128::from(number) << 60), 7, 0, &[])
+    };
+    let asks: Vec<Ask> = (0..300_000).map(open).collect();
+    let first = shard.apply_frames(&[&asks]);
+    assert!(first.iter().all(|reply| reply.outcome == Outcome::OK));
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    assert!(shard.apply_frames(&[&asks]) == first);
+}
+
+#[test]
+fn a_payment_takes_under_48_bytes_of_the_budget() {
+    let settings = Settings { id_memory: 16 << 20, retry_window_millis: 60, ..Settings::default() };
+    let mut shard = Shard::new(settings);
+    shard.open(79_000_000, 1 << 36, 0, &[]);
+    for _ in 0..400 {
+        shard.now_millis += 1;
+        let asks: Vec<Ask> =
+            (0..3_000).map(|_| Ask::new(Kind::AUTHORIZE, 79_000_000, shard.new_id(), 4_999)).collect();
+        assert!(shard.apply_frames(&[&asks]).iter().all(|reply| reply.outcome == Outcome::OK));
+    }
+    assert!(shard.ledger.stats().remembered > settings.id_memory / 48, "{:?}", shard.ledger.stats());
+}

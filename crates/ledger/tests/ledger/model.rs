@@ -1,0 +1,297 @@
+//! Random logs against a naive model that never forgets.
+//!
+//! Two copies apply the same log. One is left alone. The other takes snapshots at random, loses parts to rot
+//! and is reloaded, and must still give the same answers and digests. The model cannot know when a budget is
+//! full, so it takes the ledger's word for `too_old` and `overloaded`, and checks that they were allowed.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use wire::{Digest, Kind, NodeId, Outcome, Position, RequestId, Settings};
+
+use crate::support::{Ask, Reply, SHARD, Shard};
+
+const WINDOW_MILLIS: u64 = 40;
+
+#[derive(Default)]
+struct Model {
+    /// Balance and limit.
+    accounts: BTreeMap<u64, (i128, i128)>,
+    profiles: BTreeMap<u64, Vec<u8>>,
+    /// By account, ID and whether it is the reversal.
+    answered: BTreeMap<(u64, RequestId, bool), (Ask, Reply)>,
+}
+
+fn refusal(outcome: Outcome) -> Reply {
+    Reply { outcome, position: Position::default(), balance: 0, payload: Vec::new() }
+}
+
+fn limit_of(open: &Ask) -> i64 {
+    i64::from_le_bytes(open.payload[..8].try_into().unwrap())
+}
+
+fn is_valid(ask: &Ask, now_millis: u64) -> bool {
+    let is_timely = ask.id.millis() <= now_millis + 60_000;
+    match ask.kind {
+        Kind::READ | Kind::READ_PROFILE => ask.payload.is_empty(),
+        Kind::AUTHORIZE | Kind::CREDIT => {
+            is_timely && ask.payload.is_empty() && (1..1 << 63).contains(&ask.amount)
+        }
+        Kind::REVERSE => is_timely && ask.payload.is_empty(),
+        Kind::OPEN => is_timely && ask.payload.len() >= 8 && ask.amount as i64 >= limit_of(ask),
+        Kind::WRITE_PROFILE => is_timely && !ask.payload.is_empty(),
+        _ => false,
+    }
+}
+
+impl Model {
+    /// What the answer must be, given that the ledger, now in `shard`, said `outcome`.
+    fn answer(&mut self, ask: &Ask, position: Position, outcome: Outcome, shard: &Shard) -> Reply {
+        if !is_valid(ask, shard.now_millis) {
+            return refusal(Outcome::INVALID);
+        }
+        let is_read = matches!(ask.kind, Kind::READ | Kind::READ_PROFILE);
+        let key = (ask.account, ask.id, ask.kind == Kind::REVERSE);
+        if !is_read {
+            if outcome == Outcome::TOO_OLD && ask.id.millis() < shard.ledger.stats().horizon_millis {
+                return refusal(outcome);
+            }
+            if let Some((first, reply)) = self.answered.get(&key) {
+                let is_same = key.2
+                    || (first.kind, first.amount, &first.payload) == (ask.kind, ask.amount, &ask.payload);
+                return if is_same { reply.clone() } else { refusal(Outcome::ID_CONFLICT) };
+            }
+            if outcome == Outcome::OVERLOADED {
+                return refusal(outcome);
+            }
+        }
+        let outcome = self.decide(ask, shard.settings.account_memory as usize);
+        let balance = self.accounts.get(&ask.account).map_or(0, |account| account.0 as i64);
+        let mut reply = Reply { outcome, position, balance, payload: Vec::new() };
+        if (ask.kind, outcome) == (Kind::READ_PROFILE, Outcome::OK) {
+            reply.payload = self.profiles.get(&ask.account).cloned().unwrap_or(vec![0; self.profile_size()]);
+        }
+        if !is_read {
+            self.answered.insert(key, (ask.clone(), reply.clone()));
+        }
+        reply
+    }
+
+    fn profile_size(&self) -> usize {
+        self.profiles.values().next().map_or(0, Vec::len)
+    }
+
+    fn decide(&mut self, ask: &Ask, budget: usize) -> Outcome {
+        let earlier = |is_reversal| self.answered.get(&(ask.account, ask.id, is_reversal));
+        let change = match (ask.kind, self.accounts.contains_key(&ask.account)) {
+            (Kind::OPEN, true) => return Outcome::ACCOUNT_EXISTS,
+            (Kind::OPEN, false) => return self.store(ask, &ask.payload[8..], budget),
+            (_, false) => return Outcome::UNKNOWN_ACCOUNT,
+            (Kind::WRITE_PROFILE, _) => return self.store(ask, &ask.payload, budget),
+            (Kind::AUTHORIZE, _) if earlier(true).is_some() => return Outcome::ALREADY_REVERSED,
+            (Kind::AUTHORIZE, _) => -i128::from(ask.amount),
+            (Kind::CREDIT, _) => i128::from(ask.amount),
+            (Kind::REVERSE, _) => match earlier(false) {
+                Some((first, reply)) if (first.kind, reply.outcome) == (Kind::AUTHORIZE, Outcome::OK) => {
+                    first.amount.into()
+                }
+                _ => return Outcome::NOTHING_TO_REVERSE,
+            },
+            _ => 0,
+        };
+        let (balance, limit) = self.accounts.get_mut(&ask.account).unwrap();
+        if *balance + change < *limit {
+            Outcome::INSUFFICIENT_FUNDS
+        } else if *balance + change > i64::MAX.into() {
+            Outcome::OVERFLOW
+        } else {
+            *balance += change;
+            Outcome::OK
+        }
+    }
+
+    /// Opens an account or writes its profile.
+    fn store(&mut self, ask: &Ask, profile: &[u8], budget: usize) -> Outcome {
+        if !profile.is_empty() && ![0, profile.len()].contains(&self.profile_size()) {
+            return Outcome::WRONG_PROFILE_SIZE;
+        }
+        let accounts = self.accounts.len() + usize::from(ask.kind == Kind::OPEN);
+        let profiles = self.profiles.len()
+            + usize::from(!profile.is_empty() && !self.profiles.contains_key(&ask.account));
+        if accounts * 80 + profiles * (16 + self.profile_size().max(profile.len())) > budget {
+            return Outcome::LEDGER_FULL;
+        }
+        if ask.kind == Kind::OPEN {
+            self.accounts.insert(ask.account, ((ask.amount as i64).into(), limit_of(ask).into()));
+        }
+        if !profile.is_empty() {
+            self.profiles.insert(ask.account, profile.to_vec());
+        }
+        Outcome::OK
+    }
+}
+
+/// A request, before the time and the earlier requests are known.
+#[derive(Clone, Debug)]
+enum Draft {
+    New { ask: Ask, age_millis: i64 },
+    Retry(Index),
+    ReuseId(Index, Kind),
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Apply {
+        wait_millis: u64,
+        drafts: Vec<Draft>,
+        lanes: usize,
+    },
+    /// Begins a snapshot if none is running, and polls it.
+    Snapshot {
+        part_bytes: usize,
+        polls: usize,
+    },
+    Rot(Index),
+    Reload,
+}
+
+fn draft() -> impl Strategy<Value = Draft> {
+    let payments =
+        || select(vec![Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::READ, Kind::READ_PROFILE]);
+    let profile = || {
+        (prop_oneof![20 => Just(12), 1 => 0..14usize], any::<u8>()).prop_map(|(size, byte)| vec![byte; size])
+    };
+    let limit = select(vec![0, -100, 20, i64::MIN]);
+    let kind_and_payload = prop_oneof![
+        20 => (payments(), Just(Vec::new())),
+        5 => (Just(Kind::OPEN), (limit, profile(), any::<bool>()).prop_map(|(limit, profile, has_profile)| {
+            [&limit.to_le_bytes()[..], if has_profile { &profile[..] } else { &[] }].concat()
+        })),
+        6 => (Just(Kind::WRITE_PROFILE), profile()),
+        1 => ((0..20u8).prop_map(Kind), profile()),
+    ];
+    let account =
+        (0..40u64).prop_map(|small| small.wrapping_mul(if small % 2 == 0 { 1 } else { u64::MAX / 43 }));
+    let amount = prop_oneof![10 => 0..200u64, 1 => any::<u64>(), 1 => Just(i64::MAX as u64)];
+    let age = prop_oneof![400 => Just(0), 100 => -20..120i64, 1 => Just(-60_001)];
+    let new = (kind_and_payload, account, any::<u128>(), amount, age).prop_map(
+        |((kind, payload), account, id, amount, age_millis)| Draft::New {
+            ask: Ask { kind, account, id: RequestId(id), amount, payload },
+            age_millis,
+        },
+    );
+    prop_oneof![
+        6 => new,
+        1 => any::<Index>().prop_map(Draft::Retry),
+        2 => (any::<Index>(), payments()).prop_map(|(earlier, kind)| Draft::ReuseId(earlier, kind)),
+    ]
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let drafts =
+        prop_oneof![8 => prop::collection::vec(draft(), 1..8), 1 => prop::collection::vec(draft(), 30..70)];
+    prop_oneof![
+        12 => (0..15u64, drafts, 1..4usize).prop_map(|(wait_millis, drafts, lanes)| Step::Apply { wait_millis, drafts, lanes }),
+        8 => (1..150usize, 0..30usize).prop_map(|(part_bytes, polls)| Step::Snapshot { part_bytes, polls }),
+        1 => any::<Index>().prop_map(Step::Rot),
+        1 => Just(Step::Reload),
+    ]
+}
+
+struct World {
+    model: Model,
+    steady: Shard,
+    troubled: Shard,
+    sent: Vec<Ask>,
+    /// The digest that the running snapshot must come to.
+    running: Option<Digest>,
+    /// Parts that are gone by the time that the next snapshot begins.
+    rotten: Vec<clockwork_ledger::PartKey>,
+}
+
+impl World {
+    fn complete(&mut self, draft: Draft) -> Option<Ask> {
+        let recent = &self.sent[self.sent.len().saturating_sub(150)..];
+        let ask = match draft {
+            Draft::New { ask, age_millis } => Ask {
+                id: RequestId::new(self.steady.now_millis.wrapping_add_signed(-age_millis), ask.id.0),
+                ..ask
+            },
+            _ if recent.is_empty() => return None,
+            Draft::Retry(earlier) => earlier.get(recent).clone(),
+            Draft::ReuseId(earlier, kind) => Ask { kind, ..earlier.get(recent).clone() }.with(&[]),
+        };
+        self.sent.push(ask.clone());
+        Some(ask)
+    }
+
+    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, lanes: usize) {
+        self.steady.now_millis += wait_millis;
+        self.troubled.now_millis += wait_millis;
+        let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
+        let frames: Vec<&[Ask]> = asks.chunks(asks.len() / lanes + 1).collect();
+        let horizon_before = self.steady.ledger.stats().horizon_millis;
+        let replies = self.steady.apply_frames(&frames);
+        assert_eq!(self.troubled.apply_frames(&frames), replies);
+
+        let (slot, mut replies) = (self.steady.ledger.applied().slot, replies.into_iter());
+        for (lane, frame) in (0..).zip(frames) {
+            for ((index, ask), reply) in (0..).zip(frame).zip(&mut replies) {
+                let position = Position::new(slot, NodeId(lane), SHARD, index);
+                assert_eq!(reply, self.model.answer(ask, position, reply.outcome, &self.steady), "{ask:?}");
+            }
+        }
+        let stats = self.steady.ledger.stats();
+        assert_eq!(self.troubled.ledger.stats(), stats);
+        assert!((horizon_before..=self.steady.now_millis - WINDOW_MILLIS).contains(&stats.horizon_millis));
+        assert!(stats.id_bytes <= self.steady.settings.id_memory);
+        let remembered = self.model.answered.keys().filter(|key| key.1.millis() >= stats.horizon_millis);
+        assert_eq!(stats.remembered, remembered.count() as u64);
+    }
+
+    fn snapshot(&mut self, part_bytes: usize, polls: usize) {
+        if self.running.is_none() {
+            self.troubled.parts.retain(|key, _| !self.rotten.contains(key));
+            self.rotten.clear();
+            self.troubled.ledger.begin_snapshot(part_bytes);
+            self.running = Some(self.steady.ledger.state_digest());
+        }
+        if (0..polls).any(|_| self.troubled.poll().is_some()) {
+            assert_eq!(self.running.take(), Some(self.troubled.image.digest));
+            assert_eq!(self.troubled.load().unwrap().state_digest(), self.troubled.image.digest);
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Apply { wait_millis, drafts, lanes } => self.apply(wait_millis, drafts, lanes),
+            Step::Snapshot { part_bytes, polls } => self.snapshot(part_bytes, polls),
+            Step::Rot(_) if self.troubled.image.parts.is_empty() => {}
+            Step::Rot(part) => {
+                let key = *part.get(&self.troubled.image.parts);
+                self.troubled.ledger.rewrite_part(key);
+                self.rotten.push(key);
+            }
+            Step::Reload => {
+                self.snapshot(100, usize::MAX);
+                self.snapshot(100, usize::MAX);
+                self.troubled.ledger = self.troubled.load().unwrap();
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn copies_agree_with_the_model_whatever_their_snapshots(
+        id_memory in select(vec![4_096, 6_000, 12_000]),
+        account_memory in 1_000..5_000u64,
+        steps in prop::collection::vec(step(), 1..400),
+    ) {
+        let settings = Settings { id_memory, account_memory, retry_window_millis: WINDOW_MILLIS, ..Settings::default() };
+        let (steady, troubled) = (Shard::new(settings), Shard::new(settings));
+        let mut world = World { model: Model::default(), steady, troubled, sent: Vec::new(), running: None, rotten: Vec::new() };
+        steps.into_iter().for_each(|step| world.take(step));
+    }
+}

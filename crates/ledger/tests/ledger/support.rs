@@ -1,0 +1,171 @@
+//! A ledger with a log to feed it and a shelf for its checkpoints.
+
+use std::collections::BTreeMap;
+
+use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
+use wire::{
+    AccountId, Entry, Epoch, Kind, NodeId, Outcome, Position, Request, RequestId, Results, Settings, ShardId,
+    UnixTime,
+};
+
+pub const SHARD: ShardId = ShardId(3);
+pub const START_MILLIS: u64 = 1_800_000_000_000;
+
+/// A request that owns its payload.
+#[derive(Clone, Debug)]
+pub struct Ask {
+    pub kind: Kind,
+    pub account: u64,
+    pub id: RequestId,
+    pub amount: u64,
+    pub payload: Vec<u8>,
+}
+
+impl Ask {
+    pub fn new(kind: Kind, account: u64, id: RequestId, amount: u64) -> Self {
+        Self { kind, account, id, amount, payload: Vec::new() }
+    }
+
+    pub fn open(account: u64, id: RequestId, balance: i64, limit: i64, profile: &[u8]) -> Self {
+        Self::new(Kind::OPEN, account, id, balance as u64).with(&[&limit.to_le_bytes(), profile].concat())
+    }
+
+    pub fn with(self, payload: &[u8]) -> Self {
+        Self { payload: payload.to_vec(), ..self }
+    }
+}
+
+/// An answer that owns its payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    pub outcome: Outcome,
+    pub position: Position,
+    pub balance: i64,
+    pub payload: Vec<u8>,
+}
+
+/// One copy of a shard.
+pub struct Shard {
+    pub ledger: Ledger,
+    pub settings: Settings,
+    pub now_millis: u64,
+    /// The last finished snapshot, and exactly the parts that it lists.
+    pub image: Image,
+    pub parts: BTreeMap<PartKey, Vec<u8>>,
+    /// The parts of the running snapshot.
+    emitted: BTreeMap<PartKey, Vec<u8>>,
+    ids_made: u128,
+}
+
+impl Shard {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            ledger: Ledger::new(SHARD, &settings, &Memory::default()).unwrap(),
+            settings,
+            now_millis: START_MILLIS,
+            image: Image::empty(),
+            parts: BTreeMap::new(),
+            emitted: BTreeMap::new(),
+            ids_made: 0,
+        }
+    }
+
+    pub fn new_id(&mut self) -> RequestId {
+        self.ids_made += 1;
+        RequestId::new(self.now_millis, self.ids_made)
+    }
+
+    /// Applies one slot with a frame from each of the first lanes.
+    pub fn apply_frames(&mut self, frames: &[&[Ask]]) -> Vec<Reply> {
+        let mut body = Vec::new();
+        for (lane, asks) in frames.iter().enumerate() {
+            let mut commands = Vec::new();
+            for &Ask { kind, account, id, amount, ref payload } in *asks {
+                Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut commands);
+            }
+            Entry::push_frame(&mut body, NodeId(lane as u8), &commands);
+        }
+        let (last, time) = (self.ledger.applied(), UnixTime(self.now_millis * 1_000_000));
+        let entry = Entry::new(last.digest, Epoch(1), last.slot.next(), time, body.into());
+        let mut replies = Vec::new();
+        self.ledger.apply(&entry, |lane, bytes| {
+            let mut results = Results::new(Position::new(entry.point.slot, lane, SHARD, 0), bytes);
+            for _ in frames[lane.index()] {
+                let wire::Answer { outcome, position, balance, payload } = results.take().unwrap();
+                replies.push(Reply { outcome, position, balance, payload: payload.to_vec() });
+            }
+            assert!(results.take().is_err(), "there is one result for each command");
+        });
+        replies
+    }
+
+    pub fn ask(&mut self, ask: &Ask) -> Reply {
+        self.apply_frames(&[std::slice::from_ref(ask)]).remove(0)
+    }
+
+    /// The outcome and the balance.
+    pub fn send(&mut self, kind: Kind, account: u64, id: RequestId, amount: u64) -> (Outcome, i64) {
+        let reply = self.ask(&Ask::new(kind, account, id, amount));
+        (reply.outcome, reply.balance)
+    }
+
+    pub fn send_new(&mut self, kind: Kind, account: u64, amount: u64) -> (Outcome, i64) {
+        let id = self.new_id();
+        self.send(kind, account, id, amount)
+    }
+
+    pub fn open(&mut self, account: u64, balance: i64, limit: i64, profile: &[u8]) -> Outcome {
+        let id = self.new_id();
+        self.ask(&Ask::open(account, id, balance, limit, profile)).outcome
+    }
+
+    pub fn write_profile(&mut self, account: u64, profile: &[u8]) -> Outcome {
+        let id = self.new_id();
+        self.ask(&Ask::new(Kind::WRITE_PROFILE, account, id, 0).with(profile)).outcome
+    }
+
+    pub fn read_profile(&mut self, account: u64) -> Vec<u8> {
+        self.ask(&Ask::new(Kind::READ_PROFILE, account, RequestId(0), 0)).payload
+    }
+
+    /// One step of the running snapshot. If it was the last, returns the keys that the snapshot wrote.
+    pub fn poll(&mut self) -> Option<Vec<PartKey>> {
+        match self.ledger.poll_snapshot() {
+            SnapshotStep::Working => None,
+            SnapshotStep::Part(part) => {
+                assert!(self.emitted.insert(part.key, part.bytes).is_none(), "{:?} came twice", part.key);
+                None
+            }
+            SnapshotStep::Done(image) => {
+                let written: Vec<PartKey> = self.emitted.keys().copied().collect();
+                self.parts.append(&mut self.emitted);
+                self.parts.retain(|key, _| image.parts.contains(key));
+                assert!(written.iter().all(|key| self.parts.contains_key(key)), "a part was written in vain");
+                assert_eq!(self.parts.len(), image.parts.len(), "the image lists a part that nobody has");
+                self.image = image;
+                Some(written)
+            }
+        }
+    }
+
+    pub fn finish_snapshot(&mut self) -> Vec<PartKey> {
+        std::iter::repeat_with(|| self.poll()).flatten().next().unwrap()
+    }
+
+    pub fn snapshot(&mut self, part_bytes: usize) -> Vec<PartKey> {
+        self.ledger.begin_snapshot(part_bytes);
+        self.finish_snapshot()
+    }
+
+    /// A ledger built from the last finished snapshot.
+    pub fn load(&self) -> Result<Ledger, LoadError> {
+        let mut loader = Loader::new(SHARD, &self.settings, &Memory::default(), &self.image)?;
+        self.image.parts.iter().try_for_each(|key| loader.add(*key, &self.parts[key]))?;
+        loader.finish()
+    }
+}
+
+/// Room for about fifty IDs, which may be forgotten after 100 ms.
+pub fn tiny() -> Settings {
+    Settings { id_memory: 4096, retry_window_millis: 100, ..Settings::default() }
+}
