@@ -7,10 +7,9 @@
 //! - [`Client`] is a handle to one gateway on a thread of its own. Most programs want this one.
 //!
 //! ```no_run
-//! use client::{AccountId, Client, ClusterId, Endpoints, Grid, Options, Reply};
-//! # extern crate clockwork_client as client;
+//! use clockwork_client::{AccountId, Client, ClusterId, Endpoints, Grid, Options, Reply};
 //!
-//! # fn main() -> Result<(), client::Error> {
+//! # fn main() -> Result<(), clockwork_client::Error> {
 //! let grid = Grid { replicas: 2, shards: 1 };
 //! let endpoints = Endpoints::resolve(ClusterId(0x5eed), grid, ["ledger-a:7400", "ledger-b:7400"])?;
 //! let client = Client::connect(endpoints, Options::default())?;

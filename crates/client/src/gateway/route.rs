@@ -57,6 +57,7 @@ impl Route {
     }
 
     pub fn choose(&mut self, now: Moment, usable: NodeSet, greeting: NodeSet, random: &mut impl Rng) {
+        let last_standby = self.standby;
         let mut ranked = self.order.iter().copied().filter(|&node| usable.contains(node));
         self.active = ranked.next();
         self.standby = ranked.find(|&node| self.would_help(node));
@@ -64,11 +65,17 @@ impl Route {
             self.scout = None;
             self.backoff = Backoff::default();
         } else {
-            self.scout = self.next_scout(now, greeting, random);
+            self.scout = self.next_scout(now, last_standby, greeting, random);
         }
     }
 
-    fn next_scout(&mut self, now: Moment, greeting: NodeSet, random: &mut impl Rng) -> Option<Scout> {
+    fn next_scout(
+        &mut self,
+        now: Moment,
+        last_standby: Option<NodeId>,
+        greeting: NodeSet,
+        random: &mut impl Rng,
+    ) -> Option<Scout> {
         if let Some(scout) = self.scout.filter(|scout| self.would_help(self.order[scout.rank])) {
             if now < scout.until {
                 return Some(scout);
@@ -78,7 +85,9 @@ impl Route {
                 return Some(Scout { until, ..scout });
             }
         }
-        let last = self.scout.map_or(0, |scout| scout.rank);
+        // A standby that has just failed is the worst guess, so a new search starts behind it.
+        let lost = self.order.iter().position(|&node| Some(node) == last_standby);
+        let last = self.scout.map(|scout| scout.rank).or(lost).unwrap_or(0);
         let rank =
             (last + 1..self.order.len()).chain(1..=last).find(|&rank| self.would_help(self.order[rank]))?;
         Some(Scout { rank, since: now, until: now + self.backoff.next_wait(random) })

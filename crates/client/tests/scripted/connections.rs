@@ -1,0 +1,149 @@
+//! Which nodes a gateway uses, and when it sends.
+
+use clockwork_client::Trouble;
+use wire::gateway::{Tag, ToGateway};
+use wire::{Answer, Moment, NodeId, Outcome};
+
+use crate::world::{World, millis};
+
+#[test]
+fn the_standby_is_of_another_replica_if_there_is_one() {
+    for (replicas, shards, standby) in [(3, 4, Some(4)), (2, 1, Some(1)), (1, 3, Some(1)), (1, 1, None)] {
+        let mut world = World::new(replicas, shards);
+        world.run(millis(5_000));
+        assert_eq!(world.route(), [Some(0), standby]);
+        assert_eq!(world.nodes.iter().map(|node| node.dials).sum::<usize>(), 1 + standby.iter().len());
+    }
+}
+
+#[test]
+fn a_silent_node_loses_its_requests_to_the_standby_after_sixty_milliseconds() {
+    let mut world = World::new(2, 1);
+    world.nodes[0].is_frozen = true;
+    world.submit(1, millis(1_000));
+    world.run(millis(59));
+    assert_eq!(world.nodes[1].ids(), []);
+    world.run(millis(1));
+    assert_eq!(world.nodes[1].ids(), [1]);
+}
+
+#[test]
+fn a_node_that_wakes_up_is_used_again_on_the_same_connection_and_may_answer_first() {
+    let mut world = World::new(2, 1);
+    world.nodes[0].is_frozen = true;
+    world.submit(1, millis(1_000));
+    world.run(millis(500));
+    world.nodes[0].is_frozen = false;
+    world.run(millis(1));
+    world.answer(0, 1, Outcome::OK);
+    world.answer(1, 1, Outcome::OK);
+    assert_eq!(world.outcomes(), [(1, Outcome::OK)]);
+    assert_eq!((world.route(), world.nodes[0].dials), ([Some(0), Some(1)], 1));
+}
+
+#[test]
+fn a_slow_node_that_answers_pings_keeps_its_requests() {
+    let mut world = World::new(2, 1);
+    world.submit(1, millis(1_000));
+    world.run(millis(900));
+    assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![1], vec![]));
+}
+
+#[test]
+fn a_pause_of_the_gateway_itself_is_not_held_against_the_node() {
+    let mut world = World::new(2, 1);
+    world.nodes[0].is_frozen = true;
+    world.submit(1, millis(10_000));
+    world.run(millis(16));
+    world.now = world.now + millis(800);
+    world.run(millis(25));
+    assert_eq!(world.route(), [Some(0), Some(1)]);
+}
+
+#[test]
+fn an_idle_gateway_wakes_once_a_second_and_still_replaces_a_frozen_standby() {
+    let mut world = World::new(3, 1);
+    world.run(millis(60_000));
+    assert_eq!((world.wake_ups, world.nodes[0].pings, world.nodes[1].pings), (60, 60, 60));
+    world.nodes[1].is_frozen = true;
+    world.run(millis(1_060));
+    assert_eq!(world.route(), [Some(0), Some(2)]);
+}
+
+#[test]
+fn a_gateway_returns_home_once_that_serves_and_drops_what_it_no_longer_needs() {
+    let mut world = World::new(3, 1);
+    world.crash(0);
+    world.run(millis(3_000));
+    assert_eq!(world.route(), [Some(1), Some(2)]);
+
+    (world.nodes[0].is_down, world.nodes[0].is_joining) = (false, true);
+    world.run(millis(1_000));
+    world.submit(1, millis(100));
+    world.set_serving(0, true);
+    world.submit(2, millis(100));
+    assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![2], vec![1]));
+    assert_eq!(world.connected(), [0, 1]);
+}
+
+#[test]
+fn in_an_outage_every_node_is_tried_in_turn_and_ever_more_slowly() {
+    let mut world = World::new(2, 4);
+    (0..8).for_each(|node| world.crash(node));
+    world.run(millis(60_000));
+    assert!(world.nodes.iter().all(|node| (5..250).contains(&node.dials)));
+
+    world.nodes[7].is_down = false;
+    world.submit(1, millis(10_000));
+    world.run(millis(5_000));
+    assert_eq!(world.nodes[7].ids(), [1]);
+}
+
+#[test]
+fn a_grid_that_is_not_serving_yet_is_not_dialled_all_at_once() {
+    let mut world = World::new(2, 16);
+    (0..32).for_each(|node| world.set_serving(node, false));
+    for _ in 0..1_000 {
+        world.run(millis(10));
+        assert!(world.connected().len() <= 2);
+    }
+}
+
+#[test]
+fn a_busy_lane_gets_requests_together_in_the_gateways_turn() {
+    let mut world = World::new(2, 1);
+    world.say(0, &ToGateway::Turn { period: millis(4), first_in: millis(3) });
+    for id in 0..6 {
+        world.submit(id, millis(100));
+        world.run(millis(2));
+    }
+    let arrivals: Vec<_> = world.nodes[0].attempts.iter().map(|attempt| attempt.at - Moment(0)).collect();
+    assert_eq!((arrivals, world.nodes[0].messages), ([3, 3, 7, 7, 11, 11].map(millis).to_vec(), 3));
+
+    world.say(0, &ToGateway::Turn { period: millis(0), first_in: millis(0) });
+    world.submit(6, millis(100));
+    assert_eq!(world.nodes[0].messages, 4);
+}
+
+#[test]
+fn a_node_that_answers_what_was_not_asked_is_dropped() {
+    let mut world = World::new(2, 1);
+    world.submit(1, millis(100));
+    world.nodes[0].outbox.push(Tag(5), &Answer::undecided(Outcome::OK));
+    world.run(millis(0));
+    assert!(matches!(world.gateway.trouble(NodeId(0)), Some(Trouble::Malformed(_))));
+    assert_eq!((world.outcomes(), world.nodes[1].ids()), (vec![], vec![1]));
+}
+
+#[test]
+fn news_of_an_earlier_connection_is_ignored() {
+    let mut world = World::new(1, 1);
+    let earlier = world.nodes[0].connection.unwrap();
+    world.crash(0);
+    world.nodes[0].is_down = false;
+    world.run(millis(100));
+    world.gateway.handle_bytes(world.now, earlier, b"garbage");
+    world.gateway.handle_closed(world.now, earlier, "reset");
+    world.run(millis(0));
+    assert_eq!(world.route(), [Some(0), None]);
+}

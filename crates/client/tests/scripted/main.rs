@@ -1,0 +1,6 @@
+//! A gateway's decisions, against nodes that do what each test tells them. Time jumps; nothing sleeps.
+
+mod connections;
+mod outcomes;
+mod random;
+mod world;
