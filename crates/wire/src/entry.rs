@@ -56,6 +56,9 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// What a body needs for each lane besides its commands.
+    pub const FRAME_OVERHEAD: usize = 5;
+
     /// The entry that follows a log whose digest is `previous`.
     pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
         let mut entry = Self { epoch, point: Point { slot, digest: previous }, time, body };

@@ -18,8 +18,8 @@ pub enum Bug {
     TrustOneClock,
     /// Rule 6: joiners alone may make up a shard's new copies.
     JoinersAlone,
-    /// Rule 7: a sealed copy goes on holding and confirming.
-    ConfirmAfterSeal,
+    /// Rule 7: a swap whose reply was lost is taken to have won.
+    AssumeSwapWon,
     /// Rule 8: a restarted process takes up its old membership.
     RestartKeepsMembership,
     /// Rule 9: a joiner does not trim its log by the cuts.

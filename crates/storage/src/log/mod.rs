@@ -170,6 +170,11 @@ impl Log {
         self.synced
     }
 
+    /// Whether a batch is in flight.
+    pub fn is_writing(&self) -> bool {
+        self.synced_head != self.head
+    }
+
     /// Whether nothing is pending or in flight.
     pub fn is_synced(&self) -> bool {
         self.synced_head == self.head && self.pending.is_empty()
@@ -197,7 +202,12 @@ impl Log {
 
     /// The share of the ring that may not be overwritten, from 0 to 1.
     pub fn fullness(&self) -> f64 {
-        self.bytes_after(self.kept_from) as f64 / self.ring.bytes() as f64
+        self.share_after(self.kept_from)
+    }
+
+    /// The share of the ring that has been taken since `position`.
+    pub fn share_after(&self, position: LogPosition) -> f64 {
+        self.bytes_after(position) as f64 / self.ring.bytes() as f64
     }
 
     /// Where reading must start to see every live entry after `slot`. `None` if some are no longer here.

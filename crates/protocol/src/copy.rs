@@ -1,0 +1,193 @@
+//! A copy of one shard: its log, its ledger, and the entries between the two.
+//!
+//! ```text
+//!          applied          committed            held              end
+//!   ledger ---|-- may be applied --|-- on disk, fate open --|-- being written --|
+//!             `------------------------------ tail -----------------------------'
+//! ```
+//!
+//! Only what is known to be committed is applied, so the ledger never has to undo anything, and a cut only
+//! ever shortens the tail. Members and joiners differ in where entries come from, not in what happens to them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledger::Ledger;
+use storage::{Done, Job, Log, LogPosition, Recovered};
+use wire::{Entry, Epoch, Moment, NodeId, Point, Record, Slot};
+
+use crate::checkpoints::Checkpoints;
+use crate::context::Context;
+use crate::{Event, Fatal};
+
+/// Entries are applied about this many bytes at a time, so that a backlog never delays a slot boundary.
+const APPLY_BYTES: usize = 96 * 1024;
+/// A log that is fuller than this asks the lanes to slow down.
+const THROTTLE_FROM: f64 = 0.7;
+/// The most times that a copy asks the lanes to halve their frames.
+pub const MAX_THROTTLE: u8 = 13;
+
+pub struct ShardCopy {
+    pub ledger: Ledger,
+    pub log: Log,
+    pub checkpoints: Checkpoints,
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+    committed: Slot,
+    /// The newest epoch whose record is in the log.
+    logged_epoch: Epoch,
+    /// When the log was last seen to have nothing to do, or to finish something.
+    log_moved: Moment,
+    /// Whether an entry is waiting for room in the log.
+    is_blocked: bool,
+}
+
+impl ShardCopy {
+    pub fn new(cx: &Context, recovered: Recovered) -> Self {
+        let Recovered { ledger, tail, log, checkpoint, replay_from, record, born_in } = recovered;
+        Self {
+            committed: ledger.applied().slot,
+            tail_bytes: tail.iter().map(|entry| entry.body.len()).sum(),
+            checkpoints: Checkpoints::new(checkpoint, replay_from, born_in),
+            logged_epoch: record.epoch,
+            log_moved: cx.awake,
+            is_blocked: false,
+            ledger,
+            log,
+            tail,
+        }
+    }
+
+    pub fn end(&self) -> Point {
+        self.log.end()
+    }
+
+    pub fn held(&self) -> Point {
+        self.log.synced()
+    }
+
+    pub fn committed(&self) -> Slot {
+        self.committed
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail_bytes
+    }
+
+    /// Whether an entry of this size can be appended now. If not, the copy counts as blocked until one is.
+    pub fn admits(&mut self, body_bytes: usize) -> bool {
+        self.is_blocked = !self.log.has_room_for(body_bytes);
+        !self.is_blocked
+    }
+
+    pub fn append(&mut self, cx: &mut Context, entry: Entry) {
+        self.log.append_entry(&entry);
+        self.tail_bytes += entry.body.len();
+        cx.counters.logged_bytes += entry.body.len() as u64;
+        self.tail.push_back(entry);
+    }
+
+    /// Takes note that the entries it has up to `slot` are committed.
+    pub fn commit(&mut self, slot: Slot) {
+        self.committed = self.committed.max(slot.min(self.end().slot));
+        self.log.note_committed(self.committed);
+    }
+
+    pub fn has_more_to_apply(&self) -> bool {
+        self.tail.front().is_some_and(|entry| entry.point.slot <= self.committed)
+    }
+
+    /// Applies some of the committed entries, and hands over each lane's results.
+    pub fn apply(&mut self, cx: &Context, mut results: impl FnMut(&Entry, NodeId, &[u8])) {
+        let mut bytes = 0;
+        while bytes < APPLY_BYTES
+            && let Some(entry) = self.tail.pop_front_if(|entry| entry.point.slot <= self.committed)
+        {
+            self.ledger.apply(&entry, |lane, answers| results(&entry, lane, answers));
+            if self.ledger.checkpoint_is_due() {
+                self.checkpoints.begin(cx, &mut self.ledger, &self.log);
+            }
+            bytes += entry.body.len();
+        }
+        self.tail_bytes -= bytes;
+    }
+
+    /// Once the log is synced, what it holds is final for `epoch`.
+    pub fn seal(&mut self, epoch: Epoch) {
+        self.log.append_seal(epoch);
+        self.is_blocked = false;
+    }
+
+    /// Rule 9: drops what lies past the record's cuts, and commits what lies within them.
+    pub fn trim(&mut self, cx: &mut Context, record: &Record) -> Result<(), Fatal> {
+        if record.epoch > self.logged_epoch {
+            self.log.append_record(record);
+            self.logged_epoch = record.epoch;
+        }
+        self.is_blocked = false;
+        let shard = cx.shard().index();
+        let cut_of = |epoch| record.ended.iter().find(|ended| ended.epoch == epoch).map(|e| e.cuts[shard]);
+        let (mut keep, mut keep_epoch) = (self.ledger.applied(), self.ledger.applied_epoch());
+        let mut committed = self.committed;
+        let mut kept = 0;
+        for entry in &self.tail {
+            if entry.point.slot > self.committed && entry.epoch != record.epoch {
+                // If its epoch is too old for the record to list, the entry is simply fetched again.
+                if cut_of(entry.epoch).is_none_or(|cut| entry.point.slot > cut.slot) {
+                    break;
+                }
+                committed = entry.point.slot;
+            }
+            (keep, keep_epoch, kept) = (entry.point, entry.epoch, kept + 1);
+        }
+        // What is left must be a beginning of the cluster's log.
+        if cut_of(keep_epoch).is_some_and(|cut| keep != cut && keep.slot >= cut.slot) {
+            return Err(Fatal::Forked { slot: keep.slot });
+        }
+        if kept < self.tail.len() {
+            cx.tell(Event::Trimmed { keep: keep.slot, entries: self.tail.len() - kept });
+            self.tail_bytes -= self.tail.drain(kept..).map(|entry| entry.body.len()).sum::<usize>();
+            self.log.append_trim(keep);
+        }
+        self.commit(committed);
+        Ok(())
+    }
+
+    /// Starts the next write, if there is one. `pinned` is the oldest position that a joiner still needs.
+    pub fn write(&mut self, cx: &mut Context, pinned: Option<LogPosition>) {
+        let own = self.checkpoints.replay_from();
+        self.log.keep_from(pinned.map_or(own, |pinned| pinned.min(own)));
+        if self.log.is_synced() && !self.is_blocked {
+            self.log_moved = cx.awake;
+        }
+        if let Some(batch) = self.log.poll_batch() {
+            cx.run(Job::Append(batch));
+        }
+    }
+
+    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
+        match done {
+            Done::Synced(synced) => {
+                self.log.handle_synced(synced);
+                self.log_moved = cx.awake;
+            }
+            other => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
+        }
+    }
+
+    /// For how long the log has had work and made no progress, be it for a sync or for lack of room.
+    pub fn stalled_for(&self, cx: &Context) -> Duration {
+        cx.since(self.log_moved)
+    }
+
+    /// Whether the log waits for room, and not for the disk.
+    pub fn is_out_of_room(&self) -> bool {
+        !self.log.is_writing() && (self.is_blocked || !self.log.is_synced())
+    }
+
+    /// Pushes back harder the nearer the log is to full, so that checkpoints and joiners can catch up.
+    pub fn throttle(&self) -> u8 {
+        let excess = (self.log.fullness() - THROTTLE_FROM) / (0.9 - THROTTLE_FROM);
+        (excess.clamp(0.0, 1.0) * f64::from(MAX_THROTTLE)) as u8
+    }
+}

@@ -1,0 +1,208 @@
+//! What a node tells its operator.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Epoch, Grid, NodeId, NodeSet, ShardId, Slot};
+
+/// One or more nodes, with the grid that gives them their names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    grid: Grid,
+    /// The nodes.
+    pub nodes: NodeSet,
+}
+
+impl Names {
+    pub(crate) fn all(grid: Grid, nodes: NodeSet) -> Self {
+        Self { grid, nodes }
+    }
+
+    pub(crate) fn one(grid: Grid, node: NodeId) -> Self {
+        Self::all(grid, NodeSet::only(node))
+    }
+}
+
+impl fmt::Display for Names {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.nodes.iter().map(|node| self.grid.name(node)).collect();
+        f.write_str(if names.is_empty() { "nobody" } else { "" })?;
+        f.write_str(&names.join(", "))
+    }
+}
+
+/// Why a node that is alive should be left out, if its shard can do without it. Each node judges itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Unfit {
+    /// Its log has stopped growing.
+    #[error("its disk is hung")]
+    Disk,
+    /// Its slot clock stays outside the skew bound.
+    #[error("its clock is outside the skew bound")]
+    Clock,
+    /// It would not learn of the next epoch.
+    #[error("it cannot reach the arbiter")]
+    Arbiter,
+}
+
+/// Why an epoch is sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Reason {
+    /// Members missed `crash_after` frames.
+    #[error("no frames from {0}")]
+    Silent(Names),
+    /// Members came back as other incarnations.
+    #[error("{0} restarted")]
+    Restarted(Names),
+    /// Members have sealed it already.
+    #[error("{0} sealed it")]
+    Heard(Names),
+    /// Members do not hear every other member.
+    #[error("{0} cannot hear every member")]
+    Deaf(Names),
+    /// Members never took up the epoch.
+    #[error("{0} did not begin it")]
+    Absent(Names),
+    /// A member is unfit, and its shard has a better copy.
+    #[error("{0} is unfit: {1}")]
+    Unfit(Names, Unfit),
+    /// Joiners have caught up.
+    #[error("{0} caught up")]
+    Joiner(Names),
+    /// Ledger time needs a jump forward, which only a new epoch can record (Rule 5).
+    #[error("ledger time has fallen behind the wall clocks")]
+    TimeBehind,
+}
+
+/// Why no next epoch can be proposed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Stuck {
+    /// No copy of the shard has sealed, and not all of them have come back (Rule 10).
+    #[error("shard {} waits for {missing}, which may hold slots that no other copy has", .shard.0)]
+    Missing {
+        /// The shard.
+        shard: ShardId,
+        /// Its copies in the last epoch that have not reported.
+        missing: Names,
+    },
+    /// Every copy has come back, but with a disk that is empty, damaged or too old (Rule 10).
+    #[error("every copy of shard {} came back with an empty, damaged or old disk", .shard.0)]
+    NoGoodDisk {
+        /// The shard.
+        shard: ShardId,
+    },
+    /// Nodes that no epoch can do without cannot hear each other.
+    #[error("{0} are all needed, but do not all hear each other")]
+    Split(Names),
+    /// Copies of the shard disagree, and nobody guesses which is right (Rule 4).
+    #[error("the copies of shard {} disagree", .shard.0)]
+    Diverged {
+        /// The shard.
+        shard: ShardId,
+    },
+}
+
+/// What two copies disagreed about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Disagreement {
+    /// Their logs.
+    #[error("their logs differ at slot {0}")]
+    Log(Slot),
+    /// Their answers.
+    #[error("their answers differ in slot {0}")]
+    Results(Slot),
+    /// Their whole states.
+    #[error("their checkpoints differ at slot {0}")]
+    Checkpoint(Slot),
+    /// A member sent what the protocol does not allow.
+    #[error("a member broke the protocol: {0}")]
+    Protocol(&'static str),
+    /// Another node saw it.
+    #[error("{0} raised the alarm")]
+    Reported(Names),
+}
+
+/// Something worth a line in the log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Event {
+    #[error("recovered from disk: applied up to slot {applied}, with {undecided} later entries in the log")]
+    Recovered { applied: Slot, undecided: usize },
+    #[error("the data folder is damaged and will be copied afresh from another replica: {reason}")]
+    Damaged { reason: String },
+    #[error("sealed epoch {epoch}: {reason}")]
+    Sealed { epoch: Epoch, reason: Reason },
+    #[error("proposing epoch {epoch} with {members}{}", if *.cold { ", after a cold start" } else { "" })]
+    Proposed { epoch: Epoch, members: Names, cold: bool },
+    #[error("cannot change epoch yet: {0}")]
+    Stuck(Stuck),
+    #[error("serving in epoch {epoch} with {members}")]
+    Began { epoch: Epoch, members: Names },
+    #[error("left out of epoch {epoch}, whose members are {members}; rejoining")]
+    Evicted { epoch: Epoch, members: Names },
+    #[error("dropped {entries} uncommitted entries after slot {keep}")]
+    Trimmed { keep: Slot, entries: usize },
+    #[error(
+        "copying the checkpoint at slot {slot} from {from}: {bytes} bytes, {reused} of them here already"
+    )]
+    Copying { from: Names, slot: Slot, bytes: u64, reused: u64 },
+    #[error("{from} no longer has the slots after {after}, so a whole copy is needed")]
+    TooFarBehind { from: Names, after: Slot },
+    #[error("caught up with {from} at slot {slot}")]
+    CaughtUp { from: Names, slot: Slot },
+    #[error("the log is full, so it is no longer kept for {0}")]
+    Unpinned(Names),
+    #[error("checkpoint at slot {slot}: digest {digest}, {written} of its {bytes} bytes newly written")]
+    Checkpointed { slot: Slot, digest: Digest, bytes: u64, written: u64 },
+    #[error("found rot in {what}; a new checkpoint from memory will replace it")]
+    Rot { what: String },
+    #[error("this node is unfit: {0}")]
+    Unfit(Unfit),
+    #[error("this node is fit again")]
+    Fit,
+    #[error("cannot reach the arbiter; no epoch can change until it is back")]
+    ArbiterLost,
+    #[error("reached the arbiter again")]
+    ArbiterBack,
+    #[error("the arbiter has no record of epoch {seen} or later; run `clockwork recover rebuild-record`")]
+    RecordLost { seen: Epoch },
+    #[error(
+        "the arbiter has no record; create it with `clockwork init`, or rebuild it with `clockwork recover`"
+    )]
+    NoRecord,
+    #[error("the operator lets shard {} go on without its missing copies", .shard.0)]
+    LossAccepted { shard: ShardId },
+    #[error("the copies of shard {} disagree, so it answers nothing more: {about}", .shard.0)]
+    Diverged { shard: ShardId, about: Disagreement },
+}
+
+impl Event {
+    /// Whether a person must act.
+    pub fn is_alarm(&self) -> bool {
+        matches!(self, Self::Diverged { .. } | Self::RecordLost { .. })
+    }
+}
+
+/// Why a node must not go on.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fatal {
+    /// The record is not this cluster file's.
+    #[error(
+        "the record of epoch {epoch} has {what} than this cluster file; start with the cluster's own file"
+    )]
+    ForeignRecord {
+        /// The record's epoch.
+        epoch: Epoch,
+        /// What differs.
+        what: String,
+    },
+    /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
+    #[error(
+        "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \
+         copy of answers that were given up, so move it aside, keep it, and start the node again"
+    )]
+    Forked {
+        /// The last slot in this folder that is known not to be the cluster's.
+        slot: Slot,
+    },
+}

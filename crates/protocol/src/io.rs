@@ -1,0 +1,128 @@
+//! What goes into a [`Node`](crate::Node) and what comes out. The driver does the I/O and decides nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledger::Ledger;
+use serde::{Deserialize, Serialize};
+use storage::{Checkpoint, Job, PartId};
+use wire::{
+    ArbiterRequest, ClusterId, Entry, Epoch, Grid, Moment, NodeId, Point, Settings, Slot, Tuning, UnixTime,
+};
+
+use crate::{Event, Fatal};
+
+/// What a node is told once, at its start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// The cluster's shape.
+    pub grid: Grid,
+    /// Its own place in the grid.
+    pub me: NodeId,
+    /// Must equal those in the arbiter's record.
+    pub settings: Settings,
+    /// Its own choices.
+    pub tuning: Tuning,
+    /// For each node, the largest UDP payload that reaches it. At least [`Config::MIN_DATAGRAM_BYTES`].
+    pub datagram_bytes: Vec<usize>,
+    /// How many bytes of frames can wait in the socket before the kernel drops one.
+    pub receive_buffer_bytes: usize,
+    /// Where incarnations come from. It must be fresh for each process (Rule 8).
+    pub seed: u64,
+}
+
+impl Config {
+    /// Every IP network carries this much, and the longest header fits in it.
+    pub const MIN_DATAGRAM_BYTES: usize = 480;
+}
+
+/// The host's clocks at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Never runs backward.
+    pub monotonic: Moment,
+    /// May be wrong, and may be stepped.
+    pub wall: UnixTime,
+    /// Nanoseconds that the clock layer adds to the slot clock, after the steering.
+    pub slot_clock_error: i64,
+}
+
+/// Something that the driver must do.
+pub enum Action {
+    /// Run the job, and hand what it returns to `handle_disk`.
+    Disk(Job),
+    /// Ask the arbiter, and hand exactly one reply to `handle_arbiter`.
+    Arbiter(ArbiterRequest),
+    /// Ask another node, and hand its reply, or the failure, to `handle_reply`.
+    Call {
+        /// Names the call in `handle_reply`.
+        call: CallId,
+        /// The source.
+        to: NodeId,
+        /// What is wanted.
+        request: TransferRequest,
+    },
+    /// End a call that came in through `handle_call`.
+    Reply {
+        /// As given to `handle_call`.
+        call: CallId,
+        /// What to send back.
+        reply: TransferReply,
+    },
+    /// Free this, where the time that it takes delays no slot.
+    Discard(Box<Ledger>),
+    /// Log it.
+    Tell(Event),
+    /// End the process.
+    Stop(Fatal),
+}
+
+/// Pairs a reply with its call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// What a joiner asks of its source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransferRequest {
+    /// The latest checkpoint's list of parts. The source keeps the parts, and the log behind them.
+    Checkpoint,
+    /// One part of it.
+    Part(PartId),
+    /// The entries that follow a slot.
+    Entries {
+        /// The joiner has trimmed its log by every cut before this epoch. So must the source have.
+        epoch: Epoch,
+        /// The joiner's last entry.
+        after: Slot,
+    },
+}
+
+/// What a source sends back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransferReply {
+    /// The latest checkpoint.
+    Checkpoint(Arc<Checkpoint>),
+    /// The part's bytes.
+    Part(Bytes),
+    /// The next stretch of the log.
+    Entries(Stretch),
+    /// The source no longer has that. Only a newer checkpoint can help.
+    Gone,
+    /// The source is in another epoch, or has no log just now.
+    NotNow,
+}
+
+/// A stretch of a source's log, and where that log stood when it was read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The entries. The last few may not be committed yet.
+    pub entries: Vec<Entry>,
+    /// Entries up to this slot are committed.
+    pub committed: Slot,
+    /// The last entry on the source's disk.
+    pub held: Point,
+    /// About how much of the source's log the joiner lacked when it asked.
+    pub lag_bytes: u64,
+}

@@ -1,0 +1,203 @@
+//! Following a source's log until an epoch names this node.
+//!
+//! The joiner takes the source's uncommitted entries too, because the next cut may include them and it must
+//! have those on its own disk first (Rule 9). That is as safe as receiving the frames: an epoch's entries are
+//! the same everywhere, and the joiner applies only what the source says is committed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Slot};
+
+use super::{choose_source, time_left};
+use crate::context::Context;
+use crate::copy::{MAX_THROTTLE, ShardCopy};
+use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply, TransferRequest};
+
+/// How often the joiner checks that it is gaining on its source.
+const REVIEW: Duration = Duration::from_millis(250);
+
+/// Why following the log cannot work.
+pub enum Setback {
+    /// The source's log does not reach back far enough.
+    TooFarBehind(NodeId),
+    Fatal(Fatal),
+}
+
+/// The last stretch that came, less what has gone into the log since.
+#[derive(Default)]
+struct Fetched {
+    entries: VecDeque<Entry>,
+    committed: Slot,
+    source_held: Slot,
+    lag_bytes: u64,
+}
+
+pub struct CatchUp {
+    source: Option<NodeId>,
+    last_source: NodeId,
+    /// The call in flight, and when it was made.
+    call: Option<(CallId, Moment)>,
+    next_call: Moment,
+    fetched: Fetched,
+    fetched_bytes: u64,
+    /// When a stretch last brought everything that the source held.
+    level_at: Option<Moment>,
+    /// When the lag was last reviewed, what it was then, and how much had been fetched.
+    review: (Moment, u64, u64),
+    time_left: Option<Duration>,
+    throttle: u8,
+}
+
+impl CatchUp {
+    pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
+        Self {
+            source,
+            last_source: cx.me(),
+            call: None,
+            next_call: cx.awake,
+            fetched: Fetched::default(),
+            fetched_bytes: 0,
+            level_at: None,
+            review: (cx.awake, u64::MAX, 0),
+            time_left: None,
+            throttle: 0,
+        }
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.source
+    }
+
+    pub fn throttle(&self) -> u8 {
+        self.throttle
+    }
+
+    /// Whether the members would wait only a moment for this node if they sealed now.
+    pub fn is_ready(&self, cx: &Context, copy: &ShardCopy) -> bool {
+        let is_level = self.level_at.is_some_and(|at| cx.since(at) < cx.limits.settle);
+        is_level && self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy)
+    }
+
+    fn has_little_to_apply(cx: &Context, copy: &ShardCopy) -> bool {
+        !copy.has_more_to_apply() || copy.tail_bytes() <= cx.config.tuning.part_bytes as usize / 2
+    }
+
+    /// Whatever was fetched or asked for in the last epoch may lie past its cut.
+    pub fn handle_new_epoch(&mut self) {
+        self.call = None;
+        self.fetched.entries.clear();
+        self.fetched.committed = Slot(0);
+    }
+
+    /// Moves fetched entries into the log, and asks one of the `sources` for more.
+    pub fn advance(&mut self, cx: &mut Context, copy: &mut ShardCopy, epoch: Epoch, sources: NodeSet) {
+        while let Some(entry) = self.fetched.entries.pop_front_if(|entry| copy.admits(entry.body.len())) {
+            copy.append(cx, entry);
+        }
+        copy.commit(self.fetched.committed);
+
+        let source = choose_source(self.source, self.last_source, sources);
+        if source != self.source || self.call.is_some_and(|(_, made)| cx.since(made) > cx.limits.hung * 2) {
+            self.leave_source(cx);
+            self.source = choose_source(None, self.last_source, sources);
+        }
+        // One stretch is applied while the next is on its way, and no more are held.
+        let is_behind =
+            copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.config.tuning.part_bytes as usize;
+        let is_free = self.call.is_none() && self.fetched.entries.is_empty() && self.next_call <= cx.awake;
+        if let Some(source) = self.source.filter(|_| is_free && !is_behind) {
+            let call = cx.call(source, TransferRequest::Entries { epoch, after: copy.end().slot });
+            self.call = Some((call, cx.awake));
+        }
+        self.review(cx);
+    }
+
+    fn leave_source(&mut self, cx: &Context) {
+        if let Some(source) = self.source.take() {
+            (self.last_source, self.next_call) = (source, cx.awake + cx.limits.slot * 5);
+        }
+        self.call = None;
+    }
+
+    /// Catching up must converge, so a joiner that works and still gains too little slows the lanes down.
+    fn review(&mut self, cx: &Context) {
+        let (at, lag_before, fetched_before) = self.review;
+        if cx.since(at) < REVIEW {
+            return;
+        }
+        let (fetched, gained) =
+            (self.fetched_bytes - fetched_before, lag_before.saturating_sub(self.fetched.lag_bytes));
+        let was_level = self.level_at.is_some_and(|level_at| level_at >= at);
+        let is_losing = fetched > 0 && !was_level && gained < fetched / 8;
+        self.throttle =
+            if is_losing { (self.throttle + 1).min(MAX_THROTTLE) } else { self.throttle.saturating_sub(1) };
+        self.time_left = time_left(gained.min(fetched), cx.since(at), self.fetched.lag_bytes);
+        self.review = (cx.awake, self.fetched.lag_bytes, self.fetched_bytes);
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        copy: &ShardCopy,
+        call: CallId,
+        reply: Option<TransferReply>,
+    ) -> Result<(), Setback> {
+        let (Some(_), Some(source)) = (self.call.take_if(|(awaited, _)| *awaited == call), self.source)
+        else {
+            return Ok(());
+        };
+        match reply {
+            Some(TransferReply::Entries(stretch)) => self.handle_stretch(cx, copy, source, stretch),
+            Some(TransferReply::Gone) => {
+                self.leave_source(cx);
+                Err(Setback::TooFarBehind(source))
+            }
+            _ => {
+                self.leave_source(cx);
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_stretch(
+        &mut self,
+        cx: &mut Context,
+        copy: &ShardCopy,
+        source: NodeId,
+        Stretch { entries, committed, held, lag_bytes }: Stretch,
+    ) -> Result<(), Setback> {
+        let forked = Setback::Fatal(Fatal::Forked { slot: copy.end().slot });
+        let chain =
+            entries.iter().try_fold(copy.end(), |end, entry| entry.follows(end).then_some(entry.point));
+        let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
+
+        let bytes: u64 = entries.iter().map(|entry| entry.body.len() as u64).sum();
+        self.fetched_bytes += bytes;
+        cx.counters.fetched_bytes += bytes;
+        if end.slot >= held.slot {
+            if self.level_at.replace(cx.awake).is_none() {
+                cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
+            }
+            self.next_call = cx.awake + cx.limits.slot / 2;
+        }
+        self.fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
+        Ok(())
+    }
+
+    pub fn progress(&self, cx: &Context, copy: &ShardCopy) -> Progress {
+        let stage = match self.source {
+            None => Stage::Waiting,
+            Some(_) if self.is_ready(cx, copy) => Stage::Ready,
+            Some(_) => Stage::CatchingUp,
+        };
+        Progress {
+            stage,
+            source: self.source,
+            bytes_done: self.fetched_bytes,
+            bytes_left: self.fetched.lag_bytes,
+            lag_slots: self.fetched.source_held.0.saturating_sub(copy.ledger.applied().slot.0),
+            time_left: self.time_left,
+        }
+    }
+}

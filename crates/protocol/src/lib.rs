@@ -1,0 +1,39 @@
+//! Slots, epochs and recovery, with no I/O.
+//!
+//! **The clock decides the order and the pace; only evidence decides what is acknowledged.** Bad timing can
+//! then cost time, never a right answer. `docs/protocol.md` states the protocol and its numbered rules.
+//!
+//! A [`Node`] has no sockets, disks, threads, clocks or randomness of its own. The real process and the
+//! simulator drive the same code.
+//!
+//! | To follow | Read |
+//! | --- | --- |
+//! | A request | `lane`, `open`, `link`, `merge`, `copy` |
+//! | A failover | `peers`, `watch`, `node/membership`, [`plan`] |
+//! | A node that comes back | `join`, `checkpoints` |
+//! | Time | `clock`, `peers` |
+
+mod checkpoints;
+mod clock;
+mod context;
+mod copy;
+pub mod datagram;
+mod event;
+mod io;
+mod join;
+mod lane;
+mod liaison;
+mod link;
+mod merge;
+mod node;
+mod open;
+mod peers;
+pub mod plan;
+mod status;
+mod watch;
+
+pub use event::{Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};
+pub use io::{Action, CallId, Config, Now, Stretch, TransferReply, TransferRequest};
+pub use node::Node;
+pub use peers::Heard;
+pub use status::{CheckpointStatus, Counters, Progress, Stage, State, Status};

@@ -1,0 +1,118 @@
+//! Datagrams in and out.
+
+use wire::planted::Bug;
+use wire::{Malformed, NodeId, Point, Record};
+
+use super::Node;
+use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
+use crate::link::Piece;
+use crate::open::Divergence;
+use crate::{Disagreement, Event, Now};
+
+impl Node {
+    /// Takes a datagram that came from the address of `from`. One that is malformed changes nothing.
+    pub fn handle_datagram(&mut self, now: Now, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+        let (header, piece) = Header::decode(bytes)?;
+        if header.cluster != self.cx.config.cluster {
+            return Err(Malformed("a datagram is from another cluster"));
+        }
+        if header.from != from || !self.cx.others().contains(from) {
+            return Err(Malformed("a datagram came from another address than its sender's"));
+        }
+        self.observe(now);
+        let earlier = self.peers.heard(from).and_then(|heard| heard.report.checkpoint);
+        let is_newest = self.peers.handle_header(&mut self.cx, &header);
+        if let Some(head) = header.head.as_ref().filter(|_| is_newest) {
+            let (epoch, is_member) = (self.epoch(), self.report.standing.is_member());
+            if let Some(theirs) =
+                self.peers.handle_clocks(&self.cx, now, &self.clock, epoch, (from, &head.clocks))
+            {
+                self.clock.follow(now, self.cx.awake, theirs, is_member);
+            }
+            if header.epoch == epoch {
+                self.heed_alarms(from, &head.report, earlier);
+            }
+        }
+
+        // A piece counts only from the very incarnation that this epoch names.
+        let is_of_epoch =
+            |record: &Record| record.epoch == header.epoch && record.names(from, header.incarnation);
+        let open = self.holding.open_mut().filter(|_| self.record.as_ref().is_some_and(is_of_epoch));
+        let Some(link) = open.and_then(|open| open.receiving_link(from)) else { return Ok(()) };
+        link.handle_piece(header.offset, piece)?;
+        header
+            .head
+            .and_then(|head| head.link)
+            .map_or(Ok(()), |state| link.handle_state(header.number, &state))
+    }
+
+    /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
+    fn heed_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
+        if !(report.standing.is_member() && self.report.standing.is_member()) {
+            return;
+        }
+        for shard in self.cx.grid().shard_ids().filter(|shard| report.diverged >> shard.0 & 1 == 1) {
+            self.diverge((shard, Disagreement::Reported(self.cx.name(from))));
+        }
+        if report.checkpoint != earlier {
+            self.compare_checkpoint_with(from);
+        }
+    }
+
+    /// Copies take their checkpoints at the same slots, so they can compare their whole states now and then.
+    pub(super) fn compare_checkpoint_with(&mut self, node: NodeId) {
+        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.siblings().contains(node));
+        let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
+        match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
+            Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
+            Some((_, own)) => self.diverge((self.cx.shard(), Disagreement::Checkpoint(own.slot))),
+            None => {}
+        }
+    }
+
+    /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
+    pub(super) fn diverge(&mut self, (shard, about): Divergence) {
+        if self.diverged >> shard.0 & 1 == 0 && !Bug::IgnoreDigests.is_planted() {
+            self.diverged |= 1 << shard.0;
+            self.served_shards &= !self.diverged;
+            self.lane.give_up(shard);
+            self.cx.tell(Event::Diverged { shard, about });
+        }
+    }
+
+    /// Replaces `out` with the next datagram to send, and says where to.
+    pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
+        let to = self.frames_due.iter().next().filter(|_| !self.cx.stopped)?;
+        let (epoch, size) = (self.epoch(), self.cx.config.datagram_bytes[to.index()]);
+        self.datagrams_sent[to.index()] += 1;
+        let number = self.datagrams_sent[to.index()];
+
+        let mut link = self.holding.open_mut().and_then(|open| open.link(to));
+        let piece =
+            link.as_mut().map_or_else(Piece::default, |link| link.next_piece(number, size - PIECE_OVERHEAD));
+        let link = link.as_deref();
+        let is_last = link.is_none_or(|link| !link.has_more_to_send())
+            && piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
+        let head = is_last.then(|| {
+            self.frames_due = self.frames_due.without(to);
+            let (steered, reading) = (self.clock.steered(now), self.clock.reading(now));
+            let clocks = Clocks {
+                monotonic: now.monotonic,
+                wall: now.wall,
+                steered,
+                reading,
+                lag: self.peers.lag_of(to),
+            };
+            Head { report: self.report, clocks, link: link.map(|link| link.state()) }
+        });
+        let (cluster, from, incarnation) = (self.cx.config.cluster, self.cx.me(), self.cx.incarnation);
+        let header = Header { cluster, from, incarnation, epoch, number, offset: piece.range.start, head };
+        header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
+
+        let counters = &mut self.cx.counters;
+        counters.datagrams_sent += 1;
+        counters.datagram_bytes_sent += out.len() as u64;
+        counters.repairs_sent += u64::from(piece.is_repair);
+        Some(to)
+    }
+}

@@ -1,0 +1,276 @@
+//! From one epoch to the next: suspect, reach the arbiter, seal, propose, and take up whichever record won.
+
+use std::time::Duration;
+
+use wire::planted::Bug;
+use wire::{ArbiterReply, ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId, UnixTime};
+
+use super::{Holding, Node, Role};
+use crate::clock::Walls;
+use crate::context::Context;
+use crate::datagram::Standing;
+use crate::join::CatchUp;
+use crate::open::OpenEpoch;
+use crate::peers::Heard;
+use crate::plan::{Plan, View, plan};
+use crate::watch::Scene;
+use crate::{Event, Fatal, Now, Reason, Stuck};
+
+/// Ledger time that is further behind than this jumps instead of slewing.
+const MAX_TIME_LAG: Duration = Duration::from_secs(5);
+/// How many slots sealed members wait for a joiner's last entries.
+const JOINER_SLOTS: u32 = 20;
+
+/// How far the next epoch has come.
+#[derive(Default)]
+pub struct Succession {
+    /// Since when this node could have proposed it.
+    possible_since: Option<Moment>,
+    /// What stands in the way, and since when.
+    stuck: Option<(Stuck, Moment)>,
+    has_told: bool,
+    loss_accepted: Vec<ShardId>,
+}
+
+impl Succession {
+    pub fn stuck(&self) -> Option<Stuck> {
+        self.stuck.map(|(stuck, _)| stuck)
+    }
+}
+
+impl Node {
+    /// The operator's word that `shard` may leave `epoch` without its missing copies (Rule 10).
+    pub fn accept_loss(&mut self, epoch: Epoch, shard: ShardId) {
+        if epoch == self.epoch() && !self.succession.loss_accepted.contains(&shard) {
+            self.succession.loss_accepted.push(shard);
+            self.cx.tell(Event::LossAccepted { shard });
+        }
+    }
+
+    /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
+    pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
+        self.observe(now);
+        if let ArbiterReply::Current { record, .. } = &reply
+            && let Err(why) = self.check_record(record)
+        {
+            return self.cx.stop(why);
+        }
+        match self.liaison.handle_reply(&mut self.cx, now, self.record.as_ref(), reply) {
+            Some(record) if self.record.as_ref().is_none_or(|known| record.epoch > known.epoch) => {
+                self.adopt(now, record)
+            }
+            // A seal cannot be undone, so a node starts one only now that it knows the arbiter to be there.
+            Some(_) => {
+                self.refresh_report();
+                if let Some(reason) = self.reason_to_seal(now) {
+                    self.seal(reason);
+                }
+            }
+            None => self.succession.possible_since = None,
+        }
+    }
+
+    fn check_record(&self, record: &Record) -> Result<(), Fatal> {
+        let config = &self.cx.config;
+        let shards = usize::from(config.grid.shards);
+        let what = if record.cluster != config.cluster {
+            format!("another cluster ID ({})", record.cluster)
+        } else if record.settings != config.settings {
+            format!("other settings ({:?})", record.settings)
+        } else if record.members.keys().any(|node| node.index() >= config.grid.size())
+            || record.ended.iter().any(|ended| ended.cuts.len() != shards)
+        {
+            "other nodes".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Fatal::ForeignRecord { epoch: record.epoch, what })
+    }
+
+    /// After recovery: goes on under the newer of the disk's record and the arbiter's.
+    pub(super) fn resume(&mut self, now: Now, on_disk: Option<Record>) {
+        if let Some(Err(why)) = on_disk.as_ref().map(|record| self.check_record(record)) {
+            return self.cx.stop(why);
+        }
+        let Some(record) = on_disk.into_iter().chain(self.record.clone()).max_by_key(|record| record.epoch)
+        else {
+            return;
+        };
+        if let Some(&old) =
+            record.members.get(&self.cx.me()).filter(|_| Bug::RestartKeepsMembership.is_planted())
+        {
+            self.cx.incarnation = old;
+        }
+        self.adopt(now, record);
+    }
+
+    /// Takes up a record: as a member if it names this very incarnation, and otherwise as a joiner.
+    fn adopt(&mut self, now: Now, record: Record) {
+        let (cx, members) = (&mut self.cx, record.member_set());
+        if let Some(old) = self.record.as_ref().filter(|old| old.epoch < record.epoch) {
+            let scene = Scene { record: old, peers: &self.peers, own: &self.report, time_is_behind: false };
+            self.watch.handle_new_epoch(cx, scene, members);
+            self.succession = Succession::default();
+        }
+        self.clock.set(now, record.first_time);
+        self.served_shards = 0;
+        let is_named = record.names(cx.me(), cx.incarnation);
+        if let Holding::Copy(copy, role) = &mut self.holding {
+            let trimmed =
+                if !is_named && Bug::NoTrimming.is_planted() { Ok(()) } else { copy.trim(cx, &record) };
+            let (epoch, names) = (record.epoch, cx.names(members));
+            match (trimmed, &mut *role) {
+                (Err(why), _) => cx.stop(why),
+                _ if is_named && copy.held() != record.last_cut(cx.shard()) => {
+                    cx.stop(Fatal::Forked { slot: copy.held().slot });
+                }
+                _ if is_named => {
+                    cx.tell(Event::Began { epoch, members: names });
+                    *role = Role::Open(OpenEpoch::new(cx, &record));
+                    self.lane.take_back_frames(cx);
+                    let has_copies = |&shard: &ShardId| {
+                        (members & cx.grid().copies_of(shard)).len() >= record.settings.min_copies.into()
+                    };
+                    let served =
+                        cx.grid().shard_ids().filter(has_copies).fold(0, |bits, shard| bits | 1 << shard.0);
+                    self.served_shards = served & !self.diverged;
+                    (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
+                }
+                (_, Role::Joiner(catch_up)) => catch_up.handle_new_epoch(),
+                _ => {
+                    cx.counters.evictions += 1;
+                    cx.tell(Event::Evicted { epoch, members: names });
+                    *role = Role::Joiner(CatchUp::new(cx, None));
+                }
+            }
+        }
+        for shard in cx.grid().shard_ids().filter(|shard| self.served_shards >> shard.0 & 1 == 0) {
+            self.lane.give_up(shard);
+        }
+        self.record = Some(record);
+        self.refresh_report();
+    }
+
+    fn seal(&mut self, reason: Reason) {
+        let epoch = self.epoch();
+        let Holding::Copy(copy, role) = &mut self.holding else { return };
+        let Role::Open(open) = role else { return };
+        *role = Role::Sealed { hung_links: open.hung_links(&self.cx) };
+        copy.seal(epoch);
+        self.cx.counters.seals += 1;
+        self.cx.tell(Event::Sealed { epoch, reason });
+        self.refresh_report();
+    }
+
+    fn reason_to_seal(&mut self, now: Now) -> Option<Reason> {
+        if self.report.standing != Standing::Open || self.diverged != 0 {
+            return None;
+        }
+        let time_is_behind = self.walls(now).earliest - self.clock.steered(now) > MAX_TIME_LAG;
+        let scene =
+            Scene { record: self.record.as_ref()?, peers: &self.peers, own: &self.report, time_is_behind };
+        if scene.failure(&self.cx).is_none() {
+            self.whole_at = self.cx.awake;
+        }
+        self.watch.reason_to_seal(&self.cx, scene)
+    }
+
+    /// Decides whether to read the record, seal, or propose.
+    pub(super) fn mind_membership(&mut self, now: Now, is_tick: bool) {
+        let limits = self.cx.limits;
+        let Some(record) = &self.record else { return self.liaison.read(&mut self.cx, limits.settle) };
+        let is_ahead = |node| self.peers.heard(node).is_some_and(|heard| heard.epoch > record.epoch);
+        if self.peers.alive().iter().any(is_ahead) {
+            return self.liaison.read(&mut self.cx, limits.slot / 2);
+        }
+        let scene = Scene { record, peers: &self.peers, own: &self.report, time_is_behind: false };
+        match self.report.standing {
+            Standing::Open => {
+                if let Some(sealers) = scene.sealers(&self.cx).filter(|_| self.diverged == 0) {
+                    self.seal(Reason::Heard(self.cx.names(sealers)));
+                } else if is_tick && self.reason_to_seal(now).is_some() {
+                    self.liaison.read(&mut self.cx, limits.slot);
+                }
+            }
+            Standing::Sealed { .. } => self.propose(now),
+            Standing::Joining { .. } if self.member_sources().is_empty() => self.propose(now),
+            // It may be the last to know. Also, only a node that is in touch with the arbiter is admitted.
+            _ => {
+                (self.succession.stuck, self.succession.possible_since) = (None, None);
+                self.liaison.read(&mut self.cx, limits.settle * 2);
+            }
+        }
+    }
+
+    fn propose(&mut self, now: Now) {
+        let Some(record) = &self.record else { return };
+        let own = Heard { incarnation: self.cx.incarnation, epoch: record.epoch, report: self.report };
+        let word_of = |node| if node == self.cx.me() { Some(own) } else { self.peers.heard(node).copied() };
+        let heard: Vec<_> = self.cx.grid().nodes().iter().map(word_of).collect();
+        let time = if Bug::TrustOneClock.is_planted() {
+            now.wall
+        } else {
+            self.walls(now).nearest(self.clock.steered(now))
+        };
+        let view = View {
+            grid: self.cx.grid(),
+            record,
+            heard: &heard,
+            loss_accepted: &self.succession.loss_accepted,
+            time,
+        };
+
+        let planned = plan(view);
+        let (cx, succession) = (&mut self.cx, &mut self.succession);
+        let since = succession.stuck.map_or(cx.awake, |(_, since)| since);
+        succession.stuck = planned.as_ref().err().map(|&stuck| (stuck, since));
+        match planned {
+            Ok(plan) if self.liaison.is_in_touch() => {
+                let waited = cx.since(*succession.possible_since.get_or_insert(cx.awake));
+                if waited >= Self::patience(cx, record, &plan) && self.liaison.is_free() {
+                    let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
+                    cx.tell(Event::Proposed { epoch, members, cold: plan.cold });
+                    return self.liaison.ask(cx, ArbiterRequest::Swap(plan.record));
+                }
+            }
+            Ok(_) => return self.liaison.read(cx, Duration::ZERO),
+            Err(stuck) => {
+                succession.possible_since = None;
+                if cx.since(since) > cx.limits.hung && !std::mem::replace(&mut succession.has_told, true) {
+                    cx.tell(Event::Stuck(stuck));
+                }
+            }
+        }
+        self.liaison.read(cx, cx.limits.settle);
+    }
+
+    /// How long to hope for a better plan than this one.
+    fn patience(cx: &Context, old: &Record, plan: &Plan) -> Duration {
+        let (limits, members) = (cx.limits, plan.record.member_set());
+        let is_minority = 2 * (members & old.member_set()).len() < old.members.len();
+        let unless_empty = |nodes: NodeSet, wait| if nodes.is_empty() { Duration::ZERO } else { wait };
+        [
+            unless_empty(plan.sealing, limits.hung),
+            unless_empty(plan.fetching, if plan.cold { limits.hung } else { limits.slot * JOINER_SLOTS }),
+            unless_empty(plan.asking, limits.settle),
+            // If there is a larger side, it should win the swap.
+            if is_minority { limits.settle / 2 } else { Duration::ZERO },
+            // Those that are in it know best whether they can reach the arbiter.
+            unless_empty(NodeSet::only(cx.me()) - members, limits.settle * 2),
+        ]
+        .into_iter()
+        .max()
+        .unwrap_or_default()
+    }
+
+    /// What the wall clocks say: one for each replica, as a replica's nodes may share a machine, and the arbiter's.
+    pub(super) fn walls(&self, now: Now) -> Walls {
+        let (grid, own) = (self.cx.grid(), self.cx.grid().replica_of(self.cx.me()));
+        let of_replica =
+            |replica| grid.shard_ids().find_map(|shard| self.peers.wall_of(grid.node(replica, shard), now));
+        let others = (0..grid.replicas).filter(|&replica| replica != own).filter_map(of_replica);
+        let mut readings: Vec<UnixTime> =
+            others.chain(self.liaison.wall(&self.cx, now)).chain([now.wall]).collect();
+        Walls::of(&mut readings)
+    }
+}

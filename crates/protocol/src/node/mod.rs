@@ -1,0 +1,360 @@
+//! One node: what it is given, and the order in which it works.
+
+mod frames;
+mod membership;
+mod report;
+
+use std::time::Duration;
+
+use ledger::Ledger;
+use storage::{Done, Job, Recovery};
+use wire::{Answer, Epoch, Moment, NodeId, NodeSet, Outcome, Record, Request, ShardId, Ticket};
+
+use crate::checkpoints::SCRUB_READER;
+use crate::clock::SlotClock;
+use crate::context::Context;
+use crate::copy::ShardCopy;
+use crate::datagram::{Report, Standing};
+use crate::join::{CatchUp, Rebuild, Setback, Source};
+use crate::lane::Lane;
+use crate::liaison::Liaison;
+use crate::open::{Divergence, OpenEpoch};
+use crate::peers::Peers;
+use crate::watch::Watch;
+use crate::{Action, CallId, Config, Event, Now, TransferReply, TransferRequest};
+use membership::Succession;
+
+/// What a node has of its shard.
+enum Holding {
+    /// It is reading its disk for the first time.
+    Recovering,
+    /// Nothing that can be used.
+    Bare(Rebuild),
+    /// A copy, trimmed by the newest record, and the node's part in that record's epoch.
+    Copy(Box<ShardCopy>, Role),
+}
+
+enum Role {
+    /// Where every process starts, whatever its disk says (Rule 8).
+    Joiner(CatchUp),
+    Open(OpenEpoch),
+    /// There is no way from here back to `Open` in the same epoch.
+    Sealed {
+        /// Members whose heads arrived but whose links were hung.
+        hung_links: NodeSet,
+    },
+}
+
+/// One node of the grid, with no I/O.
+///
+/// The driver hands over what has happened with the `handle_*` methods, calls [`advance`](Self::advance), and
+/// then drains the three `poll_*` methods.
+pub struct Node {
+    cx: Context,
+    /// The newest record that it has seen.
+    record: Option<Record>,
+    holding: Holding,
+    lane: Lane,
+    peers: Peers,
+    clock: SlotClock,
+    watch: Watch,
+    liaison: Liaison,
+    succession: Succession,
+    source: Source,
+    /// What it tells the others, as of the last `advance`.
+    report: Report,
+    /// One bit for each shard whose requests the lane takes.
+    served_shards: u64,
+    /// One bit for each shard whose copies disagree. Only a restart clears it.
+    diverged: u64,
+    /// When it was last a member of an open epoch that missed nobody.
+    whole_at: Moment,
+    /// The nodes that are due a frame, and how many datagrams each has been sent.
+    frames_due: NodeSet,
+    datagrams_sent: Vec<u64>,
+    last_seen: Moment,
+    next_tick: Moment,
+}
+
+impl Node {
+    /// A new incarnation. It begins by reading its disk.
+    pub fn new(config: Config, now: Now) -> Self {
+        let nodes = config.grid.size();
+        let is_usable = |&bytes: &usize| bytes >= Config::MIN_DATAGRAM_BYTES;
+        assert!(config.datagram_bytes.len() == nodes && config.datagram_bytes.iter().all(is_usable));
+        let mut cx = Context::new(config);
+        cx.run(Job::Recover);
+        Self {
+            record: None,
+            holding: Holding::Recovering,
+            lane: Lane::new(&cx),
+            peers: Peers::new(nodes),
+            clock: SlotClock::default(),
+            watch: Watch::new(nodes),
+            liaison: Liaison::default(),
+            succession: Succession::default(),
+            source: Source::default(),
+            report: Report::default(),
+            served_shards: 0,
+            diverged: 0,
+            whole_at: cx.awake,
+            frames_due: NodeSet::EMPTY,
+            datagrams_sent: vec![0; nodes],
+            last_seen: now.monotonic,
+            next_tick: now.monotonic,
+            cx,
+        }
+    }
+
+    /// Takes a gateway's request. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
+    #[inline]
+    pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
+        let shard = self.cx.grid().shard_for(request.account);
+        if self.served_shards >> shard.0 & 1 == 1 {
+            self.lane.accept(shard, ticket, request);
+        } else {
+            self.lane.refuse(ticket, Outcome::UNAVAILABLE);
+        }
+    }
+
+    /// Takes the result of an [`Action::Disk`].
+    pub fn handle_disk(&mut self, now: Now, done: Done) {
+        self.observe(now);
+        let cx = &mut self.cx;
+        cx.jobs_in_flight -= 1;
+        match (done, &mut self.holding) {
+            (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
+            (Done::LogRead { reader, entries }, holding) => {
+                self.source.handle_log_read(cx, holding.copy_mut(), CallId(reader), entries);
+            }
+            (Done::PartRead { reader, id, bytes }, holding) if reader != SCRUB_READER => {
+                if let Some(copy) = holding.copy_mut().filter(|_| bytes.is_none()) {
+                    copy.checkpoints.handle_rotten_part(cx, &mut copy.ledger, id);
+                }
+                Source::handle_part_read(cx, CallId(reader), bytes);
+            }
+            (done, Holding::Copy(copy, _)) => copy.handle_disk(cx, done),
+            (done, Holding::Bare(rebuild)) => rebuild.handle_disk(cx, done),
+            (done, Holding::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
+        }
+    }
+
+    fn handle_recovery(&mut self, now: Now, recovery: Recovery) {
+        let source = self.report.source;
+        let on_disk = match recovery {
+            Recovery::Blank => {
+                self.holding = Holding::Bare(Rebuild::new(&self.cx, source));
+                None
+            }
+            Recovery::Damaged { reason, record } => {
+                self.cx.tell(Event::Damaged { reason });
+                self.holding = Holding::Bare(Rebuild::new(&self.cx, source));
+                record
+            }
+            Recovery::Intact(recovered) => {
+                let (applied, record) = (recovered.ledger.applied().slot, recovered.record.clone());
+                self.cx.tell(Event::Recovered { applied, undecided: recovered.tail.len() });
+                let copy = Box::new(ShardCopy::new(&self.cx, *recovered));
+                self.holding = Holding::Copy(copy, Role::Joiner(CatchUp::new(&self.cx, source)));
+                Some(record)
+            }
+        };
+        self.resume(now, on_disk);
+    }
+
+    /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
+    pub fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: TransferRequest) {
+        self.observe(now);
+        match (&self.holding, &self.record) {
+            (Holding::Copy(copy, _), Some(record)) if self.cx.siblings().contains(from) => {
+                self.source.handle_call(&mut self.cx, (copy, record.epoch), (from, call), request);
+            }
+            _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
+        }
+    }
+
+    /// Takes the reply to an [`Action::Call`], or `None` if the call failed.
+    pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<TransferReply>) {
+        self.observe(now);
+        match &mut self.holding {
+            Holding::Bare(rebuild) => rebuild.handle_reply(&mut self.cx, call, reply),
+            Holding::Copy(copy, Role::Joiner(catch_up)) => {
+                match catch_up.handle_reply(&mut self.cx, copy, call, reply) {
+                    Ok(()) => {}
+                    Err(Setback::Fatal(why)) => self.cx.stop(why),
+                    Err(Setback::TooFarBehind(source)) => self.give_up_copy(source),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Goes back to having nothing, to copy a checkpoint from `source`, if that is a member.
+    fn give_up_copy(&mut self, source: NodeId) {
+        if !self.member_sources().contains(source) {
+            return;
+        }
+        let bare = Holding::Bare(Rebuild::new(&self.cx, Some(source)));
+        let Holding::Copy(copy, _) = std::mem::replace(&mut self.holding, bare) else { return };
+        self.cx.tell(Event::TooFarBehind { from: self.cx.name(source), after: copy.end().slot });
+        self.cx.act(Action::Discard(Box::new(copy.ledger)));
+        self.source.unpin_all();
+        // An epoch might yet name it on the strength of the log that it has just given up.
+        self.cx.reincarnate();
+        self.refresh_report();
+    }
+
+    /// Does what is due and what has become possible. Returns when to be called again at the latest.
+    pub fn advance(&mut self, now: Now) -> Moment {
+        self.observe(now);
+        self.move_entries();
+        let is_tick = now.monotonic >= self.next_tick;
+        if is_tick {
+            self.tick(now);
+        }
+        self.refresh_report();
+        self.mind_membership(now, is_tick);
+        self.refresh_report();
+
+        let (Holding::Copy(copy, _), Some(record)) = (&mut self.holding, &self.record) else {
+            return self.next_tick;
+        };
+        copy.write(&mut self.cx, self.source.pinned_position());
+        // At a slot boundary the frames must leave first, so all that follows from it waits for the next call.
+        let is_busy = is_tick || copy.checkpoints.work(&mut self.cx, &mut copy.ledger, record);
+        if is_busy || copy.has_more_to_apply() { now.monotonic } else { self.next_tick }
+    }
+
+    /// Counts the time since the last call, leaving out what the process slept through.
+    fn observe(&mut self, now: Now) {
+        let (gap, limits) = (now.monotonic - self.last_seen, self.cx.limits);
+        self.last_seen = self.last_seen.max(now.monotonic);
+        self.cx.awake = self.cx.awake + gap.min(limits.slot * 2);
+        if gap > (limits.crash / 2).max(limits.slot * 4) {
+            self.peers.listen_afresh(self.cx.awake);
+        }
+    }
+
+    /// Takes entries as far along as they can go: from the links or a source, into the log, into the ledger.
+    fn move_entries(&mut self) {
+        let sources = self.sources();
+        let (cx, Some(record)) = (&mut self.cx, &self.record) else { return };
+        let mut found: Vec<Divergence> = Vec::new();
+        match &mut self.holding {
+            Holding::Recovering => {}
+            Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
+            Holding::Copy(copy, Role::Joiner(catch_up)) => {
+                catch_up.advance(cx, copy, record.epoch, sources);
+                copy.apply(cx, |_, _, _| {});
+            }
+            Holding::Copy(copy, Role::Sealed { .. }) => copy.apply(cx, |_, _, _| {}),
+            Holding::Copy(copy, Role::Open(open)) => {
+                found = open.deliver(cx, &mut self.lane);
+                if found.is_empty() && self.diverged >> cx.shard().0 & 1 == 0 {
+                    open.hold(cx, record, copy);
+                    found.extend(open.deliver(cx, &mut self.lane));
+                    found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));
+                }
+                // The lanes of an earlier epoch have sent their commands again, and want no results for them.
+                copy.apply(cx, |entry, lane, results| {
+                    if entry.epoch == record.epoch {
+                        open.return_results(cx, lane, entry.point.slot, results);
+                    }
+                });
+                found.extend(open.deliver(cx, &mut self.lane));
+            }
+        }
+        found.into_iter().for_each(|divergence| self.diverge(divergence));
+    }
+
+    /// The members of this node's shard that it can talk with.
+    fn member_sources(&self) -> NodeSet {
+        self.siblings_such_that(|standing| standing.is_member())
+    }
+
+    /// The nodes that a joiner may fetch from. In a cold start those are the copies with longer logs (Rule 10).
+    fn sources(&self) -> NodeSet {
+        match (&self.holding, self.member_sources()) {
+            (Holding::Copy(copy, _), NodeSet::EMPTY) => self.siblings_such_that(|standing| {
+                matches!(standing, Standing::Joining { held, believable: true, .. } if held.slot > copy.end().slot)
+            }),
+            (_, members) => members,
+        }
+    }
+
+    fn siblings_such_that(&self, test: impl Fn(Standing) -> bool) -> NodeSet {
+        let me = self.cx.me();
+        self.peers.such_that(self.cx.siblings(), self.epoch(), |report| {
+            report.hears.contains(me) && test(report.standing)
+        })
+    }
+
+    /// A slot boundary.
+    fn tick(&mut self, now: Now) {
+        let slot = self.cx.limits.slot;
+        self.peers.tick(&self.cx, now, &self.clock);
+        self.clock.slew(now, slot, self.walls(now), self.report.standing.is_member());
+        self.frames_due = self.cx.others();
+        let time = self.clock.schedule_time(now);
+        let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
+        let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
+        self.next_tick = now.monotonic + rest.max(slot / 16);
+
+        let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else { return };
+        if let Role::Open(open) = role {
+            let (grid, own_shard) = (self.cx.grid(), self.cx.shard());
+            let throttle = |shard: ShardId| {
+                let theirs =
+                    grid.copies_of(shard).iter().filter_map(|node| self.peers.report(node, record.epoch));
+                let own = (shard == own_shard).then_some(&self.report);
+                theirs.chain(own).map(|report| report.throttle).max().unwrap_or(0)
+            };
+            open.close_slots(&mut self.cx, &mut self.lane, record.slot_at(time), throttle);
+        }
+        self.source.tick(&mut self.cx, copy, &self.peers);
+        copy.checkpoints.tick(
+            &mut self.cx,
+            &mut copy.ledger,
+            &mut copy.log,
+            self.source.pinned_checkpoints(),
+        );
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.cx.actions.pop_front()
+    }
+
+    /// Hands over every answer that is ready.
+    pub fn poll_answers(&mut self, sink: impl FnMut(Ticket, Answer<'_>)) {
+        self.lane.poll_answers(&mut self.cx, sink);
+    }
+
+    /// The newest record that the node has seen, on its disk or at the arbiter.
+    pub fn record(&self) -> Option<&Record> {
+        self.record.as_ref()
+    }
+
+    /// Its shard's state, if it has any.
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.holding.copy().map(|copy| &copy.ledger)
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.record.as_ref().map_or(Epoch(0), |record| record.epoch)
+    }
+}
+
+impl Holding {
+    fn copy(&self) -> Option<&ShardCopy> {
+        if let Self::Copy(copy, _) = self { Some(copy) } else { None }
+    }
+
+    fn copy_mut(&mut self) -> Option<&mut ShardCopy> {
+        if let Self::Copy(copy, _) = self { Some(copy) } else { None }
+    }
+
+    fn open_mut(&mut self) -> Option<&mut OpenEpoch> {
+        if let Self::Copy(_, Role::Open(open)) = self { Some(open) } else { None }
+    }
+}

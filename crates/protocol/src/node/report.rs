@@ -1,0 +1,114 @@
+//! What a node says of itself: to the other nodes, to gateways and to its operator.
+
+use wire::{Epoch, NodeSet, Point, Record};
+
+use super::{Holding, Node, Role};
+use crate::datagram::{Report, Standing};
+use crate::{Event, Now, Progress, State, Status, Unfit};
+
+impl Node {
+    pub(super) fn refresh_report(&mut self) {
+        let (cx, old) = (&self.cx, self.report);
+        let hears = self.peers.alive().with(cx.me());
+        let mut report =
+            Report { hears, unfit: self.unfitness(), diverged: self.diverged, ..Report::default() };
+        match &self.holding {
+            Holding::Recovering => {}
+            Holding::Bare(rebuild) => (report.standing, report.source) = (Standing::Bare, rebuild.source()),
+            Holding::Copy(copy, role) => {
+                report.checkpoint = Some(copy.checkpoints.fingerprint());
+                match role {
+                    Role::Joiner(catch_up) => {
+                        // A disk that was filled during this epoch was not there to confirm the epoch's slots.
+                        let believable = copy.checkpoints.born_in() < self.epoch().max(Epoch(1));
+                        let ready = catch_up.is_ready(cx, copy);
+                        report.standing = Standing::Joining { held: copy.held(), ready, believable };
+                        (report.source, report.throttle) = (catch_up.source(), catch_up.throttle());
+                    }
+                    Role::Open(open) => {
+                        (report.standing, report.throttle) = (Standing::Open, copy.throttle());
+                        report.hears = hears - open.hung_links(cx);
+                    }
+                    Role::Sealed { hung_links } => {
+                        let sealed = Standing::Sealed { held: copy.held() };
+                        report.standing = if copy.log.is_synced() { sealed } else { Standing::Sealing };
+                        report.hears = hears - *hung_links;
+                    }
+                }
+            }
+        }
+        self.report = report;
+
+        // A change of epoch stalls every request, so its news does not wait for the next slot.
+        let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
+        if report.standing != old.standing && is_sealed(&report) {
+            self.frames_due = self.cx.others();
+        }
+        if report.unfit != old.unfit && ![report.unfit, old.unfit].contains(&Some(Unfit::Arbiter)) {
+            self.cx.tell(report.unfit.map_or(Event::Fit, Event::Unfit));
+        }
+        if report.checkpoint != old.checkpoint && report.standing.is_member() {
+            self.member_sources().iter().for_each(|node| self.compare_checkpoint_with(node));
+        }
+    }
+
+    fn unfitness(&self) -> Option<Unfit> {
+        let (cx, is_open) = (&self.cx, matches!(self.holding, Holding::Copy(_, Role::Open(_))));
+        let disk_is_hung = match &self.holding {
+            Holding::Recovering => false,
+            Holding::Bare(rebuild) => rebuild.disk_is_hung(cx),
+            Holding::Copy(copy, _) => copy.stalled_for(cx) > cx.limits.hung,
+        };
+        if disk_is_hung {
+            Some(Unfit::Disk)
+        } else if self.peers.own_clock_is_skewed() {
+            Some(Unfit::Clock)
+        } else {
+            // An open epoch has no need of the arbiter.
+            (!is_open && !self.liaison.is_in_touch()).then_some(Unfit::Arbiter)
+        }
+    }
+
+    /// Whether gateways should send their requests here. A member holds on to them through a change of epoch,
+    /// but not if that drags on: it may be cut off from a cluster that has gone on without it.
+    pub fn is_serving(&self) -> bool {
+        self.served_shards != 0 && !self.is_stalled()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.diverged == 0 && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
+    }
+
+    /// Everything that an operator may want to know.
+    pub fn status(&self, now: Now) -> Status {
+        let (cx, copy) = (&self.cx, self.holding.copy());
+        let (state, progress) = match &self.holding {
+            Holding::Recovering => (State::Joining, Some(Progress::default())),
+            Holding::Bare(rebuild) => (State::Joining, Some(rebuild.progress(cx))),
+            Holding::Copy(copy, Role::Joiner(catch_up)) => {
+                (State::Joining, Some(catch_up.progress(cx, copy)))
+            }
+            Holding::Copy(_, Role::Open(_)) if self.is_stalled() => (State::Stalled, None),
+            Holding::Copy(_, Role::Open(_)) => (State::Serving, None),
+            Holding::Copy(_, Role::Sealed { .. }) => (State::Sealed, None),
+        };
+        Status {
+            state: if self.diverged == 0 { state } else { State::Diverged },
+            epoch: self.epoch(),
+            members: self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set),
+            hears: self.report.hears,
+            applied: copy.map_or_else(Point::default, |copy| copy.ledger.applied()),
+            held: copy.map_or_else(Point::default, |copy| copy.held()),
+            ledger_time: self.clock.reading(now),
+            skew_nanos: self.peers.worst_skew(),
+            unfit: self.report.unfit,
+            stuck: self.succession.stuck(),
+            progress,
+            log_fullness: copy.map_or(0.0, |copy| copy.log.fullness()),
+            throttle: self.report.throttle,
+            checkpoint: copy.map(|copy| copy.checkpoints.status()),
+            ledger: copy.map(|copy| copy.ledger.stats()),
+            counters: cx.counters,
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! A node's account of itself, for `status` and the metrics.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Epoch, NodeId, NodeSet, Point, Slot, UnixTime};
+
+use crate::{Stuck, Unfit};
+
+/// Everything that an operator may want to know about one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// What the node is doing.
+    pub state: State,
+    /// The newest epoch that it knows.
+    pub epoch: Epoch,
+    /// That epoch's members.
+    pub members: NodeSet,
+    /// The nodes whose frames arrive.
+    pub hears: NodeSet,
+    /// The last entry applied. Copies at the same slot have the same digest.
+    pub applied: Point,
+    /// The last entry on its disk.
+    pub held: Point,
+    /// The reading of its slot clock.
+    pub ledger_time: UnixTime,
+    /// How far the farthest member's slot clock is ahead of its own (or behind, if negative).
+    pub skew_nanos: i64,
+    /// Why the others should do without it, if they can.
+    pub unfit: Option<Unfit>,
+    /// What keeps the next epoch from being proposed.
+    pub stuck: Option<Stuck>,
+    /// How far a joiner has come.
+    pub progress: Option<Progress>,
+    /// The part of the log's ring that is still needed, from 0 to 1.
+    pub log_fullness: f64,
+    /// How many times it asks the lanes to halve its shard's frames.
+    pub throttle: u8,
+    /// Its latest checkpoint.
+    pub checkpoint: Option<CheckpointStatus>,
+    /// Its accounts and remembered requests.
+    pub ledger: Option<ledger::Stats>,
+    /// Totals since the process started.
+    pub counters: Counters,
+}
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// Not a member. It answers nothing but "not ready".
+    Joining,
+    /// A member of an open epoch.
+    Serving,
+    /// A member that has sealed its epoch, and waits for the next.
+    Sealed,
+    /// A member that has long missed another, and cannot reach the arbiter to do anything about it.
+    Stalled,
+    /// It knows of copies that disagree (Rule 4).
+    Diverged,
+}
+
+impl State {
+    /// The word that `status` shows.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Joining => "joining",
+            Self::Serving => "serving",
+            Self::Sealed => "sealed",
+            Self::Stalled => "stalled",
+            Self::Diverged => "diverged",
+        }
+    }
+}
+
+/// How far a joiner has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The step that it is at.
+    pub stage: Stage,
+    /// The node that it fetches from.
+    pub source: Option<NodeId>,
+    /// Bytes that this stage has fetched.
+    pub bytes_done: u64,
+    /// Bytes that this stage still has to fetch.
+    pub bytes_left: u64,
+    /// How many slots its log is behind the source's.
+    pub lag_slots: u64,
+    /// When this stage should end, at its pace so far.
+    pub time_left: Option<Duration>,
+}
+
+/// The steps of coming back, in order. A node skips those that it does not need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Reading its own checkpoint and log.
+    #[default]
+    Recovering,
+    /// Looking for a copy to fetch from.
+    Waiting,
+    /// Fetching a checkpoint.
+    Copying,
+    /// Reading the fetched checkpoint into memory.
+    Loading,
+    /// Fetching and applying the slots that it missed.
+    CatchingUp,
+    /// Keeping up, and waiting for an epoch that names it.
+    Ready,
+}
+
+impl Stage {
+    /// The words that `status` shows.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Recovering => "recovering",
+            Self::Waiting => "waiting",
+            Self::Copying => "copying",
+            Self::Loading => "loading",
+            Self::CatchingUp => "catching up",
+            Self::Ready => "ready",
+        }
+    }
+}
+
+/// A checkpoint in brief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointStatus {
+    /// The slot at which it is exact.
+    pub slot: Slot,
+    /// The digest of the whole state there.
+    pub digest: Digest,
+    /// The size of its parts.
+    pub bytes: u64,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Answers that the lane gave with a position.
+    pub decided: u64,
+    /// Requests that the lane refused.
+    pub refused: u64,
+    /// Requests whose fate the lane could not learn.
+    pub unknown: u64,
+    /// Commands that the lane framed again in a new epoch.
+    pub resent: u64,
+    /// Slots that the lane closed.
+    pub slots_closed: u64,
+    /// Slots that it closed only after the next had ended too.
+    pub slots_late: u64,
+    /// Datagrams that it sent.
+    pub datagrams_sent: u64,
+    /// Their size.
+    pub datagram_bytes_sent: u64,
+    /// Datagrams from others that were lost, or overtaken.
+    pub datagrams_lost: u64,
+    /// Runs of more than `loss_bound` of those in a row on one link.
+    pub losses_beyond_bound: u64,
+    /// Datagrams that it sent again because a member asked.
+    pub repairs_sent: u64,
+    /// Bytes of commands that the copy appended to its log.
+    pub logged_bytes: u64,
+    /// Epochs that it sealed.
+    pub seals: u64,
+    /// Times that it was a member and was left out of the next epoch.
+    pub evictions: u64,
+    /// Checkpoints that it finished.
+    pub checkpoints: u64,
+    /// Bytes of parts that it wrote for them.
+    pub checkpoint_bytes: u64,
+    /// Times that its checkpoint was found equal to another copy's.
+    pub checkpoints_compared: u64,
+    /// Files in which it found rot.
+    pub rot_found: u64,
+    /// Bytes of other nodes' checkpoints that it copied.
+    pub copied_bytes: u64,
+    /// Bytes of other nodes' logs that it fetched.
+    pub fetched_bytes: u64,
+}

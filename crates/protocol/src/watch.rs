@@ -1,0 +1,129 @@
+//! When an open epoch should end.
+//!
+//! Sealing is always safe and always costs a stall, so this is a matter of judgement alone. A node acts at
+//! once on what it sees itself, and on what others tell it only when that has lasted.
+
+use std::time::Duration;
+
+use wire::{Moment, NodeId, NodeSet, Record};
+
+use crate::Reason;
+use crate::context::Context;
+use crate::datagram::{Report, Standing};
+use crate::peers::Peers;
+
+/// A node that has stayed out of trouble this long starts afresh.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
+/// The wait before a node is readmitted doubles at most this many times.
+const MAX_DOUBLINGS: u32 = 6;
+
+/// What a member can see.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub record: &'a Record,
+    pub peers: &'a Peers,
+    /// Its own report.
+    pub own: &'a Report,
+    pub time_is_behind: bool,
+}
+
+/// How often a node was left out lately, and when last.
+#[derive(Clone, Copy)]
+struct Strikes {
+    doublings: u32,
+    last: Moment,
+}
+
+pub struct Watch {
+    /// Since when there has been trouble that counts only if it lasts.
+    uneasy_since: Option<Moment>,
+    strikes: Vec<Option<Strikes>>,
+}
+
+impl Watch {
+    pub fn new(nodes: usize) -> Self {
+        Self { uneasy_since: None, strikes: vec![None; nodes] }
+    }
+
+    /// Why the epoch should be sealed now, if it should.
+    pub fn reason_to_seal(&mut self, cx: &Context, scene: Scene<'_>) -> Option<Reason> {
+        let unease = scene.unease(cx);
+        self.uneasy_since = unease.map(|_| self.uneasy_since.unwrap_or(cx.awake));
+        let has_lasted = self.uneasy_since.is_some_and(|since| cx.since(since) >= cx.limits.settle);
+        let joiners = || some(self.due_joiners(cx, scene)).map(|nodes| Reason::Joiner(cx.names(nodes)));
+        scene.failure(cx).or(unease.filter(|_| has_lasted)).or_else(joiners)
+    }
+
+    /// The joiners that are ready, hear and are heard by every member, and have waited out their back-off.
+    fn due_joiners(&self, cx: &Context, scene: Scene<'_>) -> NodeSet {
+        let members = scene.record.member_set();
+        let is_ready = |report: &Report| {
+            let is_healthy = report.unfit.is_none() && (members - report.hears).is_empty();
+            is_healthy && matches!(report.standing, Standing::Joining { ready: true, .. })
+        };
+        scene.peers.such_that(cx.others() - members, scene.record.epoch, is_ready).filter(|joiner| {
+            let has_waited =
+                |strikes: Strikes| cx.since(strikes.last) >= cx.limits.slot * (50 << strikes.doublings);
+            scene.members(cx, |report| report.hears.contains(joiner)) == members
+                && self.strikes[joiner.index()].is_none_or(has_waited)
+        })
+    }
+
+    /// A node that keeps being evicted, or keeps missing its admission, must wait longer each time.
+    pub fn handle_new_epoch(&mut self, cx: &Context, old: Scene<'_>, members: NodeSet) {
+        self.uneasy_since = None;
+        for node in ((old.record.member_set() | self.due_joiners(cx, old)) - members).iter() {
+            let recent = self.strikes[node.index()].filter(|strikes| cx.since(strikes.last) < FORGIVEN_AFTER);
+            let doublings = recent.map_or(0, |strikes| (strikes.doublings + 1).min(MAX_DOUBLINGS));
+            self.strikes[node.index()] = Some(Strikes { doublings, last: cx.awake });
+        }
+    }
+}
+
+impl Scene<'_> {
+    fn report(&self, cx: &Context, node: NodeId) -> Option<&Report> {
+        if node == cx.me() { Some(self.own) } else { self.peers.report(node, self.record.epoch) }
+    }
+
+    /// The members whose report in this epoch passes `test`.
+    fn members(&self, cx: &Context, test: impl Fn(&Report) -> bool) -> NodeSet {
+        self.record.member_set().filter(|node| self.report(cx, node).is_some_and(&test))
+    }
+
+    /// Members that have sealed the epoch.
+    pub fn sealers(&self, cx: &Context) -> Option<NodeSet> {
+        some(
+            self.members(cx, |report| matches!(report.standing, Standing::Sealing | Standing::Sealed { .. })),
+        )
+    }
+
+    /// A member that is gone, by this node's own evidence.
+    pub fn failure(&self, cx: &Context) -> Option<Reason> {
+        let members = self.record.member_set();
+        let is_another =
+            |node| self.peers.heard(node).is_some_and(|h| !self.record.names(node, h.incarnation));
+        let silent = some(members - self.own.hears).map(|nodes| Reason::Silent(cx.names(nodes)));
+        silent.or_else(|| some(members.filter(is_another)).map(|nodes| Reason::Restarted(cx.names(nodes))))
+    }
+
+    fn unease(&self, cx: &Context) -> Option<Reason> {
+        let members = self.record.member_set();
+        if let Some(nodes) = some(members - self.members(cx, |_| true)) {
+            return Some(Reason::Absent(cx.names(nodes)));
+        }
+        if let Some(nodes) = some(self.members(cx, |report| !(members - report.hears).is_empty())) {
+            return Some(Reason::Deaf(cx.names(nodes)));
+        }
+        let fit = self.members(cx, |report| report.unfit.is_none());
+        let can_be_spared = |node| !(fit & cx.grid().copies_of(cx.grid().shard_of(node))).is_empty();
+        let unfit = (members - fit)
+            .filter(can_be_spared)
+            .iter()
+            .find_map(|node| self.report(cx, node)?.unfit.map(|unfit| Reason::Unfit(cx.name(node), unfit)));
+        unfit.or(self.time_is_behind.then_some(Reason::TimeBehind))
+    }
+}
+
+fn some(nodes: NodeSet) -> Option<NodeSet> {
+    (!nodes.is_empty()).then_some(nodes)
+}
