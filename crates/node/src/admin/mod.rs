@@ -1,0 +1,154 @@
+//! What an operator can ask of a running node. Each function makes one call, which blocks for at most
+//! [`CALL_TIMEOUT`].
+
+pub(crate) mod service;
+
+use std::time::Duration;
+
+use config::{Address, Cluster};
+use door::DoorStats;
+use layers::Faults;
+use net::{Caller, Link, NetError, Service, Terms};
+use protocol::Status;
+use serde::{Deserialize, Serialize};
+use storage::DiskFault;
+use wire::{Epoch, NodeId, Record, ShardId};
+
+pub use crate::datagrams::DatagramStats;
+pub use crate::histogram::Histogram;
+
+/// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// A running node's account of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Its process.
+    pub pid: u32,
+    /// How long that has run.
+    pub uptime: Duration,
+    /// Whether gateways should use it.
+    pub is_serving: bool,
+    /// What the protocol says.
+    pub status: Status,
+    /// Its gateways' traffic.
+    pub door: DoorStats,
+    /// Its peers' traffic.
+    pub datagrams: DatagramStats,
+    /// How well it keeps time.
+    pub timings: Timings,
+    /// What its clock and network layers inject.
+    pub faults: Faults,
+}
+
+/// The times that decide whether a node keeps its schedule.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timings {
+    /// Writing and syncing one batch of the log.
+    pub sync: Histogram,
+    /// How long after a deadline, such as the end of a slot, the core thread woke.
+    pub lateness: Histogram,
+    /// One turn of the core thread.
+    pub turn: Histogram,
+}
+
+/// Why a node did not do what it was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    /// The call failed.
+    #[error("cannot reach {name} at {address}: {cause}; see that `clockwork node` runs there")]
+    Unreachable {
+        /// The node.
+        name: String,
+        /// Where it should listen.
+        address: Address,
+        /// What went wrong.
+        cause: NetError,
+    },
+    /// The node said no.
+    #[error("{name} refused: {reason}")]
+    Refused {
+        /// The node.
+        name: String,
+        /// Why, and what to do.
+        reason: String,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Request {
+    Status,
+    Record,
+    SetFaults(Faults),
+    SetDiskFault(DiskFault),
+    AcceptLoss(Epoch, ShardId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Reply {
+    Status(Box<NodeReport>),
+    Record(Option<Record>),
+    Done,
+    Refused(String),
+}
+
+/// What the node is doing.
+pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError> {
+    call(cluster, node, &Request::Status, |reply| match reply {
+        Reply::Status(report) => Some(*report),
+        _ => None,
+    })
+}
+
+/// The newest record that the node has seen, from which a lost one can be rebuilt.
+pub fn record(cluster: &Cluster, node: NodeId) -> Result<Option<Record>, AdminError> {
+    call(cluster, node, &Request::Record, |reply| match reply {
+        Reply::Record(record) => Some(record),
+        _ => None,
+    })
+}
+
+/// Replaces what the node's clock and network layers inject, if its cluster file allows faults.
+pub fn set_faults(cluster: &Cluster, node: NodeId, faults: Faults) -> Result<(), AdminError> {
+    order(cluster, node, &Request::SetFaults(faults))
+}
+
+/// Makes the node's disk misbehave, or behave again, if its cluster file allows faults.
+pub fn set_disk_fault(cluster: &Cluster, node: NodeId, fault: DiskFault) -> Result<(), AdminError> {
+    order(cluster, node, &Request::SetDiskFault(fault))
+}
+
+/// Lets `epoch` end without the missing copies of `shard` (Rule 10). Tell every node that can be reached.
+pub fn accept_loss(cluster: &Cluster, node: NodeId, epoch: Epoch, shard: ShardId) -> Result<(), AdminError> {
+    order(cluster, node, &Request::AcceptLoss(epoch, shard))
+}
+
+fn order(cluster: &Cluster, node: NodeId, request: &Request) -> Result<(), AdminError> {
+    call(cluster, node, request, |reply| matches!(reply, Reply::Done).then_some(()))
+}
+
+/// `open` gives `None` for a reply that does not fit the request.
+fn call<T>(
+    cluster: &Cluster,
+    node: NodeId,
+    request: &Request,
+    open: impl FnOnce(Reply) -> Option<T>,
+) -> Result<T, AdminError> {
+    let (name, address) = (cluster.node(node).name.clone(), cluster.node(node).admin.clone());
+    match Link::new(&address, terms(cluster), Caller::Other).call(request) {
+        Ok(Reply::Refused(reason)) => Err(AdminError::Refused { name, reason }),
+        Ok(reply) => open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger }),
+        Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
+    }
+}
+
+fn terms(cluster: &Cluster) -> Terms {
+    Terms {
+        cluster: cluster.id,
+        service: Service::Admin,
+        message_bytes: MAX_MESSAGE_BYTES,
+        timeout: CALL_TIMEOUT,
+    }
+}

@@ -1,0 +1,76 @@
+//! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
+
+use std::net::TcpListener;
+
+use config::Cluster;
+use storage::DiskFaults;
+use wire::Grid;
+
+use super::{CALL_TIMEOUT, Reply, Request, terms};
+use crate::NodeError;
+use crate::inbox::{Inbox, Input, Responder};
+use crate::threads::{self, Priority};
+
+const SEATS: usize = 32;
+
+struct Desk {
+    grid: Grid,
+    allow_faults: bool,
+    disk_faults: DiskFaults,
+    inbox: Inbox,
+}
+
+pub(crate) fn serve(
+    listener: TcpListener,
+    cluster: &Cluster,
+    disk_faults: DiskFaults,
+    inbox: Inbox,
+) -> Result<(), NodeError> {
+    let terms = terms(cluster);
+    let desk = Desk { grid: cluster.grid, allow_faults: cluster.allow_faults, disk_faults, inbox };
+    threads::spawn("admin-accept", Priority::Normal, move || {
+        net::serve(listener, terms, SEATS, move |_, request| desk.answer(request))
+    })
+}
+
+impl Desk {
+    /// `None` if the core thread does not answer.
+    fn answer(&self, request: Request) -> Option<Reply> {
+        if let Err(reason) = self.check(&request) {
+            return Some(Reply::Refused(reason));
+        }
+        match request {
+            Request::Status => self.ask(Input::Report).map(|report| Reply::Status(Box::new(report))),
+            Request::Record => self.ask(Input::Record).map(Reply::Record),
+            Request::SetFaults(faults) => {
+                tracing::warn!("an operator sets the clock and network layers to {faults:?}");
+                self.ask(|done| Input::SetFaults(faults, done)).map(|()| Reply::Done)
+            }
+            Request::SetDiskFault(fault) => {
+                tracing::warn!("an operator sets the disk's fault to {fault:?}");
+                self.disk_faults.set(fault);
+                Some(Reply::Done)
+            }
+            Request::AcceptLoss(epoch, shard) => {
+                self.ask(|done| Input::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)
+            }
+        }
+    }
+
+    fn check(&self, request: &Request) -> Result<(), String> {
+        match request {
+            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.allow_faults => {
+                Err("faults are off; set allow_faults = true in its cluster file and start it again".into())
+            }
+            Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
+            Request::AcceptLoss(_, shard) if shard.0 >= self.grid.shards => {
+                Err(format!("there is no shard {}; give a number below {}", shard.0, self.grid.shards))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn ask<T>(&self, question: impl FnOnce(Responder<T>) -> Input) -> Option<T> {
+        self.inbox.ask(CALL_TIMEOUT, question)
+    }
+}

@@ -1,0 +1,33 @@
+//! The host's clocks, in the protocol's units.
+
+use std::time::{Instant, SystemTime};
+
+use layers::{ClockFaults, ClockLayer};
+use protocol::Now;
+use wire::{Moment, UnixTime};
+
+/// The host's clocks, with the clock layer on top.
+pub(crate) struct Clock {
+    origin: Instant,
+    layer: ClockLayer,
+}
+
+impl Clock {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { origin: Instant::now(), layer: ClockLayer::new(seed) }
+    }
+
+    pub(crate) fn set_faults(&mut self, faults: ClockFaults) {
+        self.layer.set(faults, self.monotonic());
+    }
+
+    pub(crate) fn monotonic(&self) -> Moment {
+        Moment(0) + self.origin.elapsed()
+    }
+
+    pub(crate) fn now(&mut self) -> Now {
+        let monotonic = self.monotonic();
+        let wall = UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { monotonic, wall, slot_clock_error: self.layer.error(monotonic) }
+    }
+}

@@ -1,0 +1,260 @@
+//! The core thread: it owns the protocol, feeds it, and carries out what it asks.
+//!
+//! A turn takes in everything that is waiting, lets the protocol advance, sends out what that produced, and
+//! sleeps until the next deadline, datagram or ring of the doorbell. Nothing else here may block: a core
+//! thread that waits for a disk, a name server or a log misses its slots, and its peers take it for dead.
+
+use std::collections::BTreeMap;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Receiver;
+use door::Doors;
+use layers::{Faults, NetworkLayer};
+use protocol::{Action, CallId, Config, Node, Now, TransferReply, TransferRequest};
+use storage::Done;
+use wire::{ArbiterReply, Moment, NodeId};
+
+use crate::NodeError;
+use crate::admin::{NodeReport, Timings};
+use crate::calls::Callers;
+use crate::clock::Clock;
+use crate::datagrams::Datagrams;
+use crate::disk::DiskThreads;
+use crate::doorbell::Doorbell;
+use crate::events::EventLog;
+use crate::inbox::{self, Input, Responder};
+
+/// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
+/// pause of twice the usual `crash_after`.
+const MAX_BATCHES_PER_TURN: usize = 256;
+
+/// A caller that gives up leaves its call open, so with a hung disk they would pile up without a bound.
+const MAX_OPEN_CALLS: usize = 256;
+
+/// The core thread's ends of the socket and of the other threads.
+pub(crate) struct Surroundings {
+    pub(crate) inputs: Receiver<Input>,
+    pub(crate) doorbell: Arc<Doorbell>,
+    pub(crate) datagrams: Datagrams,
+    pub(crate) doors: Doors,
+    pub(crate) disk: DiskThreads,
+    pub(crate) callers: Callers,
+    pub(crate) events: EventLog,
+}
+
+pub(crate) struct Driver {
+    node: Node,
+    outside: Surroundings,
+    clock: Clock,
+    network: NetworkLayer,
+    faults: Faults,
+    slot: Duration,
+    /// Peers' calls that the protocol has yet to reply to.
+    open_calls: BTreeMap<CallId, Responder<TransferReply>>,
+    calls_taken: u64,
+    /// Calls of this turn that never left. The protocol learns of them in the next.
+    failed_calls: Vec<Input>,
+    datagram: Vec<u8>,
+    timings: Timings,
+}
+
+impl Driver {
+    pub(crate) fn new(config: Config, fault_seed: u64, outside: Surroundings) -> Self {
+        let mut clock = Clock::new(fault_seed);
+        Self {
+            slot: config.settings.slot(),
+            node: Node::new(config, clock.now()),
+            outside,
+            clock,
+            network: NetworkLayer::new(!fault_seed),
+            faults: Faults::default(),
+            open_calls: BTreeMap::new(),
+            calls_taken: 0,
+            failed_calls: Vec::new(),
+            datagram: Vec::new(),
+            timings: Timings::default(),
+        }
+    }
+
+    pub(crate) fn set_faults(&mut self, faults: Faults) {
+        self.clock.set_faults(faults.clock);
+        self.network.set(faults.network, self.clock.monotonic());
+        self.faults = faults;
+    }
+
+    /// Runs until the node must stop, and says why.
+    pub(crate) fn run(mut self) -> NodeError {
+        let error = loop {
+            let started = self.clock.monotonic();
+            match self.turn() {
+                Ok(deadline) => self.sleep(started, deadline),
+                Err(error) => break error,
+            }
+        };
+        self.outside.events.finish();
+        error
+    }
+
+    /// Returns when the next turn is due.
+    fn turn(&mut self) -> Result<Moment, NodeError> {
+        while let Some(failure) = self.failed_calls.pop() {
+            self.handle(failure)?;
+        }
+        for _ in 0..inbox::CAPACITY {
+            let Ok(input) = self.outside.inputs.try_recv() else { break };
+            self.handle(input)?;
+        }
+        self.outside.doors.take_requests(|ticket, request| self.node.handle_request(ticket, request));
+        let now = self.hear_peers();
+        let deadline = self.node.advance(now);
+        while let Some(action) = self.node.poll_action() {
+            self.perform(action)?;
+        }
+        self.send_datagrams();
+        self.node.poll_answers(|ticket, answer| self.outside.doors.answer(ticket, answer));
+        self.outside.doors.flush(self.node.is_serving());
+        // The doors count on a turn in every slot, whatever the protocol is doing.
+        let deadline = deadline.min(now.monotonic + self.slot);
+        Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
+    }
+
+    fn sleep(&mut self, turn_started: Moment, deadline: Moment) {
+        let now = self.clock.monotonic();
+        self.timings.turn.record(now - turn_started);
+        if now < deadline {
+            let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
+            self.outside.doorbell.wait(socket, deadline - now);
+            let woken = self.clock.monotonic();
+            if woken >= deadline {
+                self.timings.lateness.record(woken - deadline);
+            }
+        }
+    }
+
+    /// Reads every datagram that is waiting, and returns an instant up to which all have been read.
+    ///
+    /// The clock is read *before* the socket is found empty. Were it read after, a pause of this process
+    /// between the two would look to the protocol like a silence of all its peers.
+    fn hear_peers(&mut self) -> Now {
+        let mut now = self.clock.now();
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            if self.network.is_paused(now.monotonic) || !self.outside.datagrams.receive() {
+                break;
+            }
+            now = self.clock.now();
+            self.outside.datagrams.deliver(|from, datagram| {
+                let is_heard = self.network.can_hear(now.monotonic, from);
+                if is_heard { self.node.handle_datagram(now, from, datagram) } else { Ok(()) }
+            });
+        }
+        now
+    }
+
+    fn send_datagrams(&mut self) {
+        let now = self.clock.now();
+        while let Some((to, datagram)) = self.network.poll_delayed(now.monotonic) {
+            self.outside.datagrams.send(to, &datagram);
+        }
+        while let Some(to) = self.node.poll_datagram(now, &mut self.datagram) {
+            if self.network.send(now.monotonic, to, &self.datagram) {
+                self.outside.datagrams.send(to, &self.datagram);
+            }
+        }
+        self.outside.datagrams.flush();
+    }
+
+    fn handle(&mut self, input: Input) -> Result<(), NodeError> {
+        let now = self.clock.now();
+        match input {
+            Input::Disk(done, took) => {
+                if let Done::Synced(_) = done {
+                    self.timings.sync.record(took);
+                }
+                self.node.handle_disk(now, done);
+            }
+            Input::DiskFailed(error) => return Err(error.into()),
+            Input::Arbiter(reply) => {
+                let arrives = self.network.reaches_arbiter(now.monotonic);
+                self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
+            }
+            Input::Call(from, request, responder) => self.take_call(now, from, request, responder),
+            Input::Reply(from, call, reply) => {
+                let reply = reply.filter(|_| self.has_stream_to(from));
+                self.node.handle_reply(now, call, reply);
+            }
+            Input::Address(peer, address) => self.outside.datagrams.set_address(peer, address),
+            Input::Report(responder) => responder.respond(self.report(now)),
+            Input::Record(responder) => responder.respond(self.node.record().cloned()),
+            Input::SetFaults(faults, responder) => {
+                self.set_faults(faults);
+                responder.respond(());
+            }
+            Input::AcceptLoss(epoch, shard, responder) => {
+                self.node.accept_loss(epoch, shard);
+                responder.respond(());
+            }
+        }
+        Ok(())
+    }
+
+    fn take_call(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        request: TransferRequest,
+        responder: Responder<TransferReply>,
+    ) {
+        if self.has_stream_to(from) && self.open_calls.len() < MAX_OPEN_CALLS {
+            self.calls_taken += 1;
+            let call = CallId(self.calls_taken);
+            self.open_calls.insert(call, responder);
+            self.node.handle_call(now, from, call, request);
+        }
+    }
+
+    fn perform(&mut self, action: Action) -> Result<(), NodeError> {
+        match action {
+            Action::Disk(job) => self.outside.disk.run(job),
+            Action::Discard(ledger) => self.outside.disk.discard(ledger),
+            Action::Arbiter(request) => {
+                if self.network.reaches_arbiter(self.clock.monotonic()) {
+                    self.outside.callers.ask_arbiter(request);
+                } else {
+                    self.failed_calls.push(Input::Arbiter(ArbiterReply::Unreachable));
+                }
+            }
+            Action::Call { call, to, request } => {
+                if !(self.has_stream_to(to) && self.outside.callers.call(call, to, request)) {
+                    self.failed_calls.push(Input::Reply(to, call, None));
+                }
+            }
+            Action::Reply { call, reply } => {
+                self.open_calls.remove(&call).expect("the protocol replies once to each call").respond(reply);
+            }
+            Action::Tell(event) => self.outside.events.tell(event),
+            Action::Stop(fatal) => return Err(fatal.into()),
+        }
+        Ok(())
+    }
+
+    /// TCP needs both directions, so a one-way cut breaks it.
+    fn has_stream_to(&self, peer: NodeId) -> bool {
+        let now = self.clock.monotonic();
+        self.network.can_send(now, peer) && self.network.can_hear(now, peer)
+    }
+
+    fn report(&self, now: Now) -> NodeReport {
+        NodeReport {
+            pid: std::process::id(),
+            uptime: now.monotonic - Moment(0),
+            is_serving: self.node.is_serving(),
+            status: self.node.status(now),
+            door: self.outside.doors.stats(),
+            datagrams: self.outside.datagrams.stats(),
+            timings: self.timings.clone(),
+            faults: self.faults.clone(),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Just enough HTTP for a monitoring system: one `GET` on each connection, answered by one thread.
+//!
+//! The thread waits on all its connections at once, and a newcomer pushes out the oldest. So callers that
+//! connect and say nothing cost a bounded amount, and cannot make a healthy node fail its health check.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, poll};
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_REQUEST_BYTES: usize = 8 << 10;
+const MAX_HEADERS: usize = 64;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Out of descriptors, a retry at once would only spin.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
+
+/// The answer to a `GET`.
+pub(crate) struct Response {
+    pub(crate) status: &'static str,
+    pub(crate) content_type: &'static str,
+    pub(crate) body: String,
+}
+
+impl Response {
+    pub(crate) const OK: &str = "200 OK";
+    pub(crate) const NOT_FOUND: &str = "404 Not Found";
+    pub(crate) const UNAVAILABLE: &str = "503 Service Unavailable";
+
+    pub(crate) fn text(status: &'static str, line: &str) -> Self {
+        Self { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
+    }
+}
+
+/// Answers each request with what `get` gives for its path.
+pub(crate) fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
+    listener.set_nonblocking(true).expect("an open socket can be made non-blocking");
+    let mut visitors = VecDeque::<Visitor>::new();
+    loop {
+        let mut watched: Vec<_> =
+            visitors.iter().map(|visitor| PollFd::new(&visitor.stream, PollFlags::IN)).collect();
+        watched.push(PollFd::new(listener, PollFlags::IN));
+        // Nothing below blocks, so an interrupted wait does no harm.
+        _ = poll(&mut watched, None);
+        visitors.retain_mut(|visitor| {
+            visitor.attend(&get).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        });
+        match listener.accept().and_then(|(stream, _)| Visitor::new(stream)) {
+            Ok(visitor) => visitors.push_back(visitor),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => thread::sleep(PAUSE_AFTER_ERROR),
+        }
+        if visitors.len() > MAX_CONNECTIONS {
+            visitors.pop_front();
+        }
+    }
+}
+
+struct Visitor {
+    stream: TcpStream,
+    request: Vec<u8>,
+}
+
+impl Visitor {
+    fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nonblocking(true)?;
+        Ok(Self { stream, request: Vec::new() })
+    }
+
+    /// Reads what has come, and answers once the request is whole. `WouldBlock` until then.
+    fn attend(&mut self, get: impl Fn(&str) -> Response) -> io::Result<()> {
+        let room = MAX_REQUEST_BYTES - self.request.len();
+        let read = (&self.stream).take(room as u64).read_to_end(&mut self.request);
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+        let mut request = httparse::Request::new(&mut headers);
+        let response = match (request.parse(&self.request), request.method, request.path) {
+            (Ok(httparse::Status::Partial), ..) => return read.map(drop),
+            (Ok(_), Some("GET"), Some(target)) => {
+                get(target.split_once('?').map_or(target, |(path, _)| path))
+            }
+            _ => Response::text("400 Bad Request", "send an HTTP GET"),
+        };
+        self.respond(&response).map_err(io::Error::other)
+    }
+
+    fn respond(&mut self, Response { status, content_type, body }: &Response) -> io::Result<()> {
+        self.stream.set_nonblocking(false)?;
+        self.stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        let headers =
+            format!("Content-Type: {content_type}\r\nContent-Length: {}\r\nConnection: close", body.len());
+        self.stream.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    fn echo_server() -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        thread::spawn(move || serve(&listener, |path| Response::text(Response::OK, path)));
+        address
+    }
+
+    /// What came back before the server hung up.
+    fn exchange(address: SocketAddr, pieces: &[&[u8]]) -> String {
+        let mut stream = TcpStream::connect(address).unwrap();
+        for piece in pieces {
+            _ = stream.write_all(piece);
+            thread::sleep(Duration::from_millis(5));
+        }
+        let mut response = String::new();
+        _ = stream.read_to_string(&mut response);
+        response
+    }
+
+    #[test]
+    fn a_request_may_arrive_in_pieces() {
+        let response = exchange(echo_server(), &[b"GET /rea", b"dy?full=1 HTTP/1.1\r\nHost: a\r\n", b"\r\n"]);
+        assert!(
+            response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\r\n\r\n/ready\n"),
+            "{response}"
+        );
+    }
+
+    #[test]
+    fn idle_endless_and_garbled_requests_do_not_keep_others_out() {
+        let address = echo_server();
+        let _idle: Vec<_> = (0..MAX_CONNECTIONS + 8).map(|_| TcpStream::connect(address).unwrap()).collect();
+        assert!(exchange(address, &[b"\x00\xff\x16\x03"]).starts_with("HTTP/1.1 400"));
+        assert_eq!(exchange(address, &[b"GET /", &[b'a'; 2 * MAX_REQUEST_BYTES]]), "");
+        assert!(exchange(address, &[b"GET /health HTTP/1.0\r\n\r\n"]).ends_with("/health\n"));
+    }
+}

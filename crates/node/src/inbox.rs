@@ -1,0 +1,80 @@
+//! What other threads tell the core thread.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use layers::Faults;
+use protocol::{CallId, TransferReply, TransferRequest};
+use storage::{Done, StoreError};
+use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
+
+use crate::admin::NodeReport;
+use crate::doorbell::Doorbell;
+
+/// More than there are threads that post, so that in practice none of them waits.
+pub(crate) const CAPACITY: usize = 1_024;
+
+pub(crate) enum Input {
+    /// A disk job is done, and took this long.
+    Disk(Done, Duration),
+    DiskFailed(StoreError),
+    Arbiter(ArbiterReply),
+    /// A peer's call. The caller is hung up on if the responder is dropped.
+    Call(NodeId, TransferRequest, Responder<TransferReply>),
+    /// How this node's call to a peer ended.
+    Reply(NodeId, CallId, Option<TransferReply>),
+    Address(NodeId, SocketAddr),
+    Report(Responder<NodeReport>),
+    Record(Responder<Option<Record>>),
+    SetFaults(Faults, Responder<()>),
+    AcceptLoss(Epoch, ShardId, Responder<()>),
+}
+
+/// Takes the core thread's answer back to the thread that asked.
+pub(crate) struct Responder<T>(Sender<T>);
+
+impl<T> Responder<T> {
+    /// Never blocks. The asker may have given up by now.
+    pub(crate) fn respond(self, answer: T) {
+        _ = self.0.try_send(answer);
+    }
+}
+
+/// The end that the other threads hold.
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    inputs: Sender<Input>,
+    doorbell: Arc<Doorbell>,
+}
+
+impl Inbox {
+    pub(crate) fn new() -> io::Result<(Self, Receiver<Input>)> {
+        let (inputs, receiver) = bounded(CAPACITY);
+        Ok((Self { inputs, doorbell: Arc::new(Doorbell::new()?) }, receiver))
+    }
+
+    pub(crate) fn doorbell(&self) -> Arc<Doorbell> {
+        Arc::clone(&self.doorbell)
+    }
+
+    /// Waits for room. Once the core thread has stopped, the process is about to, and the input is dropped.
+    pub(crate) fn post(&self, input: Input) {
+        _ = self.inputs.send(input);
+        self.doorbell.ring();
+    }
+
+    /// Posts a question and waits for the answer. `None` if `patience` runs out first.
+    pub(crate) fn ask<T>(
+        &self,
+        patience: Duration,
+        question: impl FnOnce(Responder<T>) -> Input,
+    ) -> Option<T> {
+        let (responder, answer) = bounded(1);
+        self.inputs.send_timeout(question(Responder(responder)), patience).ok()?;
+        self.doorbell.ring();
+        answer.recv_timeout(patience).ok()
+    }
+}

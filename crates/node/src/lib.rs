@@ -1,0 +1,39 @@
+//! The process around the protocol: threads, sockets, disks and metrics.
+//!
+//! This crate makes no decisions, because the simulator could not test them. One thread, the core, owns the
+//! [`protocol::Node`] and the UDP socket. Everything that can block has other threads, which take work from
+//! bounded queues and put the results in the core's inbox:
+//!
+//! ```text
+//!   gateways <-> doors <------+           +--> disk-log, disk-bulk <-> data folder
+//!                             v           v
+//!   peers' frames <-- UDP --> core (driver) <--> transfer <-> the shard's other copies
+//!                             ^     |     ^
+//!   admin, metrics <----------+     v     +--> arbiter-call <-> arbiter
+//!                                 events
+//! ```
+
+mod addresses;
+pub mod admin;
+mod allocator;
+mod calls;
+mod clock;
+mod datagrams;
+mod disk;
+mod doorbell;
+mod driver;
+mod error;
+mod events;
+mod histogram;
+mod http;
+mod inbox;
+mod machine;
+mod metrics;
+mod monitor;
+mod ports;
+mod start;
+mod threads;
+
+pub use error::NodeError;
+pub use machine::usable_memory;
+pub use start::run;

@@ -1,0 +1,84 @@
+//! What this machine has, and how much of it a node takes.
+
+use std::thread;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use wire::{Grid, Settings};
+
+use crate::NodeError;
+
+/// The cores and memory that this process may use, which in a container is less than the host has.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Machine {
+    cores: usize,
+    memory: u64,
+}
+
+impl Machine {
+    pub(crate) fn inspect() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Self { cores, memory: usable_memory() }
+    }
+
+    /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
+    pub(crate) fn check_memory(self, settings: &Settings) -> Result<(), NodeError> {
+        let needed = settings.account_memory.saturating_add(settings.id_memory);
+        if needed > self.memory {
+            return Err(NodeError::TooLittleMemory { needed, available: self.memory });
+        }
+        Ok(())
+    }
+
+    /// Gateways spread over all nodes, so a larger grid needs fewer on each.
+    pub(crate) fn door_threads(self, grid: Grid) -> usize {
+        const ENOUGH_FOR_A_CLUSTER: usize = 8;
+        const ENOUGH_FOR_A_NODE: usize = 4;
+        let share = ENOUGH_FOR_A_CLUSTER.div_ceil(grid.shards.into()).min(ENOUGH_FOR_A_NODE);
+        (self.cores / 4).clamp(1, share)
+    }
+
+    /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.
+    pub(crate) fn warmer_threads(self) -> usize {
+        (self.cores / 4).clamp(1, 4)
+    }
+}
+
+/// The bytes of memory that this process may use: the machine's, or its control group's if that is less.
+pub fn usable_memory() -> u64 {
+    let host = rustix::system::sysinfo();
+    (host.totalram * u64::from(host.mem_unit)).min(control_group_memory().unwrap_or(u64::MAX))
+}
+
+fn control_group_memory() -> Option<u64> {
+    let me = sysinfo::Pid::from_u32(std::process::id());
+    let mut system = System::new().ok()?;
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, ProcessRefreshKind::nothing());
+    Some(system.process(me)?.cgroup_limits()?.total_memory)
+}
+
+/// Each gateway takes a descriptor, and the usual soft limit is 1,024.
+pub(crate) fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!("cannot raise the limit on open files ({error}); raise it with `ulimit -n`");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budgets_that_together_pass_the_machines_memory_are_refused() {
+        let machine = Machine::inspect();
+        let half = machine.memory / 2;
+        let settings = |id_memory| Settings { account_memory: half, id_memory, ..Settings::default() };
+        machine.check_memory(&settings(half)).unwrap();
+        for too_much in [half + 2, u64::MAX] {
+            let error = machine.check_memory(&settings(too_much)).unwrap_err();
+            assert!(error.to_string().contains("account_memory"), "{error}");
+        }
+    }
+}

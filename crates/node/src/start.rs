@@ -1,0 +1,123 @@
+//! Putting a node together.
+
+use std::convert::Infallible;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use config::Cluster;
+use door::{DoorConfig, Doors};
+use ledger::Memory;
+use storage::{FileDisk, Identity, Store};
+use wire::NodeId;
+
+use crate::addresses::Addresses;
+use crate::calls::{self, Callers};
+use crate::datagrams::Datagrams;
+use crate::disk::DiskThreads;
+use crate::driver::{Driver, Surroundings};
+use crate::events::EventLog;
+use crate::inbox::Inbox;
+use crate::machine::{self, Machine};
+use crate::ports::Ports;
+use crate::threads::{self, Priority};
+use crate::{NodeError, admin, allocator, monitor};
+
+/// Requests in flight at one node: more than a tenth of a second of the whole peak.
+const DOOR_ROOM: usize = 1 << 19;
+
+/// Runs node `me` of the cluster, with the calling thread as its core thread.
+///
+/// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
+/// threads behind. When this returns, print the error and exit.
+pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
+    allocator::keep_freed_memory();
+    threads::stop_process_on_panic();
+    machine::raise_descriptor_limit();
+    let machine = Machine::inspect();
+    machine.check_memory(&cluster.settings)?;
+    let node = cluster.node(me);
+    let disk = FileDisk::open(&node.data_dir)?;
+    let ports = Ports::open(node)?;
+    let disk_faults = disk.faults();
+    let store = open_store(disk, cluster, me, machine)?;
+
+    let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
+    let datagrams = Datagrams::new(ports.frames, cluster.grid.size()).map_err(NodeError::Resources)?;
+    let addresses = Addresses::look_up(cluster, me);
+    let config = protocol_config(cluster, me, &addresses, &datagrams)?;
+    addresses.keep_fresh(inbox.clone())?;
+    calls::serve(ports.transfer, cluster, me, inbox.clone())?;
+    admin::service::serve(ports.admin, cluster, disk_faults, inbox.clone())?;
+    monitor::serve(ports.metrics, inbox.clone())?;
+    let disk = DiskThreads::start(store, &inbox)?;
+    let callers = Callers::start(cluster, me, &inbox)?;
+    let events = EventLog::start()?;
+    tracing::info!(
+        "{} of cluster {} is starting; gateways connect to {}",
+        node.name,
+        cluster.id,
+        node.gateways
+    );
+
+    // Threads inherit a priority, so the doors start after this and the others before.
+    Priority::Urgent.adopt();
+    let doors = open_doors(ports.gateways, cluster, me, machine, &inbox)?;
+    let outside =
+        Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, events };
+    let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
+    driver.set_faults(node.faults.clone());
+    Err(driver.run())
+}
+
+fn open_store(
+    disk: FileDisk,
+    cluster: &Cluster,
+    me: NodeId,
+    machine: Machine,
+) -> Result<Store<FileDisk>, NodeError> {
+    let identity = Identity { cluster: cluster.id, node: me, shard: cluster.grid.shard_of(me) };
+    let (memory, warmer) = Memory::warmed();
+    let store = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
+    for _ in 0..machine.warmer_threads() {
+        let warmer = warmer.clone();
+        threads::spawn("warmer", Priority::Normal, move || warmer.run())?;
+    }
+    Ok(store)
+}
+
+fn protocol_config(
+    cluster: &Cluster,
+    me: NodeId,
+    addresses: &Addresses,
+    datagrams: &Datagrams,
+) -> Result<protocol::Config, NodeError> {
+    Ok(protocol::Config {
+        cluster: cluster.id,
+        grid: cluster.grid,
+        me,
+        settings: cluster.settings,
+        tuning: cluster.tuning,
+        datagram_bytes: addresses.datagram_bytes(cluster.mtu),
+        receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
+        seed: rand::random(),
+    })
+}
+
+fn open_doors(
+    listener: TcpListener,
+    cluster: &Cluster,
+    me: NodeId,
+    machine: Machine,
+    inbox: &Inbox,
+) -> Result<Doors, NodeError> {
+    let config = DoorConfig {
+        cluster: cluster.id,
+        grid: cluster.grid,
+        me,
+        threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
+        room: DOOR_ROOM,
+        slot: cluster.settings.slot(),
+    };
+    let doorbell = inbox.doorbell();
+    door::open(listener, config, Arc::new(move || doorbell.ring())).map_err(NodeError::Resources)
+}

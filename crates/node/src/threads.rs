@@ -1,0 +1,52 @@
+//! Starting threads, and which of them runs first when cores are short.
+
+use std::num::NonZeroU64;
+use std::{panic, process, thread};
+
+use crate::NodeError;
+
+/// How far behind a timer may fire. The kernel's default is 50 µs, a twentieth of a slot.
+const TIMER_SLACK_NANOS: NonZeroU64 = NonZeroU64::new(1_000).unwrap();
+
+/// A thread's priority, as a change to that of the thread that started it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Priority {
+    /// Requests wait for this thread. It is not a real-time priority, because a node that is catching up
+    /// keeps its core thread busy for seconds, and would shut the others out of a small machine.
+    Urgent = -10,
+    Normal = 0,
+    /// Work in bulk that gives way to requests.
+    Background = 5,
+}
+
+impl Priority {
+    /// Gives the calling thread this priority. Without the privilege to raise it, it stays as it was.
+    pub(crate) fn adopt(self) {
+        _ = rustix::process::nice(self as i32);
+        if let Self::Urgent = self {
+            _ = rustix::thread::set_current_timer_slack(Some(TIMER_SLACK_NANOS));
+        }
+    }
+}
+
+/// Starts a thread that nobody joins. Linux shows the first 15 bytes of its name.
+pub(crate) fn spawn(
+    name: &str,
+    priority: Priority,
+    work: impl FnOnce() + Send + 'static,
+) -> Result<(), NodeError> {
+    let started = thread::Builder::new().name(name.to_owned()).spawn(move || {
+        priority.adopt();
+        work();
+    });
+    started.map(drop).map_err(NodeError::Resources)
+}
+
+/// A panic is a broken invariant, and a node must not carry on with one thread fewer, in any build.
+pub(crate) fn stop_process_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}
