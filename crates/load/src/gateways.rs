@@ -64,11 +64,6 @@ impl<T> Gateways<T> {
         self.in_flight
     }
 
-    /// How many have a node that serves.
-    pub fn connected(&self) -> usize {
-        (0..self.count).filter(|&index| self.driver.gateway(GatewayIndex(index)).active().is_some()).count()
-    }
-
     /// Waits for a cluster that may still be starting. The error says what is wrong with each node.
     pub fn wait_until_serving(&mut self, limit: Duration, control: &Control) -> Result<(), client::Error> {
         const SLICE: Duration = Duration::from_millis(100);

@@ -41,6 +41,10 @@ impl Generated {
         Self { rate, duration, seed, hot_share: 0.0, mix: Mix::All }
     }
 
+    pub(crate) fn expected_requests(self) -> u64 {
+        (self.rate * self.duration.as_secs_f64()) as u64
+    }
+
     pub(crate) fn shape(self, plan: &Plan) -> Shape {
         let Self { rate, duration, seed, hot_share, mix } = self;
         let Accounts { count, opening_balance, limit, .. } = plan.accounts;

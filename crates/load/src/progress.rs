@@ -48,7 +48,7 @@ impl Stage {
 pub struct Progress {
     /// What it is doing, or did last.
     pub stage: Stage,
-    /// The accounts, gateways or requests that this stage has finished.
+    /// The accounts or requests that this stage has finished.
     pub done: u64,
     /// How many it expects, if that is known.
     pub total: Option<u64>,

@@ -1,5 +1,6 @@
 //! A run from end to end: open, connect, load and settle, read, verify.
 
+use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -7,14 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use client::Endpoints;
 use config::Cluster;
+use crossbeam_channel::bounded;
 use wire::Request;
 
 use crate::audit::Audit;
 use crate::clock::Clock;
-use crate::conveyor::conveyor;
+use crate::conveyor::{Loader, Unloader, conveyor};
 use crate::feed::{Feed, News, Supply};
 use crate::gateways::{self, Gateways};
-use crate::history::{Attempt, Share};
+use crate::history::{Exchange, Share};
 use crate::history_file::HistoryFile;
 use crate::plan::{Accounts, Generated, Plan, Source};
 use crate::progress::{Control, Progress, Stage};
@@ -22,7 +24,7 @@ use crate::recorder::Recorder;
 use crate::report::Report;
 use crate::sender::Sender;
 use crate::sweep::{Question, Sweeper};
-use crate::trace::TraceReader;
+use crate::trace::{Arrival, TraceReader};
 use crate::traffic::Traffic;
 
 /// Batches of answers that may wait for the recorder: a third of a second at peak.
@@ -88,13 +90,13 @@ impl Load {
 fn validate(plan: &Plan, generated: Option<Generated>) -> anyhow::Result<()> {
     let Accounts { count, opening_balance, limit, profile_bytes } = plan.accounts;
     let most = Request::MAX_PROFILE_BYTES;
-    ensure!(count > 0, "--accounts must be at least 1");
     ensure!(plan.gateways > 0, "--gateways must be at least 1");
     ensure!(opening_balance >= limit, "--opening-balance must not be below --limit");
     ensure!(usize::from(profile_bytes) <= most, "--profile-bytes must be at most {most}");
     ensure!(!plan.deadline.is_zero(), "--deadline-ms must be at least 1");
     ensure!((0.0..=1.0).contains(&plan.history_share), "--history-share must be from 0 to 1");
     if let Some(Generated { rate, hot_share, .. }) = generated {
+        ensure!(count > 0, "generated traffic needs --accounts of at least 1");
         ensure!((0.01..=1e9).contains(&rate), "--rate must be from 0.01 to 1,000,000,000");
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share must be from 0 to 1");
     }
@@ -108,6 +110,9 @@ fn named(name: &str) -> thread::Builder {
 fn join<T>(ended: thread::Result<T>) -> T {
     ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
+
+/// How many requests were left unknown.
+type Unsettled = io::Result<u64>;
 
 struct Run {
     endpoints: Endpoints,
@@ -133,10 +138,8 @@ impl Run {
         };
         let audit = self.prepare_accounts(&mut report)?;
         let mut recorder = Recorder::new(plan.accounts.count, history, Share::new(plan.history_share), audit);
-        let gateways = self.connect(report.threads)?;
-
-        let loaded = self.load(supply, gateways, &mut recorder, &mut report);
-        if let Err(error) = loaded.and_then(|()| self.read_back(&mut recorder, &mut report)) {
+        let unsettled = self.load(supply, &mut recorder, &mut report)?;
+        if let Err(error) = self.read_back(unsettled, &mut recorder, &mut report) {
             report.failures.push(format!("{error:#}"));
         }
         let (written, audited) = recorder.finish();
@@ -174,63 +177,74 @@ impl Run {
         Ok(balances.map(|balances| Audit::new(balances, self.generated.is_some())))
     }
 
-    /// The gateways of each sender, connected, so that no request's wait includes a handshake.
-    fn connect(&self, senders: usize) -> anyhow::Result<Vec<Gateways<Attempt>>> {
-        self.control.begin(Stage::Connecting, Some(self.plan.gateways.into()));
-        let numbers = |sender: usize| (sender as u32..self.plan.gateways).step_by(senders);
-        let create = |sender| Gateways::new(&self.endpoints, numbers(sender), self.plan.deadline, self.clock);
-        let mut all = (0..senders).map(create).collect::<anyhow::Result<Vec<_>>>()?;
-        let give_up_at = self.clock.now() + self.plan.wait;
-        loop {
-            let wake_at = self.clock.now() + Duration::from_millis(1);
-            all.iter_mut().try_for_each(|gateways| gateways.turn(wake_at, |_, _| {}))?;
-            let connected: usize = all.iter().map(Gateways::connected).sum();
-            self.control.progress().done = connected as u64;
-            if connected == self.plan.gateways as usize || self.control.is_stopped() {
-                return Ok(all);
-            }
-            ensure!(
-                self.clock.now() < give_up_at,
-                "only {connected} of {} gateways could connect; check the nodes' limit on open files",
-                self.plan.gateways
-            );
-        }
-    }
-
+    /// Connects and sends. The outer error comes before the load starts; the inner result is the senders'.
     fn load(
         &self,
         supply: Supply,
-        gateways: Vec<Gateways<Attempt>>,
         recorder: &mut Recorder,
         report: &mut Report,
-    ) -> anyhow::Result<()> {
-        let (clock, control) = (self.clock, &*self.control);
-        let expected =
-            self.generated.map(|generated| (generated.rate * generated.duration.as_secs_f64()) as u64);
-        control.begin(Stage::Loading, expected);
+    ) -> anyhow::Result<Unsettled> {
+        let (clock, control, count) = (self.clock, &*self.control, report.threads);
+        control.begin(Stage::Connecting, None);
         let news = Arc::new(News::default());
-        let (feed, queues) = Feed::new(gateways.len(), news.clone());
-        // Never joined: when the load is stopped, it may be waiting on a pipe.
-        named("load-feed").spawn(move || feed.run(supply, clock))?;
-
-        let (to_recorder, answers) = conveyor(QUEUED_ANSWER_BATCHES);
-        let count = gateways.len() as u32;
         let (statistics, unsettled) = thread::scope(|scope| {
-            let spawn = |(gateways, queue)| {
-                let sender = Sender::new(gateways, count, clock, queue, to_recorder.clone());
-                let run = move || sender.run(control, self.plan.settle).inspect_err(|_| control.stop());
-                named("load-sender").spawn_scoped(scope, run).inspect_err(|_| control.stop())
+            // An early return drops the feed, which ends the senders.
+            let (feed, queues) = Feed::new(count, news.clone());
+            let ((to_recorder, answers), (tell, connected)) =
+                (conveyor(QUEUED_ANSWER_BATCHES), bounded(count));
+            let spawn = move |(index, queue)| {
+                let (to_recorder, tell) = (to_recorder.clone(), tell.clone());
+                named("load-sender")
+                    .spawn_scoped(scope, move || self.send(index, count, &tell, queue, to_recorder))
             };
-            let senders: Vec<_> = gateways.into_iter().zip(queues).map(spawn).collect();
-            drop(to_recorder);
+            let senders = queues.into_iter().enumerate().map(spawn).collect::<io::Result<Vec<_>>>()?;
+            connected.iter().take(count).collect::<anyhow::Result<()>>()?;
+
+            control.begin(Stage::Loading, self.generated.map(Generated::expected_requests));
+            // Never joined: when the load is stopped, it may be waiting on a pipe.
+            named("load-feed").spawn(move || feed.run(supply, clock))?;
             let statistics = recorder.follow(&answers, &news, control);
-            (statistics, senders.into_iter().map(|sender| join(sender?.join())).sum::<std::io::Result<u64>>())
-        });
+            anyhow::Ok((statistics, senders.into_iter().map(|sender| join(sender.join())).sum()))
+        })?;
 
         report.stopped_early = control.is_stopped();
         let planned = self.generated.filter(|_| !report.stopped_early).map(|generated| generated.duration);
         report.summary = statistics.map(|it| it.summary(planned.unwrap_or_default())).unwrap_or_default();
         report.failures.extend(news.error.get().map(ToString::to_string));
+        Ok(unsettled)
+    }
+
+    /// The life of sender `index` of `count`. It connects before the load starts, so that no wait includes a
+    /// handshake, and on its own thread, so that its buffers grow without taking another thread's allocator lock.
+    fn send(
+        &self,
+        index: usize,
+        count: usize,
+        connected: &crossbeam_channel::Sender<anyhow::Result<()>>,
+        queue: Unloader<Arrival>,
+        recorder: Loader<Exchange>,
+    ) -> Unsettled {
+        let numbers = (index as u32..self.plan.gateways).step_by(count);
+        // Nobody listens if another sender has already failed.
+        let tell = |result| drop(connected.send(result));
+        let Ok(gateways) = self.connect(numbers).map_err(|error| tell(Err(error))) else { return Ok(0) };
+        tell(Ok(()));
+        let sender = Sender::new(gateways, count as u32, self.clock, queue, recorder);
+        sender.run(&self.control, self.plan.settle).inspect_err(|_| self.control.stop())
+    }
+
+    fn connect<T>(&self, numbers: impl Iterator<Item = u32>) -> anyhow::Result<Gateways<T>> {
+        let mut gateways = Gateways::new(&self.endpoints, numbers, self.plan.deadline, self.clock)?;
+        gateways.wait_until_serving(self.plan.wait, &self.control)?;
+        Ok(gateways)
+    }
+
+    fn read_back(
+        &self,
+        unsettled: Unsettled,
+        recorder: &mut Recorder,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
         report.unsettled = unsettled.context("the gateways failed")?;
         ensure!(
             report.unsettled == 0,
@@ -239,10 +253,6 @@ impl Run {
             report.unsettled,
             self.plan.settle.as_secs()
         );
-        Ok(())
-    }
-
-    fn read_back(&self, recorder: &mut Recorder, report: &mut Report) -> anyhow::Result<()> {
         // The history names the gateway of each read, so there are no more here than the run has.
         let mut sweeper = self.sweeper(SWEEPING_GATEWAYS.min(self.plan.gateways), self.plan.settle)?;
         sweeper.sweep(

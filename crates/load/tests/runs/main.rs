@@ -211,3 +211,18 @@ fn profiles_are_read_back_and_a_wrong_one_fails_the_run() {
     assert_eq!(run(&node, with(700), trace(Vec::new())).0.profiles_verified, 50);
     assert!(run(&node, with(699), trace(Vec::new())).0.failures[0].contains("the profile of account"));
 }
+
+#[test]
+fn the_report_has_the_documented_fields_for_the_run_and_for_every_second() {
+    let source = trace(bytes_of(&[arrival(0, 1, Kind::READ, 0), arrival(1_000_000, 1, Kind(9), 0)]));
+    let json = serde_json::to_value(run(&Node::start(), plan(), source).0).unwrap();
+    for figures in [&json, &json["seconds"][0], &json["seconds"][1]] {
+        for field in "offered_per_s decided_per_s refused unknown p50_ms p99_ms p999_ms max_ms".split(' ') {
+            assert!(figures[field].is_number(), "{field} in {figures}");
+        }
+    }
+    assert_eq!(
+        (&json["seconds"][0]["refused"], &json["seconds"][1]["max_ms"]),
+        (&0.into(), &MISSED_MS.into())
+    );
+}
