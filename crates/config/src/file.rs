@@ -51,9 +51,10 @@ keys! {
         shards: u8 = Settings::default().shards,
         /// A shard with fewer live copies refuses requests. At 1, a lone survivor answers from one disk.
         min_copies: u8 = Settings::default().min_copies,
-        /// Each node's memory for accounts: allow 80 bytes and the profile for each one in a shard.
+        /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
+        /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
-        /// Each node's memory for remembered requests: allow 40 bytes for each that a shard gets in one
+        /// Each node's memory for remembered requests: allow 44 bytes for each that a shard gets in one
         /// retry window. When it is full, new requests are refused.
         id_memory: Size = Size(Settings::default().id_memory),
         /// A request's ID is remembered for at least this long.

@@ -212,6 +212,11 @@ impl LocalCluster {
         self.signal(process.into(), Signal::CONT);
     }
 
+    /// How the process ended, if that was not by [`kill`](Self::kill) and it has not been [reaped](Self::reap).
+    pub fn exit_status(&mut self, process: impl Into<Process>) -> Option<ExitStatus> {
+        self.children.get_mut(&process.into()).and_then(exit_of)
+    }
+
     /// The processes that have ended by themselves, or by somebody else's hand, since the last call.
     pub fn reap(&mut self) -> Vec<(Process, ExitStatus)> {
         let mut ended = Vec::new();

@@ -6,10 +6,12 @@
 mod cluster;
 mod layout;
 mod ports;
+mod serving;
 mod spawner;
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
 pub use layout::Layout;
@@ -43,4 +45,10 @@ pub enum LocalError {
     /// A process could not be started.
     #[error("cannot start {0}: {1}")]
     Start(PathBuf, io::Error),
+    /// A process that was waited for has ended, as the text says.
+    #[error("{0}")]
+    Ended(String),
+    /// The time ran out, and the text says what was still in the way.
+    #[error("the cluster does not serve after {0:?}: {1}")]
+    NotServing(Duration, String),
 }

@@ -1,0 +1,36 @@
+//! The `--cluster` option, and the nodes that people name.
+
+use std::path::PathBuf;
+
+use config::{Cluster, ConfigError};
+use wire::NodeSet;
+
+/// Where the cluster file is.
+#[derive(Debug, clap::Args)]
+pub struct ClusterFile {
+    /// The cluster file
+    #[arg(long = "cluster", value_name = "FILE", env = "CLOCKWORK_CLUSTER", hide_env_values = true)]
+    #[arg(default_value = "cluster.toml", global = true)]
+    pub path: PathBuf,
+}
+
+impl ClusterFile {
+    pub fn load(&self) -> Result<Cluster, ConfigError> {
+        Cluster::load(&self.path)
+    }
+}
+
+/// The nodes in a list such as `r0s0,r1s2`. `r1` stands for a whole replica, and `all` for every node.
+pub fn select<'a>(cluster: &Cluster, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<NodeSet> {
+    let grid = cluster.grid;
+    names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {
+        let group =
+            grid.nodes().filter(|node| name == "all" || name == format!("r{}", grid.replica_of(node)));
+        Ok(if group.is_empty() { selected.with(cluster.find(name)?) } else { selected | group })
+    })
+}
+
+/// The names of `nodes`, as `select` reads them.
+pub fn names(cluster: &Cluster, nodes: NodeSet) -> String {
+    nodes.iter().map(|node| cluster.grid.name(node)).collect::<Vec<_>>().join(",")
+}

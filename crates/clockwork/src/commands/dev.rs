@@ -1,0 +1,125 @@
+//! `clockwork dev`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use anyhow::{Context, bail, ensure};
+use config::Override;
+use local::{Layout, LocalCluster};
+
+use crate::output::{say, size, table};
+use crate::stop::Stop;
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder for the cluster file, the data and the logs. A cluster that is there is resumed
+    #[arg(long)]
+    dir: PathBuf,
+    /// Full copies of the ledger [default: 2]
+    #[arg(long, value_name = "R")]
+    replicas: Option<u8>,
+    /// Nodes in each replica [default: 1]
+    #[arg(long, value_name = "P")]
+    shards: Option<u8>,
+    /// How many missed frames mark a node as crashed [default: 50]
+    #[arg(long, value_name = "SLOTS")]
+    crash_after: Option<u32>,
+    /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let stop = Stop::on_signals()?;
+    let binary = env::current_exe()?;
+    let is_new = !LocalCluster::file_in(&args.dir).exists();
+    let mut local = if is_new { args.create(&binary)? } else { args.resume(&binary)? };
+    local.start_all()?;
+    describe(&local, is_new);
+
+    let mut has_served = false;
+    loop {
+        let ended = local.reap();
+        // Ctrl-C reaches the children too, and their ends are then no news.
+        if stop.is_asked() {
+            break;
+        }
+        for (process, exit) in ended {
+            let ending = local.ending(process, exit);
+            // A resumed cluster is left running, as its other nodes may be what an operator needs to repair it.
+            if is_new && !has_served && exit.code().is_some() {
+                bail!(ending);
+            }
+            say!("{ending}");
+        }
+        if !has_served && local.is_serving(local.cluster().grid.nodes()) {
+            has_served = true;
+            suggest(&binary, &local.file());
+        }
+        thread::sleep(BETWEEN_LOOKS);
+    }
+    local.kill_all();
+    say!("Stopped. The same command resumes this cluster.");
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn overrides(&self) -> Vec<Override> {
+        let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
+        self.overrides.iter().cloned().chain(crash_after).collect()
+    }
+
+    fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
+        let grid = config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(1))?;
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
+        let layout = Layout::filling(grid, node::usable_memory(), &self.dir)?.with(&self.overrides());
+        Ok(LocalCluster::create(binary, &self.dir, &layout)?)
+    }
+
+    fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
+        let local = LocalCluster::resume(binary, &self.dir, &self.overrides())?;
+        let wire::Grid { replicas, shards } = local.cluster().grid;
+        ensure!(
+            self.replicas.is_none_or(|asked| asked == replicas)
+                && self.shards.is_none_or(|asked| asked == shards),
+            "the cluster in {} has --replicas {replicas} --shards {shards}; use a new folder for another grid",
+            self.dir.display()
+        );
+        Ok(local)
+    }
+}
+
+fn describe(local: &LocalCluster, is_new: bool) {
+    let cluster = local.cluster();
+    say!("{} the cluster of {}", if is_new { "Starting" } else { "Resuming" }, local.file().display());
+    say!(
+        "Each node may use {} for accounts, {} for remembered requests and {} for its log.\n",
+        size(cluster.settings.account_memory),
+        size(cluster.settings.id_memory),
+        size(cluster.tuning.log_bytes)
+    );
+    let rows = local.processes().map(|process| {
+        let pid = local.pid(process).map(|pid| pid.to_string()).unwrap_or_default();
+        [local.name(process).to_owned(), pid, local.log_file(process).display().to_string()]
+    });
+    say!("{}\n", table(["PROCESS", "PID", "LOG"], rows));
+}
+
+fn suggest(binary: &Path, file: &Path) {
+    say!(
+        "Every node is serving. Ctrl-C stops them. In another terminal, try:
+
+  export CLOCKWORK_CLUSTER='{}' PATH=\"{}:$PATH\"
+  clockwork open --account 4242424242 --balance 10000
+  clockwork authorize --account 4242424242 --amount 1250
+  clockwork load --accounts 100000 --opening-balance 10000 --limit 0 --gateways 20 --rate 50000 --seconds 5
+  clockwork status
+",
+        file.display(),
+        binary.parent().unwrap_or(binary).display()
+    );
+}

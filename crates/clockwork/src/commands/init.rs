@@ -1,0 +1,129 @@
+//! `clockwork init`.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use config::{Address, Cluster, Draft, NodeConfig, Override};
+use wire::{Epoch, Record};
+
+use crate::cluster_file::ClusterFile;
+use crate::output::{say, table};
+use crate::survey::survey;
+
+/// Processes on one host are this many ports apart.
+const PORT_STEP: usize = 10;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// A host for each node: all of replica 0, then all of replica 1, and so on. A host may repeat
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required_unless_present = "record")]
+    hosts: Vec<String>,
+    /// The arbiter's host. Give it a machine of its own
+    #[arg(long, value_name = "HOST", required_unless_present = "record")]
+    arbiter: Option<String>,
+    /// Full copies of the ledger. The number of hosts, divided by this, is the number of shards
+    #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    replicas: u8,
+    /// The first port on each host. A node takes five
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// Set any key of the cluster file, such as `disk_budget=20GiB`
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// Only write the file, so that it can be edited before the record fixes its settings
+    #[arg(long)]
+    no_record: bool,
+    /// Only create the record, for an existing file, on its running arbiter
+    #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_record"])]
+    record: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    match &args.arbiter {
+        Some(arbiter_host) => write_file(args, arbiter_host)?,
+        None => create_record(&args.cluster.load()?)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
+    let path = &args.cluster.path;
+    ensure!(
+        !path.exists(),
+        "{} exists and may name a live cluster; choose another --cluster",
+        path.display()
+    );
+    let draft = args.draft(arbiter_host)?.with(&args.overrides);
+    let cluster = draft.check(path)?;
+    let has_record = !args.no_record && is_on_this_machine(&cluster.arbiter.address);
+    draft.write(path)?;
+    if has_record {
+        arbiter::initialize(&cluster).with_context(|| format!("wrote {}, but no record", path.display()))?;
+    }
+
+    say!("Wrote {} for cluster {}.", path.display(), cluster.id);
+    if has_record {
+        say!("Created the arbiter's record in {}.", cluster.arbiter.data_dir.display());
+    }
+    let command =
+        |host: &str, words: &str| [host.into(), format!("clockwork {words} --cluster {}", path.display())];
+    let mut steps = vec![command(cluster.arbiter.address.host(), "arbiter")];
+    steps.extend((!has_record).then(|| command("any, once", "init --record")));
+    steps.extend(
+        cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
+    );
+    say!("Copy the file to every host, and run:\n\n{}", table(["HOST", "COMMAND"], steps));
+    Ok(())
+}
+
+impl Args {
+    fn draft(&self, arbiter_host: &str) -> anyhow::Result<Draft> {
+        let (hosts, replicas) = (self.hosts.len(), usize::from(self.replicas));
+        ensure!(
+            hosts.is_multiple_of(replicas),
+            "{hosts} hosts cannot be shared evenly by {replicas} replicas; change --hosts or --replicas"
+        );
+        let grid = config::grid(self.replicas, u8::try_from(hosts / replicas).unwrap_or(u8::MAX))?;
+
+        let mut earlier_on_host = BTreeMap::<&str, usize>::new();
+        let mut addresses = Vec::new();
+        for host in self.hosts.iter().map(String::as_str).chain([arbiter_host]) {
+            let earlier = earlier_on_host.entry(host).and_modify(|count| *count += 1).or_default();
+            let first = usize::from(self.port) + *earlier * PORT_STEP;
+            for port in first..first + NodeConfig::PORTS {
+                let Ok(port) = u16::try_from(port) else { bail!("{host} runs out of ports; lower --port") };
+                addresses.push(Address::new(host, port)?);
+            }
+        }
+        let (by_process, _) = addresses.as_chunks::<{ NodeConfig::PORTS }>();
+        Ok(Draft::new(grid, &by_process[hosts][0], |node| by_process[node.index()].clone()))
+    }
+}
+
+fn is_on_this_machine(address: &Address) -> bool {
+    address.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
+}
+
+/// A new cluster's record, given to one that has run before, would let empty nodes start a second ledger.
+fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
+    let mut arbiter = arbiter::connect(cluster);
+    if let Some(record) = arbiter.report()?.record {
+        say!("The arbiter already has a record, of epoch {}. Nothing was changed.", record.epoch);
+        return Ok(());
+    }
+    for (node, record) in survey(cluster.grid.nodes(), |node| node::admin::record(cluster, node)) {
+        if let Ok(Some(Record { epoch: epoch @ Epoch(1..), .. })) = record {
+            bail!(
+                "this cluster is not new, as {} has seen epoch {epoch}; run `clockwork recover rebuild-record`",
+                cluster.grid.name(node)
+            );
+        }
+    }
+    arbiter.create(&Record::genesis(cluster.id, cluster.settings))?;
+    say!("Created the record of cluster {}. It serves once every node has started.", cluster.id);
+    Ok(())
+}

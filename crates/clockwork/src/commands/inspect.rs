@@ -1,0 +1,165 @@
+//! `clockwork inspect`. It fails if it finds damage.
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
+use wire::{Digest, Entry, Grid, Kind, Point, Position, Record, Request, Requests, ShardId, Slot};
+
+use crate::output::{count, say, size};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A node's data folder. It is only read. While its node runs, it may look damaged when it is not
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// Also read every part of the checkpoint, and check it
+    #[arg(long)]
+    verify: bool,
+    /// Print the summary as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// List the commands since the checkpoint instead, in order, to compare two copies with `diff`
+    #[arg(long, conflicts_with_all = ["verify", "json"])]
+    commands: bool,
+    /// The first slot to list
+    #[arg(long, value_name = "SLOT", requires = "commands")]
+    from: Option<u64>,
+    /// The last slot to list
+    #[arg(long, value_name = "SLOT", requires = "commands")]
+    to: Option<u64>,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let verify = if args.verify { Verify::Everything } else { Verify::LogOnly };
+    let report = inspect::folder(&args.folder, verify, |_, _| {})?;
+    let identity = report.identity.with_context(|| {
+        format!(
+            "{} is no node's data folder; `clockwork status --json` gives each data_dir",
+            args.folder.display()
+        )
+    })?;
+    if args.commands {
+        let slots = Slot(args.from.unwrap_or(0))..=Slot(args.to.unwrap_or(u64::MAX));
+        if let Some(checkpoint) = report.checkpoint.as_ref().filter(|it| it.applied.slot >= *slots.start()) {
+            eprintln!("the commands up to slot {} are folded into the checkpoint", checkpoint.applied.slot);
+        }
+        list_commands(&args.folder, identity.shard, &slots)?;
+        report.damage.iter().for_each(|damage| eprintln!("error: the list may be cut short: {damage}"));
+    } else if args.json {
+        say!("{}", serde_json::to_string(&report)?);
+    } else {
+        say!("{:<12}{identity}", "folder of");
+        summarize(&report);
+    }
+    Ok(if report.damage.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn summarize(Report { checkpoint, log, damage, .. }: &Report) {
+    match checkpoint {
+        Some(checkpoint) => {
+            summarize_checkpoint(checkpoint);
+            summarize_log(log);
+            say!("{:<12}{}", "epochs", describe_epoch(&checkpoint.record));
+            log.events.iter().for_each(|event| say!("{:<12}{}", "", describe_event(event)));
+        }
+        None if damage.is_empty() => say!("It is blank: its node will copy the shard from another replica."),
+        None => {}
+    }
+    damage.iter().for_each(|damage| say!("{:<12}{damage}", "DAMAGED"));
+}
+
+fn summarize_checkpoint(checkpoint: &CheckpointReport) {
+    let CheckpointReport { applied, state_digest, parts, bytes, verified, .. } = *checkpoint;
+    let verdict = match verified {
+        None => "not read; --verify reads them",
+        Some(true) => "all intact",
+        Some(false) => "not all intact",
+    };
+    say!("{:<12}at {}; the state's digest is {state_digest}", "checkpoint", describe_point(applied));
+    say!("{:<12}{} in {parts} parts, {verdict}", "", size(bytes));
+}
+
+fn summarize_log(log: &LogReport) {
+    say!("{:<12}{} entries in {} of {}", "log", count(log.entries), size(log.bytes), size(log.capacity));
+    say!("{:<12}known to be committed up to {}", "", describe_point(log.committed));
+    say!("{:<12}held up to {}", "", describe_point(log.end));
+    if log.has_torn_tail {
+        say!("{:<12}its last write was cut off before the sync, which is harmless", "");
+    }
+}
+
+fn describe_point(point: Point) -> String {
+    format!("slot {} (log digest {})", point.slot, point.digest)
+}
+
+fn describe_epoch(record: &Record) -> String {
+    // A name depends only on the number of shards.
+    let grid = Grid { replicas: 1, shards: record.settings.shards.max(1) };
+    let members: Vec<_> = record.members.keys().map(|&node| grid.name(node)).collect();
+    format!("epoch {} began at slot {} with [{}]", record.epoch, record.first_slot, members.join(", "))
+}
+
+fn describe_event(event: &Event) -> String {
+    match event {
+        Event::Record(record) => describe_epoch(record),
+        Event::Seal(epoch) => format!("epoch {epoch} was sealed here"),
+        Event::Trim(point) => format!("the log was trimmed back to {}", describe_point(*point)),
+    }
+}
+
+fn list_commands(folder: &Path, shard: ShardId, slots: &RangeInclusive<Slot>) -> anyhow::Result<()> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    let mut written = writeln!(out, "# slot place epoch kind account id amount [payload bytes and digest]");
+    let mut standing_so_far = Standing::Committed;
+    inspect::folder(folder, Verify::LogOnly, |entry, standing| {
+        if written.is_ok() && slots.contains(&entry.point.slot) {
+            let notice =
+                if standing == standing_so_far { "" } else { "# the rest is not known to be committed\n" };
+            standing_so_far = standing;
+            written = out.write_all(notice.as_bytes()).and_then(|()| write_entry(&mut out, entry, shard));
+        }
+    })?;
+    match written.and_then(|()| out.flush()) {
+        // Such as `head`, which has seen enough.
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write the list"),
+    }
+}
+
+fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Result<()> {
+    for (lane, commands) in entry.frames() {
+        for (index, Request { kind, id, account, amount, payload }) in (0..).zip(Requests::new(commands)) {
+            let Position { slot, place } = Position::new(entry.point.slot, lane, shard, index);
+            write!(
+                out,
+                "{slot} {place} {} {} {} {:032x} {amount}",
+                entry.epoch,
+                name_of(kind),
+                account.0,
+                id.0
+            )?;
+            if !payload.is_empty() {
+                write!(out, " {} {}", payload.len(), Digest::default().then(payload))?;
+            }
+            writeln!(out)?;
+        }
+    }
+    Ok(())
+}
+
+fn name_of(kind: Kind) -> &'static str {
+    match kind {
+        Kind::AUTHORIZE => "authorize",
+        Kind::CREDIT => "credit",
+        Kind::READ => "read",
+        Kind::REVERSE => "reverse",
+        Kind::OPEN => "open",
+        Kind::WRITE_PROFILE => "write_profile",
+        Kind::READ_PROFILE => "read_profile",
+        _ => "invalid",
+    }
+}

@@ -1,0 +1,12 @@
+//! One module for each command.
+
+pub mod arbiter;
+pub mod demo;
+pub mod dev;
+pub mod fault;
+pub mod init;
+pub mod inspect;
+pub mod node;
+pub mod recover;
+pub mod request;
+pub mod status;

@@ -1,0 +1,193 @@
+//! `clockwork status`. It succeeds whatever it finds, since a node that is down is an answer too.
+
+use std::process::ExitCode;
+use std::thread;
+
+use arbiter::{ArbiterError, Report};
+use config::Cluster;
+use node::admin::{self, AdminError, NodeReport};
+use protocol::{Progress, State, Status};
+use serde_json::{Value, json};
+use wire::{Epoch, NodeId};
+
+use crate::cluster_file::{ClusterFile, names};
+use crate::output::{count, say, size, table};
+use crate::survey::survey;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Print everything as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let cluster = args.cluster.load()?;
+    let overview = Overview::gather(&cluster);
+    if args.json {
+        say!("{}", overview.to_json());
+    } else {
+        say!("{}\n\n{}", overview.heading(), overview.table());
+        let notes = overview.notes();
+        if !notes.is_empty() {
+            say!("\n{}", notes.join("\n"));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+struct Overview<'a> {
+    cluster: &'a Cluster,
+    arbiter: Result<Report, ArbiterError>,
+    nodes: Vec<(NodeId, Result<NodeReport, AdminError>)>,
+}
+
+impl<'a> Overview<'a> {
+    fn gather(cluster: &'a Cluster) -> Self {
+        thread::scope(|scope| {
+            let arbiter = scope.spawn(|| arbiter::connect(cluster).report());
+            let nodes = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
+            Self { cluster, arbiter: arbiter.join().expect("asking the arbiter does not panic"), nodes }
+        })
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = &Status> {
+        self.nodes.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.status))
+    }
+
+    fn recorded_epoch(&self) -> Option<Epoch> {
+        Some(self.arbiter.as_ref().ok()?.record.as_ref()?.epoch)
+    }
+
+    /// The newest that anyone knows, as the arbiter may be down.
+    fn epoch(&self) -> Option<Epoch> {
+        self.statuses().map(|status| status.epoch).max().max(self.recorded_epoch())
+    }
+
+    fn arbiter_state(&self) -> &'static str {
+        match &self.arbiter {
+            Ok(Report { record: Some(_), .. }) => "serving",
+            Ok(Report { record: None, .. }) => "no record",
+            Err(_) => "down",
+        }
+    }
+
+    fn to_json(&self) -> Value {
+        let nodes = self.nodes.iter().map(|(node, report)| {
+            let (config, found) = (self.cluster.node(*node), report.as_ref().ok());
+            json!({
+                "name": config.name,
+                "pid": found.map(|report| report.pid),
+                "data_dir": config.data_dir.to_string_lossy(),
+                "state": found.map_or("down", |report| report.status.state.name()),
+                "slot": found.map(|report| report.status.applied.slot),
+                "digest": found.map(|report| report.status.applied.digest.to_string()),
+                "metrics_url": config.metrics_url(),
+                "epoch": found.map(|report| report.status.epoch),
+                "progress": found.and_then(|report| report.status.progress),
+                "report": found,
+            })
+        });
+        json!({
+            "cluster": self.cluster.id.to_string(),
+            "epoch": self.epoch(),
+            "arbiter_pid": self.arbiter.as_ref().ok().map(|report| report.pid),
+            "arbiter_state": self.arbiter_state(),
+            "nodes": nodes.collect::<Vec<_>>(),
+            "notes": self.notes(),
+        })
+    }
+
+    fn heading(&self) -> String {
+        let serving = self.statuses().filter(|status| status.state == State::Serving).count();
+        let epoch = self.epoch().map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
+        format!("Cluster {}{epoch}: {serving} of {} nodes serving", self.cluster.id, self.nodes.len())
+    }
+
+    fn table(&self) -> String {
+        let nodes = self.nodes.iter().map(|(node, report)| {
+            let name = self.cluster.grid.name(*node);
+            let Ok(NodeReport { pid, status, .. }) = report else { return row([name, "down".into()]) };
+            let ledger = status.ledger.as_ref();
+            [
+                name,
+                status.state.name().into(),
+                pid.to_string(),
+                status.epoch.to_string(),
+                status.applied.slot.to_string(),
+                status.applied.digest.to_string(),
+                ledger.map(|ledger| count(ledger.accounts)).unwrap_or_default(),
+                ledger.map(|ledger| count(ledger.remembered)).unwrap_or_default(),
+                format!("{:.0}%", status.log_fullness * 100.0),
+            ]
+        });
+        let arbiter = row([
+            "arbiter".into(),
+            self.arbiter_state().into(),
+            self.arbiter.as_ref().map(|report| report.pid.to_string()).unwrap_or_default(),
+            self.recorded_epoch().map(|epoch| epoch.to_string()).unwrap_or_default(),
+        ]);
+        let header = ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG"];
+        table(header, nodes.chain([arbiter]))
+    }
+
+    /// A line for each thing that is out of the ordinary.
+    fn notes(&self) -> Vec<String> {
+        let mut notes = Vec::new();
+        match &self.arbiter {
+            Err(error) => notes.push(format!("arbiter: {error}")),
+            Ok(_) if self.recorded_epoch().is_some() => {}
+            Ok(_) => notes.push(
+                "arbiter: for a new cluster run `clockwork init --record`, and for one that has run before \
+                 `clockwork recover rebuild-record`"
+                    .into(),
+            ),
+        }
+        for (node, report) in &self.nodes {
+            let lines = match report {
+                Ok(report) => self.remarks(*node, report),
+                Err(error) => vec![error.to_string()],
+            };
+            notes.extend(lines.iter().map(|line| format!("{}: {line}", self.cluster.grid.name(*node))));
+        }
+        notes
+    }
+
+    fn remarks(&self, node: NodeId, report: &NodeReport) -> Vec<String> {
+        let Status { state, progress, stuck, unfit, members, hears, .. } = report.status;
+        let unheard = members.without(node) - hears;
+        let remarks = [
+            progress.map(|progress| self.describe(progress)),
+            stuck.map(|stuck| format!("no epoch can begin: {stuck}")),
+            unfit.map(|unfit| unfit.to_string()),
+            (state == State::Stalled)
+                .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
+            (state == State::Diverged)
+                .then(|| "copies disagree; compare them with `clockwork inspect`".into()),
+            (!report.faults.is_none())
+                .then(|| "faults are injected; `clockwork fault clear` ends them".into()),
+        ];
+        remarks.into_iter().flatten().collect()
+    }
+
+    fn describe(&self, progress: Progress) -> String {
+        let Progress { stage, source, bytes_done, bytes_left, lag_slots, time_left } = progress;
+        let source = source.map(|node| format!(" from {}", self.cluster.grid.name(node))).unwrap_or_default();
+        let total = bytes_done.saturating_add(bytes_left);
+        let parts = [
+            Some(format!("{}{source}", stage.name())),
+            (total > 0).then(|| format!("{} of {}", size(bytes_done), size(total))),
+            (lag_slots > 0).then(|| format!("{} slots behind", count(lag_slots))),
+            time_left.map(|left| format!("about {:.0} s left", left.as_secs_f64().ceil())),
+        ];
+        parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// A row with only its first cells filled.
+fn row<const FILLED: usize, const N: usize>(cells: [String; FILLED]) -> [String; N] {
+    let mut cells = cells.into_iter();
+    std::array::from_fn(|_| cells.next().unwrap_or_default())
+}

@@ -1,0 +1,81 @@
+//! The command line. Each command has a file in `commands`, or a crate of its own.
+
+mod cluster_file;
+mod commands;
+mod output;
+mod stop;
+mod survey;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::Parser;
+use commands::{arbiter, demo, dev, fault, init, inspect, node, recover, request, status};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// A replicated ledger for card authorizations. Start with `clockwork demo`.
+#[derive(Debug, Parser)]
+#[command(name = "clockwork", version, max_term_width = 110)]
+enum Command {
+    /// Start a cluster, pay, kill a replica under load, bring it back, and check every answer
+    Demo,
+    /// Run a whole cluster on this machine, until Ctrl-C
+    Dev(dev::Args),
+    /// Write a cluster file for given hosts, and create the arbiter's record
+    Init(init::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Run the built-in arbiter
+    Arbiter(arbiter::Args),
+    /// Show what every node is doing
+    Status(status::Args),
+    #[command(flatten)]
+    Request(request::Command),
+    /// Send a trace or generated traffic, and report the waits
+    Load(load::command::Args),
+    /// Check histories against the promises
+    Check(check::command::Args),
+    /// Inject clock, network and disk faults into running nodes
+    Fault(fault::Args),
+    /// Read a data folder offline
+    Inspect(inspect::Args),
+    /// Go on after more has been lost than the cluster can repair by itself
+    #[command(subcommand)]
+    Recover(recover::Command),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    log_to_standard_error();
+    run(command).unwrap_or_else(|error| {
+        _ = writeln!(io::stderr(), "error: {}", output::one_sentence(&error));
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Demo => demo::run(),
+        Command::Dev(args) => dev::run(&args),
+        Command::Init(args) => init::run(&args),
+        Command::Node(args) => node::run(&args),
+        Command::Arbiter(args) => arbiter::run(&args),
+        Command::Status(args) => status::run(&args),
+        Command::Request(command) => request::run(&command),
+        Command::Load(args) => load::command::run(args),
+        Command::Check(args) => check::command::run(args),
+        Command::Fault(args) => fault::run(&args),
+        Command::Inspect(args) => inspect::run(&args),
+        Command::Recover(command) => recover::run(&command),
+    }
+}
+
+/// `CLOCKWORK_LOG` can name a level such as `debug`, or levels for crates.
+fn log_to_standard_error() {
+    let chosen = std::env::var("CLOCKWORK_LOG").ok().and_then(|text| text.parse().ok());
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(LevelFilter::INFO));
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
+    // A log that cannot be written must not stop a node.
+    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).init();
+}
