@@ -18,6 +18,7 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
     let (grid, slot) = (Grid { replicas: 1, shards: 1 }, Duration::from_millis(1));
     let config = DoorConfig { cluster: ClusterId(1), grid, me: NodeId(0), threads: 1, room: 10, slot };
     let doors = open(listener, config, Arc::new(|| {})).unwrap();
+    // The door's first try at accepting borrows a descriptor, which the hoard must not miss.
     thread::sleep(Duration::from_millis(200));
 
     let mut hoard: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
