@@ -1,0 +1,8 @@
+# Bugs
+
+Every real bug that a test, the simulator, a fuzzer or an audit found: what it was, how it was found, and the fix.
+
+## A gateway looked for a new standby at the node that had just failed
+
+With three replicas, a gateway whose standby froze began its search with that same node, and so went a few more
+milliseconds without one. A scripted test of an idle gateway found it. The search now starts behind the lost node.
