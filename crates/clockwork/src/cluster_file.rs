@@ -9,8 +9,8 @@ use wire::NodeSet;
 #[derive(Debug, clap::Args)]
 pub struct ClusterFile {
     /// The cluster file
-    #[arg(long = "cluster", value_name = "FILE", env = "CLOCKWORK_CLUSTER", hide_env_values = true)]
-    #[arg(default_value = "cluster.toml", global = true)]
+    #[arg(long = "cluster", value_name = "FILE", env = config::FILE_VARIABLE)]
+    #[arg(default_value = config::FILE_NAME, global = true)]
     pub path: PathBuf,
 }
 

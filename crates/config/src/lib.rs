@@ -18,6 +18,11 @@ pub use resolve::grid;
 pub use size::Size;
 use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
 
+/// The environment variable that names the cluster file when a command is not given one.
+pub const FILE_VARIABLE: &str = "CLOCKWORK_CLUSTER";
+/// What the cluster file is called unless someone says otherwise.
+pub const FILE_NAME: &str = "cluster.toml";
+
 /// A checked cluster file.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cluster {

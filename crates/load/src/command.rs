@@ -23,7 +23,7 @@ use crate::{Accounts, Counts, Generated, Load, Plan, Progress, Source, Stage};
 #[command(allow_negative_numbers = true, group = clap::ArgGroup::new("source").required(true))]
 pub struct Args {
     /// The cluster file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = config::FILE_VARIABLE, default_value = config::FILE_NAME)]
     cluster: PathBuf,
     /// Use accounts 1 to N, and open those that are missing
     #[arg(long, value_name = "N")]

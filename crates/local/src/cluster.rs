@@ -90,7 +90,7 @@ impl LocalCluster {
 
     /// Where a cluster in `folder` has its cluster file.
     pub fn file_in(folder: &Path) -> PathBuf {
-        folder.join("cluster.toml")
+        folder.join(config::FILE_NAME)
     }
 
     /// The path of its cluster file.

@@ -124,6 +124,6 @@ fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
         }
     }
     arbiter.create(&Record::genesis(cluster.id, cluster.settings))?;
-    say!("Created the record of cluster {}. It serves once every node has started.", cluster.id);
+    say!("Created the record of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }

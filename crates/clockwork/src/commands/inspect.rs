@@ -43,7 +43,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         )
     })?;
     if args.commands {
-        let slots = Slot(args.from.unwrap_or(0))..=Slot(args.to.unwrap_or(u64::MAX));
+        let slots = Slot(args.from.unwrap_or(1))..=Slot(args.to.unwrap_or(u64::MAX));
         if let Some(checkpoint) = report.checkpoint.as_ref().filter(|it| it.applied.slot >= *slots.start()) {
             eprintln!("the commands up to slot {} are folded into the checkpoint", checkpoint.applied.slot);
         }

@@ -137,7 +137,7 @@ impl<'a> Overview<'a> {
     fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
         match &self.arbiter {
-            Err(error) => notes.push(format!("arbiter: {error}")),
+            Err(error) => notes.push(error.to_string()),
             Ok(_) if self.recorded_epoch().is_some() => {}
             Ok(_) => notes.push(
                 "arbiter: for a new cluster run `clockwork init --record`, and for one that has run before \
@@ -146,11 +146,11 @@ impl<'a> Overview<'a> {
             ),
         }
         for (node, report) in &self.nodes {
-            let lines = match report {
-                Ok(report) => self.remarks(*node, report),
-                Err(error) => vec![error.to_string()],
-            };
-            notes.extend(lines.iter().map(|line| format!("{}: {line}", self.cluster.grid.name(*node))));
+            let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
+            match report {
+                Ok(report) => notes.extend(self.remarks(*node, report).into_iter().map(named)),
+                Err(error) => notes.push(error.to_string()),
+            }
         }
         notes
     }
