@@ -14,6 +14,12 @@ pub(crate) struct Buffer {
 }
 
 impl Buffer {
+    pub fn zeros(bytes: usize) -> Self {
+        let mut buffer = Self::default();
+        buffer.resize(bytes);
+        buffer
+    }
+
     /// Makes it the fewest pages that hold `bytes`. What they contain is arbitrary.
     pub fn resize(&mut self, bytes: usize) {
         self.length = bytes.next_multiple_of(PAGE);

@@ -11,8 +11,8 @@ pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PARTS: &str = "parts";
-/// Ends the name of a file whose contents count for nothing.
-pub(crate) const TEMPORARY: &str = ".tmp";
+/// Holds files whose contents count for nothing.
+pub(crate) const SCRATCH: &str = "scratch";
 
 /// Bulk reads and writes go in requests of this size, so that a sync of the log never queues behind much.
 pub(crate) const REQUEST_BYTES: usize = 512 * 1024;
@@ -66,6 +66,23 @@ impl<D: Disk> Folder<D> {
         }
     }
 
+    /// Opens for direct I/O a file that must have this length.
+    pub fn open_sized(&self, name: &str, bytes: u64) -> Result<NamedFile<D::File>, ReadError> {
+        let file = self.open(name, Access::Direct)?;
+        match file.bytes()? {
+            found if found == bytes => Ok(file),
+            found => Err(ReadError::Damage(format!("{} has {found} bytes, not {bytes}", file.path))),
+        }
+    }
+
+    /// False if there is no such file.
+    pub fn rename_if_present(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        match self.disk.rename(from, to) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+            other => other.map(|()| true).map_err(self.failed("rename", from)),
+        }
+    }
+
     pub fn rename(&self, from: &str, to: &str) -> Result<(), StoreError> {
         self.disk.rename(from, to).map_err(self.failed("rename", from))
     }
@@ -84,7 +101,7 @@ impl<D: Disk> Folder<D> {
 
     /// Atomically and durably sets the contents of a file of the folder itself.
     pub fn replace(&self, name: &str, bytes: &[u8], access: Access) -> Result<(), StoreError> {
-        let temporary = format!("{name}{TEMPORARY}");
+        let temporary = format!("{SCRATCH}/{name}");
         self.remove(&temporary)?;
         self.create(&temporary, bytes.len() as u64, access)?.write_whole(bytes)?;
         self.rename(&temporary, name)?;
@@ -112,7 +129,7 @@ impl<D: Disk> Folder<D> {
 }
 
 impl<F: DiskFile> NamedFile<F> {
-    pub fn bytes(&self) -> Result<u64, ReadError> {
+    fn bytes(&self) -> Result<u64, ReadError> {
         self.file.bytes().map_err(|cause| ReadError::of(self.path.clone(), cause))
     }
 

@@ -20,6 +20,7 @@ mod manifest;
 mod parts;
 mod read_ahead;
 mod recovery;
+mod spares;
 mod store;
 
 pub use checkpoint::{Checkpoint, PartId};

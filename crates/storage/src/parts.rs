@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::buffer::{Buffer, PAGE};
-use crate::error::ReadError;
-use crate::folder::{Folder, PARTS, TEMPORARY};
+use crate::error::{ReadError, survive};
+use crate::folder::{Folder, NamedFile, PARTS, SCRATCH};
 use crate::read_ahead::read_ahead;
+use crate::spares::Spares;
 use crate::{Access, Disk, PartId, StoreError};
 
 /// How many threads read a whole checkpoint.
@@ -19,11 +19,15 @@ pub(crate) fn file_name(id: PartId) -> String {
     format!("{PARTS}/{id}")
 }
 
+/// A part's file is padded to whole pages.
+fn file_bytes(id: PartId) -> u64 {
+    id.bytes().div_ceil(PAGE as u64).saturating_mul(PAGE as u64)
+}
+
 #[derive(Default)]
 pub(crate) struct Parts {
     idle: Mutex<Vec<Buffer>>,
-    /// Keeps apart the temporary files of writes that run at once.
-    writes: AtomicU64,
+    spares: Mutex<Spares>,
 }
 
 /// A part's checked contents, in a buffer that is reused afterwards.
@@ -49,6 +53,10 @@ impl Drop for Loaded<'_> {
 }
 
 impl Parts {
+    pub fn with_spares(most_bytes: u64) -> Self {
+        Self { spares: Mutex::new(Spares::new(most_bytes)), ..Self::default() }
+    }
+
     fn lend(&self, id: PartId) -> Loaded<'_> {
         Loaded { parts: self, buffer: self.idle.lock().unwrap().pop().unwrap_or_default(), id }
     }
@@ -58,18 +66,36 @@ impl Parts {
     pub fn write<D: Disk>(&self, folder: &Folder<D>, id: PartId, bytes: &[u8]) -> Result<(), StoreError> {
         let buffer = &mut self.lend(id).buffer;
         buffer.fill_from(bytes);
-        let temporary = format!("{PARTS}/{}{TEMPORARY}", self.writes.fetch_add(1, Ordering::Relaxed));
-        folder.create(&temporary, buffer.len() as u64, Access::Direct)?.write_whole(buffer)?;
-        folder.rename(&temporary, &file_name(id))
+        let (name, file) = self.scratch_file(folder, file_bytes(id))?;
+        file.write_whole(buffer)?;
+        folder.rename(&name, &file_name(id))
+    }
+
+    fn scratch_file<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        bytes: u64,
+    ) -> Result<(String, NamedFile<D::File>), StoreError> {
+        let taken = self.spares.lock().unwrap().take(bytes);
+        let surplus = match taken {
+            Ok(spare) => match survive(folder.open_sized(&spare.name(), bytes))? {
+                Ok(file) => return Ok((spare.name(), file)),
+                Err(_) => vec![spare],
+            },
+            Err(surplus) => surplus,
+        };
+        surplus.iter().try_for_each(|spare| folder.remove(&spare.name()))?;
+        let name = self.spares.lock().unwrap().fresh(bytes).name();
+        folder.create(&name, bytes, Access::Direct).map(|file| (name, file))
     }
 
     pub fn read<D: Disk>(&self, folder: &Folder<D>, id: PartId) -> Result<Loaded<'_>, ReadError> {
         let mut loaded = self.lend(id);
-        let name = file_name(id);
-        let most_bytes = id.bytes().saturating_add(PAGE as u64);
-        folder.read(&name, Access::Direct, most_bytes, &mut loaded.buffer)?;
-        if loaded.buffer.get(..id.bytes() as usize).map(PartId::of) != Some(id) {
-            return Err(ReadError::Damage(format!("{} is rotten", folder.describe(&name))));
+        let file = folder.open_sized(&file_name(id), file_bytes(id))?;
+        loaded.buffer.resize(id.bytes() as usize);
+        file.read_at(0, &mut loaded.buffer)?;
+        if PartId::of(loaded.bytes()) != id {
+            return Err(ReadError::Damage(format!("{} is rotten", file.path)));
         }
         Ok(loaded)
     }
@@ -85,28 +111,33 @@ impl Parts {
         read_ahead(folder.allows_threads(), (0..READERS.min(ids.len())).map(share).collect(), consume)
     }
 
-    pub fn remove<D: Disk>(&self, folder: &Folder<D>, ids: &[PartId]) -> Result<(), StoreError> {
-        ids.iter().try_for_each(|id| folder.remove(&file_name(*id)))
-    }
-
-    /// Removes temporary files, and the parts that `keeps` does not want. Files that this crate cannot have
-    /// made are left alone.
-    pub fn sweep<D: Disk>(
-        &self,
-        folder: &Folder<D>,
-        keeps: impl Fn(PartId) -> bool,
-    ) -> Result<(), StoreError> {
-        for name in folder.list(PARTS)? {
-            if PartId::from_name(&name).map_or(name.ends_with(TEMPORARY), |id| !keeps(id)) {
-                folder.remove(&format!("{PARTS}/{name}"))?;
-            }
+    /// Removes a part, if it is there. Its file may stay as a spare.
+    pub fn remove<D: Disk>(&self, folder: &Folder<D>, id: PartId) -> Result<(), StoreError> {
+        let mut spares = self.spares.lock().unwrap();
+        if !spares.has_room_for(file_bytes(id)) {
+            return folder.remove(&file_name(id));
+        }
+        let spare = spares.fresh(file_bytes(id));
+        if folder.rename_if_present(&file_name(id), &spare.name())? {
+            spares.add(spare);
         }
         Ok(())
     }
 
-    /// Removes every file but these parts.
+    /// Removes spares, and whatever a crash left half written.
+    pub fn clear_scratch<D: Disk>(&self, folder: &Folder<D>) -> Result<(), StoreError> {
+        self.spares.lock().unwrap().clear();
+        folder.list(SCRATCH)?.iter().try_for_each(|name| folder.remove(&format!("{SCRATCH}/{name}")))
+    }
+
+    /// Removes every part but these. Files that this crate cannot have made are left alone.
     pub fn keep_only<D: Disk>(&self, folder: &Folder<D>, ids: &[PartId]) -> Result<(), StoreError> {
         let kept: BTreeSet<_> = ids.iter().collect();
-        self.sweep(folder, |id| kept.contains(&id))
+        for name in folder.list(PARTS)? {
+            if PartId::from_name(&name).is_some_and(|id| !kept.contains(&id)) {
+                folder.remove(&format!("{PARTS}/{name}"))?;
+            }
+        }
+        self.clear_scratch(folder)
     }
 }

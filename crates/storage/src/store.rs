@@ -12,7 +12,7 @@ use wire::{Digest, Record, Settings, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
-use crate::folder::{Folder, LOG, MANIFEST, PARTS, ROOT, TEMPORARY};
+use crate::folder::{Folder, LOG, PARTS, ROOT};
 use crate::log::{LogFile, Ring};
 use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
@@ -59,8 +59,9 @@ impl<D: Disk> Store<D> {
         if written.is_none() {
             identity.write(&folder)?;
         }
-        let parts = Parts::default();
-        parts.sweep(&folder, |_| true)?;
+        // What one checkpoint makes obsolete grows with the log between two, so the log's size suits the spares.
+        let parts = Parts::with_spares(tuning.log_bytes);
+        parts.clear_scratch(&folder)?;
         Ok(Self {
             folder,
             identity,
@@ -98,7 +99,10 @@ impl<D: Disk> Store<D> {
                 self.publish(Published { checkpoint, replay_from, record, born_in, ring: self.log().ring })?;
                 Done::Published
             }
-            Job::Remove(ids) => parts.remove(folder, &ids).map(|()| Done::Removed)?,
+            Job::Remove(ids) => {
+                ids.into_iter().try_for_each(|id| parts.remove(folder, id))?;
+                Done::Removed
+            }
             Job::ReadPart { reader, id } => {
                 let part = survive(parts.read(folder, id))?.ok();
                 Done::PartRead { reader, id, bytes: part.map(|part| Bytes::copy_from_slice(part.bytes())) }
@@ -165,7 +169,6 @@ impl<D: Disk> Store<D> {
         *self.log.lock().unwrap() = None;
         // The last process may have died between replacing the manifest and making that durable.
         self.folder.sync_directory(ROOT)?;
-        self.folder.remove(&format!("{MANIFEST}{TEMPORARY}"))?;
         let published = match survive(Manifest::read(&self.folder))? {
             Ok(manifest) => manifest.and_then(|manifest| manifest.published),
             Err(reason) => return Ok(Recovery::Damaged { reason, record: None }),

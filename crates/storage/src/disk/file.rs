@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::{Access, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
-use crate::folder::PARTS;
+use crate::folder::{PARTS, SCRATCH};
 
 /// A data folder on a real file system.
 #[derive(Debug)]
@@ -27,7 +27,9 @@ impl FileDisk {
         let root = root.as_ref();
         let folder = root.display().to_string();
         let failed = |action, cause| StoreError::of(action, folder.clone(), cause);
-        create_directory(&root.join(PARTS)).map_err(|cause| failed("create", cause))?;
+        for directory in [PARTS, SCRATCH] {
+            create_directory(&root.join(directory)).map_err(|cause| failed("create", cause))?;
+        }
         let lock = File::create(root.join("lock")).map_err(|cause| failed("lock", cause))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { lock: Some(lock), ..Self::read_only(root) }),

@@ -14,7 +14,7 @@ use super::memory_file::Contents;
 use super::{Access, Disk, DiskFile};
 use crate::PartId;
 use crate::buffer::PAGE;
-use crate::folder::{Folder, IDENTITY, LOG, MANIFEST};
+use crate::folder::{Folder, IDENTITY, LOG, MANIFEST, SCRATCH};
 use crate::log::{Batches, LogFile};
 use crate::manifest::Manifest;
 use crate::parts::file_name;
@@ -56,9 +56,11 @@ struct Change {
 }
 
 impl Change {
-    fn is_in(&self, directory: &str) -> bool {
-        let mut names = self.from.iter().chain(self.to.iter().map(|(name, _)| name));
-        names.any(|name| split(name).0 == directory)
+    /// Nobody syncs the scratch directory, so its changes go with any sync. They would pile up otherwise.
+    fn is_synced_with(&self, directory: &str) -> bool {
+        let names = self.from.iter().chain(self.to.iter().map(|(name, _)| name));
+        let mut directories = names.map(|name| split(name).0);
+        directories.clone().any(|found| found == directory) || directories.all(|found| found == SCRATCH)
     }
 
     fn apply(self, names: &mut BTreeMap<String, Inode>) {
@@ -218,8 +220,9 @@ impl MemoryDisk {
         let mut state = self.state();
         let (offset, bit) = (state.random.random_range(range), state.random.random_range(0..8));
         let file = state.named(&name);
-        // The live stretch of the log may wrap around.
-        let offset = offset as usize % file.bytes();
+        // The live stretch of the log may wrap around, short of the page that labels it.
+        let lap = file.bytes() - if kind == FileKind::Log { PAGE } else { 0 };
+        let offset = offset as usize % lap;
         file.corrupt(offset..offset + 1, |byte| byte ^ (1 << bit));
         true
     }
@@ -339,7 +342,7 @@ impl Disk for MemoryDisk {
         let mut state = self.state();
         state.sync_step()?;
         let stored = &mut state.stored;
-        for change in stored.changes.extract_if(.., |change| change.is_in(directory)) {
+        for change in stored.changes.extract_if(.., |change| change.is_synced_with(directory)) {
             change.apply(&mut stored.durable_names);
         }
         state.drop_unreachable_files();

@@ -45,7 +45,8 @@ pub trait Disk: Send + Sync {
     /// Opens a file that exists.
     fn open(&self, name: &str, access: Access) -> io::Result<Self::File>;
 
-    /// Atomically gives a file another name in its directory, replacing any file of that name.
+    /// Atomically gives a file another name, replacing any file of that name. Syncing its new
+    /// directory makes this durable.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file that exists.

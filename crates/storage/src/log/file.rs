@@ -6,7 +6,7 @@ use wire::Entry;
 
 use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector};
 use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};
-use crate::buffer::Buffer;
+use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
 use crate::error::ReadError;
 use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES};
@@ -17,17 +17,31 @@ pub(crate) struct LogFile<F> {
     pub ring: Ring,
 }
 
+fn label(ring: Ring) -> Buffer {
+    let mut page = Buffer::zeros(PAGE);
+    ring.stamp(LogPosition::default(), page.as_chunks_mut().0);
+    page
+}
+
 impl<F: DiskFile> LogFile<F> {
     /// Makes an empty log. It is a new file, so it holds nothing of an earlier one.
+    ///
+    /// One page follows the ring, as a label: empty sectors, stamped for position 0. Without it a file that
+    /// was zeroed, or another log's, could pass for an empty log.
     pub fn create(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<(), StoreError> {
         folder.remove(LOG)?;
-        folder.create(LOG, ring.bytes(), Access::Direct)?.sync()
+        let file = folder.create(LOG, ring.bytes() + PAGE as u64, Access::Direct)?;
+        file.write_at(ring.bytes(), &label(ring))?;
+        file.sync()
     }
 
     pub fn open(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<Self, ReadError> {
-        let file = folder.open(LOG, Access::Direct)?;
-        if file.bytes()? < ring.bytes() {
-            return Err(ReadError::Damage(format!("{} is cut short", file.path)));
+        let file = folder.open_sized(LOG, ring.bytes() + PAGE as u64)?;
+        let mut found = Buffer::zeros(PAGE);
+        file.read_at(ring.bytes(), &mut found)?;
+        // One intact sector is proof enough, and rot in the others loses nothing.
+        if !found.chunks(SECTOR).zip(label(ring).chunks(SECTOR)).any(|(found, expected)| found == expected) {
+            return Err(ReadError::Damage(format!("{} is not the log that the manifest names", file.path)));
         }
         Ok(Self { file, ring })
     }
@@ -54,10 +68,7 @@ impl<F: DiskFile> LogFile<F> {
     /// could otherwise be completed, when torn in its turn, by sectors of the old one.
     pub fn settle(&self, torn: Option<Range<LogPosition>>) -> Result<(), StoreError> {
         if let Some(torn) = torn {
-            let mut zeros = Buffer::default();
-            zeros.resize((torn.end - torn.start) as usize);
-            zeros.fill(0);
-            self.write(torn.start, &zeros)?;
+            self.write(torn.start, &Buffer::zeros((torn.end - torn.start) as usize))?;
         }
         self.file.sync()
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use storage::{Checkpoint, Done, FileKind, Job, MemoryDisk, PartId, Recovery, StoreError};
 use wire::Point;
 
-use crate::rig::{LOG_BYTES, Rig, intact, open, record, recover, snapshot};
+use crate::rig::{LOG_BYTES, PAGE, Rig, intact, open, record, recover, snapshot};
 
 /// What recovery finds: a log's end, or `None` for a blank folder.
 type Outcome = Option<Point>;
@@ -98,15 +98,17 @@ fn checkpoints_lose_nothing() {
     rig.checkpoint().unwrap();
     rig.write(100);
     let middle = rig.append(1, 100).point;
-    let end = Some(rig.append(1, 1).point);
+    let end = rig.append(1, 1).point;
     rig.sync().unwrap();
     let (stopped, finished) = stop_at_every_step(&disk, |disk| {
         let mut rig = restart(disk)?;
         rig.checkpoint()?;
         rig.commit(middle.slot);
+        rig.checkpoint()?;
+        rig.commit(end.slot);
         rig.checkpoint()
     });
-    assert_eq!((stopped, finished), ([end].into(), [end].into()));
+    assert_eq!((stopped, finished), ([Some(end)].into(), [Some(end)].into()));
 }
 
 #[test]
@@ -131,7 +133,28 @@ fn an_append_behind_a_torn_tail_counts_wholly_or_not_at_all() {
 }
 
 #[test]
-fn clearing_spares_only_the_wanted_parts_that_are_intact() {
+fn files_kept_for_reuse_never_make_the_folder_larger_than_it_has_been() {
+    let (disk, rig) = Rig::new();
+    let store = |sizes: &[usize], fill: u8| -> Vec<PartId> {
+        let parts = sizes.iter().zip(fill..).map(|(pages, fill)| vec![fill; pages * PAGE]);
+        let jobs = parts.map(|bytes| (PartId::of(&bytes), bytes.into()));
+        jobs.map(|(id, bytes)| rig.store.run(Job::StorePart { id, bytes }).map(|_| id).unwrap()).collect()
+    };
+    let empty = disk.bytes_used();
+    let mut ids = store(&[3, 3, 1, 1], 0);
+    let peak = disk.bytes_used();
+    for (sizes, fill) in [(&[3, 1, 3, 1][..], 10), (&[2, 2, 4], 20), (&[8], 30)] {
+        rig.store.run(Job::Remove(ids)).unwrap();
+        ids = store(sizes, fill);
+        assert_eq!(disk.bytes_used(), peak);
+    }
+    rig.store.run(Job::Remove(ids)).unwrap();
+    rig.store.run(Job::Remove(store(&[40], 40))).unwrap();
+    assert_eq!(disk.bytes_used(), empty, "no more than the log's size is kept");
+}
+
+#[test]
+fn clearing_leaves_only_the_wanted_parts_that_are_intact() {
     let disk = MemoryDisk::new(0);
     copy_in(&disk, false).unwrap();
     let rig = Rig::restart(disk.clone());

@@ -67,8 +67,8 @@ fn a_flipped_bit_anywhere_in_the_live_log_is_damage_and_in_dead_space_is_not() {
     let (disk, mut rig) = about_to_wrap();
     rig.write(TWO_PAGES);
     let end = rig.write(1).point;
-    let live = |offset| offset < 2 * PAGE || offset >= LOG_BYTES as usize - PAGE;
-    for offset in (0..LOG_BYTES as usize).filter(|offset| live(*offset) || offset % 61 == 0) {
+    let live = |offset| offset < 2 * PAGE || offset / PAGE == LOG_BYTES as usize / PAGE - 1;
+    for offset in (0..LOG_BYTES as usize + PAGE).filter(|offset| live(*offset) || offset % 61 == 0) {
         let flip = || disk.corrupt("log", offset..offset + 1, |byte| byte ^ (1 << (offset / 3 % 8)));
         flip();
         if live(offset) {
@@ -88,6 +88,14 @@ fn a_last_batch_that_is_all_garbage_is_damage() {
     disk.corrupt("log", 0..PAGE, |_| 0x55);
     assert_damaged(&disk, "garbage");
     assert_eq!(rig.read(Slot(0), 1), None);
+}
+
+#[test]
+fn a_log_that_is_all_zeros_is_damage() {
+    let (disk, mut rig) = Rig::new();
+    rig.write(1);
+    disk.corrupt("log", 0..LOG_BYTES as usize + PAGE, |_| 0);
+    assert_damaged(&disk, "zeros");
 }
 
 #[test]
@@ -227,6 +235,17 @@ fn storing_a_part_again_repairs_it_and_wrong_bytes_are_refused() {
     let store = |bytes| rig.store.run(Job::StorePart { id, bytes }).unwrap();
     assert!(matches!(store(bytes.slice(1..)), Done::PartStored { intact: false, .. }));
     assert!(matches!(store(bytes), Done::PartStored { intact: true, .. }));
+    intact(recover(&disk));
+}
+
+#[test]
+fn removed_parts_that_were_damaged_do_no_harm_as_spares() {
+    let (disk, mut rig) = checkpointed(0);
+    let parts = rig.state.checkpoint.parts.clone();
+    disk.truncate(&format!("parts/{}", parts[0]), 100);
+    rig.store.run(Job::Remove(parts)).unwrap();
+    rig.write(TWO_PAGES);
+    rig.checkpoint().unwrap();
     intact(recover(&disk));
 }
 

@@ -85,7 +85,7 @@ fn a_real_folder_gives_back_what_was_written() {
     assert_eq!((report.log.entries, report.log.capacity, report.damage), (2, 2 * LOG_BYTES, Vec::new()));
     drop(rig);
 
-    let strays = ["parts/0.tmp", "parts/00000000000000000000000000000001-1", "manifest.tmp"];
+    let strays = ["scratch/1", "parts/00000000000000000000000000000001-1", "scratch/manifest"];
     strays.iter().for_each(|stray| std::fs::write(path.join(stray), "x").unwrap());
     let mut rig = Rig::restart(FileDisk::open(&path).unwrap());
     assert!(strays.iter().all(|stray| !path.join(stray).exists()));
