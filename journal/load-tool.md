@@ -50,6 +50,14 @@ A stand-in log synced 128 KiB about every millisecond while 288 MB/s of history 
 The first row shows how noisy the disk was. Still, the page cache saves the work up and then stalls syncs for a third
 of a second, while direct writes cost them about a millisecond at p99. We write directly.
 
+## Opening accounts on one thread
+
+The closed loop runs on one thread, which keeps its window simple. On two real replicas, with the machine overloaded
+(load average 30 to 60), it opened 11.6 million accounts in 8.2 s and 10 million in 8.4 s, and 1.5 million with 700-byte
+profiles in 5.9 s. A run that found 20 million already open took 0.4 s in all. The tool spent about 0.4 µs on each
+opening, with no one hot spot, so it cannot pass some 2.5 million a second there. If the cluster proves faster than that,
+the window has to be shared among threads.
+
 ## Reasoned, not measured
 
 - **The audit goes by ID, not by position.** A bit for each position would be the cheapest way to count a retry once,
