@@ -12,16 +12,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::image::{Sum, part_buffer};
-use crate::index::{Index, KeyHash, Table, power_of_two_within};
+use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::profiles::ProfileRow;
-use crate::region::{Region, prefetch};
+use crate::region::{Address, BATCH, Region, prefetch_batch};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What an account is charged of `account_memory`: its cache line and its share of the index.
 pub const ACCOUNT_BYTES: u64 = 80;
-/// How many commands, or loaded accounts, have their memory fetched together.
-pub const BATCH: usize = 32;
 const STEP_ACCOUNTS: usize = 2048;
 /// Widths, and three fields of up to eight bytes.
 const LONGEST_RECORD: usize = 2 + 3 * 8;
@@ -97,26 +95,29 @@ impl Accounts {
         self.rows.len() as u64
     }
 
-    /// The first of two steps that bring an account into the cache.
+    /// Where the search for an account starts.
     #[inline]
-    pub fn prefetch_index(&self, key: AccountKey) {
-        self.index.prefetch(&self.table, key.hash);
+    pub fn address_in_index(&self, key: AccountKey) -> Address {
+        self.index.address_of(&self.table, key.hash)
     }
 
-    /// The second step, for when the first has had time to finish. Returns where the account probably is.
+    /// Where the account almost certainly is, going by the index alone.
     #[inline]
-    pub fn prefetch_row(&self, key: AccountKey) -> Option<Row> {
-        let row = self.index.candidates(&self.table, key.hash).next()?;
-        prefetch(&self.rows[row]);
-        Some(Row(row))
+    pub fn guess(&self, key: AccountKey) -> Option<Row> {
+        self.index.search(&self.table, key.hash, |_| true).ok().map(Row)
+    }
+
+    #[inline]
+    pub fn address_of(&self, row: Option<Row>) -> Address {
+        row.map_or_else(Address::default, |row| Address::of(self.get(row)))
     }
 
     #[inline]
     pub fn find(&self, key: AccountKey, guess: Option<Row>) -> Option<Row> {
-        let is_right = |row: &Row| self.rows[row.0].number == key.number.0;
+        let is_right = |row: usize| self.rows[row].number == key.number.0;
         guess
-            .filter(is_right)
-            .or_else(|| self.index.candidates(&self.table, key.hash).map(Row).find(is_right))
+            .filter(|row| is_right(row.0))
+            .or_else(|| self.index.search(&self.table, key.hash, is_right).ok().map(Row))
     }
 
     #[inline]
@@ -206,10 +207,9 @@ impl Accounts {
             while batch.len() < BATCH && !reader.is_empty() {
                 let [step, balance, limit] = unpack(reader.u16()?.into(), &mut reader)?.map(unzigzag);
                 number.0 = number.0.wrapping_add_signed(step);
-                let key = AccountKey::new(number);
-                self.prefetch_index(key);
-                batch.push((key, Account::new(number, balance, limit)));
+                batch.push((AccountKey::new(number), Account::new(number, balance, limit)));
             }
+            prefetch_batch::<SEARCH_LINES, _>(&batch, |&(key, _)| self.address_in_index(key));
             for (key, account) in batch.drain(..) {
                 sum += account.digest();
                 let growth = self.index.growth(&self.table, key.hash);

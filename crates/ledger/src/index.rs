@@ -1,6 +1,6 @@
 //! Hash tables that grow a segment at a time (extendible hashing), out of one pool of segments.
 //!
-//! A table is a directory from the first bits of a hash to a segment, which is a small open-addressed array.
+//! A table is a directory from the first bits of a hash to a segment, which is a small array of cache lines.
 //! A cell holds a value and as much of its hash as fits beside it, so a full segment splits in two without
 //! looking at any key, in microseconds. There is never a rehash of a whole table, and as all segments have
 //! one size, recycling them leaves no holes.
@@ -11,13 +11,15 @@
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::region::{Region, prefetch};
+use crate::region::{Address, Region};
 use crate::{Memory, OutOfMemory};
 
 /// How many bits deeper a directory may be than a balanced one. Only keys that were made to collide go
 /// further, and they are turned away before the directory eats the memory.
 const DEPTH_SLACK: u32 = 6;
-const CELLS_IN_CACHE_LINE: usize = 8;
+const GROUP_CELLS: usize = 8;
+/// How many cache lines to prefetch for a search, which may run on past a full group.
+pub const SEARCH_LINES: usize = 2;
 
 /// A key's hash, made slightly uneven.
 ///
@@ -60,6 +62,13 @@ impl Table {
     }
 }
 
+/// The cell where a key that was not found can go, for as long as its table does not change.
+#[derive(Clone, Copy, Debug)]
+pub struct Vacancy {
+    segment: usize,
+    group: usize,
+}
+
 /// What it takes to add one more key to a table.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Growth {
@@ -67,6 +76,33 @@ pub struct Growth {
     /// The keys collide so much that the table should not take it. A loader must all the same: keys that are
     /// balanced in the end need not be on the way there.
     pub is_lopsided: bool,
+}
+
+/// One cache line of cells, filled from the front. What does not fit goes to the next group.
+///
+/// A cell is zero, or the first bits of a hash followed by a value plus one. All cells are looked at every
+/// time, which is cheaper than a branch that cannot be predicted.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
+#[repr(C, align(64))]
+struct Group([u64; GROUP_CELLS]);
+
+impl Group {
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.0[GROUP_CELLS - 1] != 0
+    }
+
+    /// Where the next cell goes, if it is not full.
+    #[inline]
+    fn first_empty(&self) -> usize {
+        [4, 2, 1].into_iter().fold(0, |place, step| place + step * usize::from(self.0[place + step - 1] != 0))
+    }
+
+    /// A bit for each cell that differs from `hash` only within `value_mask`.
+    #[inline]
+    fn matches(&self, hash: u64, value_mask: u64) -> u32 {
+        self.0.iter().rfold(0, |bits, cell| bits << 1 | u32::from(cell ^ hash <= value_mask))
+    }
 }
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
@@ -81,11 +117,11 @@ struct Head {
 
 /// The pool of segments, and the operations on tables that are made of them.
 pub struct Index {
-    /// Zero, or the first bits of a hash followed by a value plus one.
-    cells: Region<u64>,
+    groups: Region<Group>,
     heads: Region<Head>,
-    segment_cells: usize,
+    segment_groups: usize,
     value_bits: u32,
+    value_mask: u64,
     used_segments: usize,
     last_recycled: u32,
     moving: Vec<u64>,
@@ -99,11 +135,14 @@ impl Index {
         value_limit: usize,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
+        let value_bits = value_limit.max(1).ilog2() + 1;
+        let segment_groups = segment_cells / GROUP_CELLS;
         Ok(Self {
-            cells: Region::new(segments * segment_cells, memory)?,
+            groups: Region::new(segments * segment_groups, memory)?,
             heads: Region::new(segments, memory)?,
-            segment_cells,
-            value_bits: value_limit.max(1).ilog2() + 1,
+            segment_groups,
+            value_bits,
+            value_mask: (1 << value_bits) - 1,
             used_segments: 0,
             last_recycled: 0,
             moving: vec![0; segment_cells],
@@ -120,7 +159,7 @@ impl Index {
 
     /// Has memory warmed for this many segments.
     pub fn expect(&mut self, segments: usize) {
-        self.cells.expect(segments.saturating_mul(self.segment_cells));
+        self.groups.expect(segments.saturating_mul(self.segment_groups));
     }
 
     /// An empty table. It takes one segment.
@@ -136,33 +175,69 @@ impl Index {
         self.used_segments -= table.segments;
     }
 
+    /// Where a search for the key starts.
     #[inline]
-    pub fn prefetch(&self, table: &Table, hash: KeyHash) {
-        let (cells, home) = (self.cells_of(table.segment_of(hash.0)), self.home_of(hash.0));
-        prefetch(&cells[home]);
-        prefetch(&cells[(home + CELLS_IN_CACHE_LINE - 1) & (self.segment_cells - 1)]);
+    pub fn address_of(&self, table: &Table, hash: KeyHash) -> Address {
+        Address::of(&self.groups[table.segment_of(hash.0) * self.segment_groups + self.home_of(hash.0)])
     }
 
-    /// Every value that may belong to the key. The caller compares the keys themselves.
+    /// Shows `is_wanted` each value that may belong to the key, and returns the first that it wants, or else
+    /// where the search ended.
+    #[inline(always)]
+    pub fn search(
+        &self,
+        table: &Table,
+        hash: KeyHash,
+        mut is_wanted: impl FnMut(usize) -> bool,
+    ) -> Result<usize, Vacancy> {
+        let segment = table.segment_of(hash.0);
+        let (groups, mut place) = (self.groups_of(segment), self.home_of(hash.0));
+        loop {
+            let group = &groups[place];
+            let mut matches = group.matches(hash.0, self.value_mask);
+            while matches != 0 {
+                let cell = group.0[matches.trailing_zeros() as usize];
+                if let Some(value) = ((cell & self.value_mask) as usize).checked_sub(1)
+                    && is_wanted(value)
+                {
+                    return Ok(value);
+                }
+                matches &= matches - 1;
+            }
+            if !group.is_full() {
+                return Err(Vacancy { segment, group: place });
+            }
+            place = (place + 1) & (groups.len() - 1);
+        }
+    }
+
+    /// Whether the vacancy can be filled without a split.
     #[inline]
-    pub fn candidates(&self, table: &Table, hash: KeyHash) -> impl Iterator<Item = usize> {
-        let (cells, home) = (self.cells_of(table.segment_of(hash.0)), self.home_of(hash.0));
-        let value_mask = self.value_mask();
-        (home..)
-            .map(move |place| cells[place & (cells.len() - 1)])
-            .take_while(|&cell| cell != 0)
-            .filter(move |cell| cell ^ hash.0 <= value_mask)
-            .map(move |cell| (cell & value_mask) as usize - 1)
+    pub fn can_fill(&self, vacancy: Vacancy) -> bool {
+        !self.is_full(vacancy.segment)
+    }
+
+    /// Adds a value without searching again.
+    #[inline]
+    pub fn fill(&mut self, table: &mut Table, vacancy: Vacancy, hash: KeyHash, value: usize) {
+        self.put(vacancy, self.cell(hash, value));
+        table.values += 1;
     }
 
     /// What inserting the key would take. `None` if no amount of splitting makes room.
     #[inline]
     pub fn growth(&self, table: &Table, hash: KeyHash) -> Option<Growth> {
         let segment = table.segment_of(hash.0);
-        if !self.is_full(segment) {
-            return Some(Growth::default());
+        if self.is_full(segment) {
+            self.growth_by_splitting(table, segment, hash)
+        } else {
+            Some(Growth::default())
         }
-        let cells = self.cells_of(segment).iter();
+    }
+
+    #[cold]
+    fn growth_by_splitting(&self, table: &Table, segment: usize, hash: KeyHash) -> Option<Growth> {
+        let cells = self.groups_of(segment).iter().flat_map(|group| &group.0);
         let differing = cells.fold(0, |bits, &cell| bits | if cell == 0 { 0 } else { cell ^ hash.0 });
         let depth = differing.leading_zeros() + 1;
         let deepest = (u64::BITS - self.value_bits).min(self.heads.capacity().ilog2() + DEPTH_SLACK);
@@ -178,18 +253,27 @@ impl Index {
         while self.is_full(table.segment_of(hash.0)) {
             self.split(table, hash.0);
         }
-        self.place(table.segment_of(hash.0), hash.0 & !self.value_mask() | (value as u64 + 1));
-        table.values += 1;
+        self.fill(table, self.vacancy(table.segment_of(hash.0), hash.0), hash, value);
     }
 
     #[inline]
-    fn place(&mut self, segment: usize, cell: u64) {
-        let mut place = self.home_of(cell);
-        let cells = &mut self.cells[segment * self.segment_cells..][..self.segment_cells];
-        while cells[place] != 0 {
-            place = (place + 1) & (cells.len() - 1);
+    fn cell(&self, hash: KeyHash, value: usize) -> u64 {
+        hash.0 & !self.value_mask | (value as u64 + 1)
+    }
+
+    #[inline]
+    fn vacancy(&self, segment: usize, hash: u64) -> Vacancy {
+        let (groups, mut group) = (self.groups_of(segment), self.home_of(hash));
+        while groups[group].is_full() {
+            group = (group + 1) & (groups.len() - 1);
         }
-        cells[place] = cell;
+        Vacancy { segment, group }
+    }
+
+    #[inline]
+    fn put(&mut self, Vacancy { segment, group }: Vacancy, cell: u64) {
+        let group = &mut self.groups[segment * self.segment_groups + group];
+        group.0[group.first_empty()] = cell;
         self.heads[segment].values += 1;
     }
 
@@ -207,16 +291,19 @@ impl Index {
         table.directory[first + places / 2..first + places].fill(upper);
         table.segments += 1;
 
+        let mut moving = std::mem::take(&mut self.moving);
         let mut count = 0;
-        for cell in &mut self.cells[lower * self.segment_cells..][..self.segment_cells] {
-            self.moving[count] = std::mem::take(cell);
-            count += usize::from(self.moving[count] != 0);
+        for group in self.groups_of_mut(lower) {
+            moving[count..count + GROUP_CELLS].copy_from_slice(&group.0);
+            count += group.first_empty() + usize::from(group.is_full());
+            *group = Group::default();
         }
         self.heads[lower] = Head { depth: depth + 1, ..Head::default() };
-        for moved in 0..count {
-            let cell = self.moving[moved];
-            self.place([lower, upper as usize][(cell << depth >> 63) as usize], cell);
+        for &cell in &moving[..count] {
+            let segment = [lower, upper as usize][(cell << depth >> 63) as usize];
+            self.put(self.vacancy(segment, cell), cell);
         }
+        self.moving = moving;
     }
 
     fn take_segment(&mut self, depth: u16) -> u32 {
@@ -224,34 +311,35 @@ impl Index {
         self.used_segments += 1;
         if self.used_segments > self.heads.len() {
             self.heads.push(head);
-            self.cells.grow_to(self.used_segments * self.segment_cells);
+            self.groups.grow_to(self.used_segments * self.segment_groups);
             return self.used_segments as u32 - 1;
         }
         let segment = self.last_recycled as usize;
         self.last_recycled = std::mem::replace(&mut self.heads[segment], head).next_recycled;
-        self.cells[segment * self.segment_cells..][..self.segment_cells].fill(0);
+        self.groups_of_mut(segment).fill(Group::default());
         segment as u32
     }
 
+    /// One cell in eight stays empty, so that searches end soon.
     #[inline]
     fn is_full(&self, segment: usize) -> bool {
-        usize::from(self.heads[segment].values) == self.segment_cells / 8 * 7
+        usize::from(self.heads[segment].values) == self.segment_groups * (GROUP_CELLS - 1)
     }
 
     #[inline]
-    fn cells_of(&self, segment: usize) -> &[u64] {
-        &self.cells[segment * self.segment_cells..][..self.segment_cells]
+    fn groups_of(&self, segment: usize) -> &[Group] {
+        &self.groups[segment * self.segment_groups..][..self.segment_groups]
     }
 
-    /// Where probing starts. It comes from the last bits that a cell keeps; the directory uses the first.
+    #[inline]
+    fn groups_of_mut(&mut self, segment: usize) -> &mut [Group] {
+        &mut self.groups[segment * self.segment_groups..][..self.segment_groups]
+    }
+
+    /// The group where a search starts. It comes from the last bits that a cell keeps; the directory uses the first.
     #[inline]
     fn home_of(&self, hash: u64) -> usize {
-        (hash >> self.value_bits) as usize & (self.segment_cells - 1)
-    }
-
-    #[inline]
-    fn value_mask(&self) -> u64 {
-        (1 << self.value_bits) - 1
+        (hash >> self.value_bits) as usize & (self.segment_groups - 1)
     }
 }
 

@@ -6,9 +6,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId};
 
-use crate::accounts::{AccountKey, BATCH};
 use crate::image::{Sums, Totals};
-use crate::remembered::{Framed, Remembered, RequestKey};
+use crate::index::SEARCH_LINES;
+use crate::region::{BATCH, prefetch_batch};
+use crate::remembered::{Framed, Remembered};
 use crate::rules::{Command, State};
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
@@ -105,16 +106,15 @@ impl Ledger {
         self.results.clear();
         loop {
             batch.clear();
-            for request in requests.by_ref().take(BATCH) {
-                let (account, key) =
-                    (AccountKey::new(request.account), RequestKey::new(request.account, request.id));
-                state.accounts.prefetch_index(account);
-                state.remembered.prefetch(&key);
-                batch.push(Command { request, account, key, likely_row: None });
-            }
-            for command in &mut batch {
-                command.likely_row = state.accounts.prefetch_row(command.account);
-            }
+            batch.extend(requests.by_ref().take(BATCH).map(Command::new));
+            prefetch_batch::<SEARCH_LINES, _>(&batch, |command| {
+                state.accounts.address_in_index(command.account)
+            });
+            prefetch_batch::<SEARCH_LINES, _>(&batch, |command| state.remembered.address_of(&command.key));
+            prefetch_batch::<1, _>(&mut batch, |command| {
+                command.likely_row = state.accounts.guess(command.account);
+                state.accounts.address_of(command.likely_row)
+            });
             for command in &batch {
                 let position = state.position(framed);
                 state.execute(command, framed, now_millis).encode_result(position, &mut self.results);

@@ -4,6 +4,8 @@ use wire::{AccountId, Digest, Malformed, Reader, Settings, ShardId};
 
 use crate::accounts::AccountKey;
 use crate::image::Sums;
+use crate::index::SEARCH_LINES;
+use crate::region::{BATCH, prefetch_batch};
 use crate::rules::State;
 use crate::{Image, Ledger, Memory, OutOfMemory, PartKey};
 
@@ -78,19 +80,21 @@ impl Loader {
 
 fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malformed> {
     state.profiles.begin_loading_part(part)?;
-    let mut reader = Reader::new(bytes);
+    let (mut reader, size) = (Reader::new(bytes), state.profiles.size());
+    let mut batch = Vec::with_capacity(BATCH);
     while !reader.is_empty() {
-        let (account, profile) = (AccountId(reader.u64()?), reader.bytes(state.profiles.size())?);
-        if let Ok(next) = reader.clone().u64() {
-            state.accounts.prefetch_index(AccountKey::new(AccountId(next)));
+        while batch.len() < BATCH && !reader.is_empty() {
+            let account = AccountId(reader.u64()?);
+            batch.push((account, AccountKey::new(account), reader.bytes(size)?));
         }
-        let row = state
-            .accounts
-            .find(AccountKey::new(account), None)
-            .ok_or(Malformed("a profile has no account"))?;
-        let written = state.write_profile(row, account, profile);
-        let written = written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;
-        state.profiles.move_into_last_part(written);
+        prefetch_batch::<SEARCH_LINES, _>(&batch, |&(_, key, _)| state.accounts.address_in_index(key));
+        for (account, key, profile) in batch.drain(..) {
+            let row = state.accounts.find(key, None).ok_or(Malformed("a profile has no account"))?;
+            let written = state.write_profile(row, account, profile);
+            let written =
+                written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;
+            state.profiles.move_into_last_part(written);
+        }
     }
     Ok(())
 }

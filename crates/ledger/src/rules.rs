@@ -23,6 +23,19 @@ pub struct Command<'a> {
     pub likely_row: Option<Row>,
 }
 
+impl<'a> Command<'a> {
+    #[inline]
+    pub fn new(request: Request<'a>) -> Self {
+        let Request { account, id, .. } = request;
+        Self {
+            request,
+            account: AccountKey::new(account),
+            key: RequestKey::new(account, id),
+            likely_row: None,
+        }
+    }
+}
+
 /// A valid request that must be applied at most once.
 #[derive(Clone, Copy)]
 enum Change<'a> {
@@ -132,17 +145,18 @@ impl State {
         let change = change.ok_or(Outcome::INVALID)?;
         let terms = change.terms(&command.request);
         let recalled = self.remembered.recall(&command.key)?;
-        if let Some(first) = if kind == Kind::REVERSE { &recalled.reversal } else { &recalled.original } {
+        if let Some(first) = if kind == Kind::REVERSE { recalled.reversal } else { recalled.original } {
+            let first = self.remembered.read(first);
             return if (first.kind, first.terms) == (kind, terms) {
-                Ok(*first)
+                Ok(first)
             } else {
                 Err(Outcome::ID_CONFLICT)
             };
         }
-        self.remembered.make_room(&command.key, now_millis)?;
+        let room = self.remembered.make_room(&command.key, &recalled, now_millis)?;
         let (outcome, balance) = self.decide(command, change, &recalled);
         let memo = Memo { account, id, kind, terms, outcome, balance, framed };
-        self.remembered.remember(&command.key, &memo);
+        self.remembered.remember(room, &command.key, &memo);
         Ok(memo)
     }
 
@@ -163,7 +177,7 @@ impl State {
                 balance.checked_sub(amount).filter(|&left| left >= limit).ok_or(Outcome::INSUFFICIENT_FUNDS)
             }
             Change::Credit(amount) => balance.checked_add(amount).ok_or(Outcome::OVERFLOW),
-            Change::Reverse => match recalled.original {
+            Change::Reverse => match recalled.original.map(|offset| self.remembered.read(offset)) {
                 Some(Memo { kind: Kind::AUTHORIZE, outcome: Outcome::OK, terms: amount, .. }) => {
                     balance.checked_add_unsigned(amount).ok_or(Outcome::OVERFLOW)
                 }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use wire::{AccountId, RequestId};
 
-use crate::index::{Growth, Index, KeyHash, Table, power_of_two_within};
+use crate::index::{Growth, Index, KeyHash, Table, Vacancy, power_of_two_within};
+use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
 /// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
@@ -36,6 +37,13 @@ impl RequestKey {
 /// A time in milliseconds, less its last bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Bucket(u64);
+
+/// Where a key can go, for as long as nothing is inserted or forgotten.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    place: usize,
+    vacancy: Vacancy,
+}
 
 pub struct Buckets {
     index: Index,
@@ -113,32 +121,43 @@ impl Buckets {
     }
 
     #[inline]
-    fn table_of(&self, key: &RequestKey) -> Option<&Table> {
+    fn place_of(&self, key: &RequestKey) -> Option<usize> {
         let bucket = self.bucket_of(key.id.millis());
-        let place = self.recent_place(bucket).or_else(|| self.places.get(&bucket).copied())?;
-        Some(&self.tables[place])
+        self.recent_place(bucket).or_else(|| self.places.get(&bucket).copied())
     }
 
+    /// Where the search for a key starts, if its bucket is a recent one.
     #[inline]
-    pub fn prefetch(&self, key: &RequestKey) {
-        if let Some(place) = self.recent_place(self.bucket_of(key.id.millis())) {
-            self.index.prefetch(&self.tables[place], key.hash);
-        }
+    pub fn address_of(&self, key: &RequestKey) -> Address {
+        let place = self.recent_place(self.bucket_of(key.id.millis()));
+        place.map_or_else(Address::default, |place| self.index.address_of(&self.tables[place], key.hash))
     }
 
-    /// Shows `visit` the offset of every memo that may have this key.
+    /// Shows `visit` the offset of every memo that may have this key. Returns where one more can go, if that
+    /// takes no memory.
     #[inline]
-    pub fn visit_candidates(&self, key: &RequestKey, visit: impl FnMut(usize)) {
-        if let Some(table) = self.table_of(key) {
-            self.index.candidates(table, key.hash).for_each(visit);
-        }
+    pub fn visit_candidates(&self, key: &RequestKey, mut visit: impl FnMut(usize)) -> Option<Opening> {
+        let place = self.place_of(key)?;
+        let visit_all = |offset| {
+            visit(offset);
+            false
+        };
+        let vacancy = self.index.search(&self.tables[place], key.hash, visit_all).err()?;
+        self.index.can_fill(vacancy).then_some(Opening { place, vacancy })
+    }
+
+    /// Inserts a key where its search ended.
+    #[inline]
+    pub fn fill(&mut self, opening: Opening, key: &RequestKey, offset: usize) {
+        self.index.fill(&mut self.tables[opening.place], opening.vacancy, key.hash, offset);
+        self.count += 1;
     }
 
     /// As [`Index::growth`].
     #[inline]
     pub fn growth(&self, key: &RequestKey) -> Option<Growth> {
-        match self.table_of(key) {
-            Some(table) => self.index.growth(table, key.hash),
+        match self.place_of(key) {
+            Some(place) => self.index.growth(&self.tables[place], key.hash),
             None => Some(Growth { segments: 1, is_lopsided: false }),
         }
     }

@@ -16,12 +16,13 @@ mod ring;
 use wire::planted::Bug;
 use wire::{Kind, Malformed, Outcome, Settings};
 
-use buckets::Buckets;
 pub use buckets::RequestKey;
+use buckets::{Buckets, Opening};
 pub use memo::{Framed, Memo};
 use ring::Ring;
 
 use crate::image::Sum;
+use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
 /// How `id_memory` is divided. A payment takes about 29 bytes in the ring and 14 in its bucket.
@@ -30,11 +31,18 @@ const RING_SHARE: usize = 11;
 const BUCKETS_SHARE: usize = 5;
 
 /// What is remembered under one account and ID.
-#[derive(Default)]
 pub struct Recalled {
-    pub original: Option<Memo>,
-    pub reversal: Option<Memo>,
+    pub original: Option<Offset>,
+    pub reversal: Option<Offset>,
+    opening: Option<Opening>,
 }
+
+/// Where a memo is in the ring.
+#[derive(Clone, Copy)]
+pub struct Offset(usize);
+
+/// Proof that there is room for one memo. It is almost always right where the search for its ID ended.
+pub struct Room(Option<Opening>);
 
 pub struct Remembered {
     pub ring: Ring,
@@ -66,22 +74,28 @@ impl Remembered {
         self.horizon_millis
     }
 
+    /// Where the search for a key starts.
     #[inline]
-    pub fn prefetch(&self, key: &RequestKey) {
-        self.buckets.prefetch(key);
+    pub fn address_of(&self, key: &RequestKey) -> Address {
+        self.buckets.address_of(key)
     }
 
     /// What is known of this account and ID, or the refusal if that can no longer be told.
     #[inline]
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
         self.check_age(key)?;
-        let mut recalled = Recalled::default();
-        self.buckets.visit_candidates(key, |offset| match self.ring.read(offset) {
+        let (mut original, mut reversal) = (None, None);
+        let opening = self.buckets.visit_candidates(key, |offset| match self.ring.read(offset) {
             memo if (memo.account, memo.id) != (key.account, key.id) => {}
-            memo if memo.kind == Kind::REVERSE => recalled.reversal = Some(memo),
-            memo => recalled.original = Some(memo),
+            memo if memo.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
+            _ => original = Some(Offset(offset)),
         });
-        Ok(recalled)
+        Ok(Recalled { original, reversal, opening })
+    }
+
+    /// A recalled memo. It stays until its ID is too old.
+    pub fn read(&self, offset: Offset) -> Memo {
+        self.ring.read(offset.0)
     }
 
     #[inline]
@@ -91,7 +105,20 @@ impl Remembered {
 
     /// Makes room for one memo with this key, or returns the refusal.
     #[inline]
-    pub fn make_room(&mut self, key: &RequestKey, now_millis: u64) -> Result<(), Outcome> {
+    pub fn make_room(
+        &mut self,
+        key: &RequestKey,
+        recalled: &Recalled,
+        now_millis: u64,
+    ) -> Result<Room, Outcome> {
+        if recalled.opening.is_some() && self.ring.obstacle().is_none() {
+            return Ok(Room(recalled.opening));
+        }
+        self.forget_until_it_fits(key, now_millis).map(|()| Room(None))
+    }
+
+    #[cold]
+    fn forget_until_it_fits(&mut self, key: &RequestKey, now_millis: u64) -> Result<(), Outcome> {
         loop {
             let growth =
                 self.buckets.growth(key).filter(|growth| !growth.is_lopsided).ok_or(Outcome::OVERLOADED)?;
@@ -106,7 +133,6 @@ impl Remembered {
         }
     }
 
-    #[cold]
     fn forget_through(&mut self, millis: u64, now_millis: u64) -> Result<(), Outcome> {
         let horizon = self.buckets.end_of(millis).max(self.horizon_millis);
         if horizon > now_millis.saturating_sub(self.retry_window_millis) {
@@ -120,10 +146,13 @@ impl Remembered {
         Ok(())
     }
 
-    /// Call [`Self::make_room`] first.
     #[inline]
-    pub fn remember(&mut self, key: &RequestKey, memo: &Memo) {
-        self.buckets.insert(key, self.ring.append(memo));
+    pub fn remember(&mut self, Room(opening): Room, key: &RequestKey, memo: &Memo) {
+        let offset = self.ring.append(memo);
+        match opening {
+            Some(opening) => self.buckets.fill(opening, key, offset),
+            None => self.buckets.insert(key, offset),
+        }
     }
 
     /// Prepares to load this many pages, taken at this horizon.

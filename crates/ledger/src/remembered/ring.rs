@@ -12,7 +12,7 @@ use wire::{Digest, Malformed, Reader};
 use super::memo::{Memo, Origin};
 use crate::image::{STEP_BYTES, Sum};
 use crate::index::power_of_two_within;
-use crate::region::Region;
+use crate::region::{Address, Region};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 #[derive(Clone, Copy, Default)]
@@ -122,6 +122,7 @@ impl Ring {
         }
         let page = &mut self.pages[self.filling];
         let offset = self.filling * self.page_bytes + page.length;
+        Address::of(&self.bytes[offset]).lines_on(16).prefetch();
         page.length += memo.encode(page.origin, &mut self.bytes[offset..offset + Memo::ROOM]);
         page.newest_millis = page.newest_millis.max(memo.id.millis());
         offset
@@ -147,7 +148,6 @@ impl Ring {
         &mut self.bytes[self.filling * self.page_bytes..][..self.page_bytes]
     }
 
-    #[inline]
     pub fn read(&self, offset: usize) -> Memo {
         let origin = self.pages[offset >> self.page_bytes.ilog2()].origin;
         Memo::decode(origin, &mut Reader::new(&self.bytes[offset..])).expect("the index points at memos")
