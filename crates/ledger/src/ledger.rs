@@ -166,8 +166,10 @@ impl Ledger {
         {
             return SnapshotStep::Part(part);
         }
-        // Accounts go first, as they change the most.
-        if accounts.step_snapshot() || profiles.step_snapshot() || ring.step_snapshot() {
+        // Accounts change the most, so they go first unless the ring cannot wait.
+        if (!ring.is_urgent() && (accounts.step_snapshot() || profiles.step_snapshot()))
+            || ring.step_snapshot()
+        {
             return SnapshotStep::Working;
         }
         let mut image = self.snapshot.take().expect("a snapshot is begun before it is polled");

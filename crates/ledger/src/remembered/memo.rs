@@ -1,4 +1,4 @@
-//! One remembered request, in about 29 bytes.
+//! One remembered request, in 26 to 29 bytes for a typical payment.
 //!
 //! `head u24 | the ID's low 80 bits | packed fields`. The head has the fields' widths (17 bits, as the last
 //! field is never over four bytes), the kind (3 bits) and the outcome (4 bits). The ID's time and the slot

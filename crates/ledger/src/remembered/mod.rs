@@ -25,10 +25,10 @@ use crate::image::Sum;
 use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
-/// How `id_memory` is divided. A payment takes about 29 bytes in the ring and 14 in its bucket.
+/// How `id_memory` is divided. A payment takes 26 to 29 bytes in the ring and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
-const RING_SHARE: usize = 11;
-const BUCKETS_SHARE: usize = 5;
+const RING_SHARE: usize = 2;
+const BUCKETS_SHARE: usize = 1;
 
 /// What is remembered under one account and ID.
 pub struct Recalled {

@@ -15,6 +15,10 @@ use crate::index::power_of_two_within;
 use crate::region::{Address, Region};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
+const URGENT_PAGES: u64 = 4;
+/// How far ahead of the newest memo the ring is brought into the cache.
+const PREFETCH_LINES: usize = 16;
+
 #[derive(Clone, Copy, Default)]
 struct Page {
     origin: Origin,
@@ -122,7 +126,7 @@ impl Ring {
         }
         let page = &mut self.pages[self.filling];
         let offset = self.filling * self.page_bytes + page.length;
-        Address::of(&self.bytes[offset]).lines_on(16).prefetch();
+        Address::of(&self.bytes[offset]).lines_on(PREFETCH_LINES).prefetch();
         page.length += memo.encode(page.origin, &mut self.bytes[offset..offset + Memo::ROOM]);
         page.newest_millis = page.newest_millis.max(memo.id.millis());
         offset
@@ -132,12 +136,7 @@ impl Ring {
     #[cold]
     fn turn_page(&mut self, origin: Origin) -> &mut [u8] {
         assert!(!self.is_all_live(), "a page is forgotten before it is used again");
-        while self
-            .scan
-            .owed
-            .front()
-            .is_some_and(|&(number, _)| self.live.end - number == self.page_count as u64)
-        {
+        while self.is_about_to_overwrite_owed_page(1) {
             self.step_snapshot();
         }
         self.filling = if self.pages.is_empty() { 0 } else { (self.filling + 1) % self.page_count };
@@ -184,6 +183,16 @@ impl Ring {
 
     pub fn take_part(&mut self) -> Option<Part> {
         self.scan.ready.pop_front()
+    }
+
+    /// Whether the snapshot should see to the ring first, lest a command have to wait for a whole page's copy.
+    pub fn is_urgent(&self) -> bool {
+        self.is_about_to_overwrite_owed_page(URGENT_PAGES)
+    }
+
+    fn is_about_to_overwrite_owed_page(&self, within_turns: u64) -> bool {
+        let turns_left = |number| number + self.page_count as u64 - self.live.end;
+        self.scan.owed.front().is_some_and(|&(number, _)| turns_left(number) < within_turns)
     }
 
     /// Copies a piece of the oldest page that is owed. False if there was nothing left to do.
