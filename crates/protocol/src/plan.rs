@@ -41,7 +41,7 @@ pub struct Plan {
     pub cold: bool,
     /// Healthy members that have not finished sealing.
     pub sealing: NodeSet,
-    /// Joiners that lack only the last few entries.
+    /// Joiners that lack only the last few entries or, in a cold start, have not been heard by all yet.
     pub fetching: NodeSet,
     /// Sealed members that may just not have noticed that the arbiter is back.
     pub asking: NodeSet,
@@ -83,7 +83,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         record: view.next_record(members, cuts),
         cold,
         sealing: view.nodes(|report| is_sealing(report) && hears_all(report) && only_lacks_arbiter(report)),
-        fetching: chosen - members,
+        fetching: (if cold { (anchors - sealed) | joiners } else { chosen }) - members,
         asking: (view.nodes(|report| report.unfit == Some(Unfit::Arbiter)) & sealed) - members,
     })
 }
