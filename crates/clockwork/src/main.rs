@@ -38,6 +38,8 @@ enum Command {
     Check(check::command::Args),
     /// Inject clock, network and disk faults into running nodes
     Fault(fault::Args),
+    /// Run a cluster of its own under load and faults, and check every answer
+    Chaos(chaos::command::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),
     /// Go on after more has been lost than the cluster can repair by itself
@@ -66,6 +68,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Load(args) => load::command::run(args),
         Command::Check(args) => check::command::run(args),
         Command::Fault(args) => fault::run(&args),
+        Command::Chaos(args) => chaos::command::run(args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
     }

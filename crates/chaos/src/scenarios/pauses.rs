@@ -1,0 +1,102 @@
+//! A pause looks like a crash. Whether or not it is taken for one, only one side goes on.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use wire::{Settings, Tuning};
+
+use crate::setup::grid;
+use crate::trial::Trial;
+
+stories! {
+    /// A pause well within `crash_after` disturbs nothing.
+    short_pause(trial: grid(2, 1)) {
+        let before = trial.calm()?;
+        for node in &trial.nodes() {
+            trial.pause(node, 40);
+            trial.expect_undisturbed(before)?;
+        }
+        Ok(())
+    }
+
+    /// At the default settings, a pause of 40 ms is waited out.
+    pause_40_ms_is_waited_out(trial: grid(2, 1).default_timing()) {
+        let mut fair = 0;
+        for node in trial.nodes().iter().cycle().take(20) {
+            fair += usize::from(fair < 4 && pause_under_watch(trial, node)?);
+        }
+        trial.note(format_args!("{fair} pauses were short enough to judge"));
+        Ok(())
+    }
+
+    /// With `crash_after = 4`, a pause of 40 ms is taken for a crash, and the two never both act as the survivor.
+    pause_40_ms_looks_like_a_crash(trial: grid(2, 1).strict_timing()) {
+        for node in &trial.nodes() {
+            pause_until_evicted(trial, node)?;
+            trial.wait_until_all_serve()?;
+            trial.expect_service()?;
+        }
+        Ok(())
+    }
+
+    /// A node that is frozen for good keeps its connections open, and gateways leave it all the same.
+    frozen_for_good(trial: grid(2, 2)) {
+        trial.freeze("r0s1");
+        trial.wait_until_left_out("r0s1")?;
+        trial.expect_service()
+    }
+
+    /// Every process is frozen for longer than `crash_after`, as when their host is suspended.
+    everything_pauses(trial: grid(2, 1)) {
+        ["arbiter", "r0s0", "r1s0"].into_iter().for_each(|process| trial.freeze(process));
+        trial.let_run(1_000)
+    }
+}
+
+/// Pauses the node for 40 ms, and demands that nobody suspects it. Returns false, and demands nothing, if the host
+/// may have stretched that or any other silence to `crash_after`.
+///
+/// A node's status comes from the thread that sends its frames, so the frames of a turn leave between one roll call
+/// and the next, and no silence outlasts three of them.
+fn pause_under_watch(trial: &mut Trial, node: &str) -> Result<bool> {
+    trial.wait_until_all_serve()?;
+    let suspicions = |trial: &Trial| {
+        trial.nodes().iter().map(|it| trial.count_in_log(it, "no frames from")).sum::<usize>()
+    };
+    let mut roll_calls = vec![Instant::now()];
+    call_the_roll(trial, &mut roll_calls)?;
+    let before = suspicions(trial);
+    call_the_roll(trial, &mut roll_calls)?;
+    trial.pause(node, 40);
+    call_the_roll(trial, &mut roll_calls)?;
+    let after = suspicions(trial);
+    call_the_roll(trial, &mut roll_calls)?;
+
+    let silence = roll_calls.windows(4).map(|calls| calls[3] - calls[0]).max().expect("the roll was called");
+    // The last frame before the silence may be a slot old, and the first after it a slot away.
+    let is_fair = silence < Settings::default().slot() * (Tuning::default().crash_after - 2);
+    trial.note(format_args!("no node was silent for over {silence:.1?}"));
+    ensure!(!is_fair || after == before, "a silence of at most {silence:?} was taken for a crash");
+    Ok(is_fair)
+}
+
+/// Asks every node for its status again and again for a while, and notes when each round ended.
+fn call_the_roll(trial: &mut Trial, ended: &mut Vec<Instant>) -> Result<()> {
+    let until = Instant::now() + Duration::from_millis(60);
+    while ended.last().is_none_or(|&last| last < until) {
+        trial.calm()?;
+        ended.push(Instant::now());
+    }
+    Ok(())
+}
+
+/// The survivor of a busy host may not get to act within one pause, so this pauses until it does.
+fn pause_until_evicted(trial: &mut Trial, node: &str) -> Result<()> {
+    let evictions = trial.status(node)?.counters.evictions;
+    trial.wait("a pause leads to an eviction", |trial| {
+        trial.wait_until_all_serve()?;
+        trial.pause(node, 40);
+        trial.let_run(200)?;
+        Ok(trial.status(node)?.counters.evictions > evictions)
+    })
+}

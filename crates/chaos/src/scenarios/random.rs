@@ -1,0 +1,129 @@
+//! A mix of faults drawn from the seed.
+//!
+//! Faults that only stop or delay are piled up freely, far beyond f: the cluster may then refuse, but never be
+//! wrong. A disk is destroyed only once its node is dead and the arbiter's record has left it out, which is the
+//! one moment when it is sure to hold no answer's only copy. What is drawn never depends on what the cluster does,
+//! so a seed always tells the same story.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use storage::DiskFault;
+
+use crate::Scenario;
+use crate::setup::{Setup, grid};
+use crate::trial::{DataFile, Trial};
+
+pub(super) const MIX: Scenario = Scenario {
+    name: "random",
+    about: "The seed draws a grid, its settings and rounds of faults.",
+    setup,
+    story,
+};
+
+const ROUNDS: usize = 5;
+/// Other faults may keep the epoch from changing, so the wait for an eviction has to end.
+const EVICTION_WAIT: Duration = Duration::from_millis(1_500);
+
+struct Dice(Xoshiro256PlusPlus);
+
+impl Dice {
+    fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.0).expect("there is always a choice").clone()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Ruin {
+    Wipe,
+    RollBack,
+    Tear,
+    Flip(DataFile),
+}
+
+fn setup(seed: u64) -> Setup {
+    let mut dice = Dice::new(!seed);
+    let (replicas, shards) = dice.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
+    grid(replicas, shards)
+        .default_timing()
+        .set("crash_after", dice.pick(&[4, 20, 50, 50, 200]))
+        .set("mtu", dice.pick(&[1_500, 65_536]))
+        .set("part_bytes", dice.pick(&["16 KiB", "2 MiB"]))
+        .set("min_copies", dice.pick(&[1, 1, 1, 2]))
+}
+
+fn story(trial: &mut Trial) -> Result<()> {
+    let mut dice = Dice::new(trial.seed);
+    trial.nodes().iter().try_for_each(|node| trial.save_disk(node))?;
+    for _ in 0..ROUNDS {
+        for _ in 0..dice.pick(&[1, 2, 3, 4]) {
+            strike(trial, &mut dice)?;
+            trial.let_run(dice.pick(&[0, 5, 30, 60, 150, 400]))?;
+        }
+        trial.heal()?;
+        // Otherwise the next round falls on a cluster that is still failing over or rejoining.
+        if dice.0.random_bool(0.5) {
+            trial.wait_until_all_serve()?;
+            trial.expect_service()?;
+        } else {
+            trial.let_run(dice.pick(&[10, 50, 200]))?;
+        }
+    }
+    Ok(())
+}
+
+fn strike(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
+    use DiskFault::{FailSync, Full, HangSync, Slow};
+    let (node, other) = (&dice.pick(&trial.nodes()), &dice.pick(&trial.nodes()));
+    match dice.0.random_range(0..20) {
+        0 | 1 => trial.kill(node),
+        2 => {
+            trial.kill(node);
+            trial.start(node)?;
+        }
+        3 => trial.kill("arbiter"),
+        4 => trial.kill_everything(),
+        5 | 6 => trial.pause(node, dice.pick(&[5, 40, 40, 60, 300])),
+        7 => trial.freeze(dice.pick(&[node, "arbiter"])),
+        8 => trial.partition(node)?,
+        9 => trial.cut(node, other)?,
+        10 => trial.cut_from_arbiter(node)?,
+        11 => trial.lose_bursts(node, dice.pick(&[3, 4, 30]))?,
+        12 => trial.add_noise(node, dice.pick(&[1, 5, 30]))?,
+        13 | 14 => trial.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
+        15 | 16 => trial.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?,
+        _ => {
+            let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
+            ruin_disk(trial, node, dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]))?;
+        }
+    }
+    Ok(())
+}
+
+fn ruin_disk(trial: &mut Trial, node: &str, ruin: Ruin) -> Result<()> {
+    trial.kill(node);
+    let killed = Instant::now();
+    trial.wait("the wait ends", |trial| Ok(trial.is_left_out(node) || killed.elapsed() > EVICTION_WAIT))?;
+    if !trial.is_left_out(node) {
+        trial.note(format_args!("{node} is still needed, so its disk is spared"));
+        return Ok(());
+    }
+    // A node that died halfway through a copy may have no file to damage.
+    let is_whole = trial.inspect(node).is_ok_and(|report| {
+        report.damage.is_empty() && report.checkpoint.is_some_and(|checkpoint| checkpoint.parts > 0)
+    });
+    match ruin {
+        Ruin::RollBack => trial.roll_back(node)?,
+        Ruin::Tear if is_whole => trial.tear_log(node)?,
+        Ruin::Flip(kind) if is_whole => trial.flip_bit(node, kind)?,
+        _ => trial.wipe(node)?,
+    }
+    trial.start(node)
+}

@@ -1,0 +1,150 @@
+//! A node comes back by the cheapest safe way, while slots keep filling.
+
+use anyhow::{Result, ensure};
+use protocol::Counters;
+
+use crate::setup::grid;
+use crate::trial::Trial;
+
+stories! {
+    /// A node that was evicted for a pause keeps its memory, and fetches only the slots that it missed.
+    paused_node_keeps_its_memory(trial: grid(2, 1).long_log()) {
+        trial.wait_for_checkpoint("r1s0")?;
+        let recoveries = trial.count_in_log("r1s0", "recovered from disk");
+        trial.freeze("r1s0");
+        trial.wait_until_left_out("r1s0")?;
+        trial.expect_service()?;
+        trial.thaw("r1s0");
+        trial.wait_until("r1s0", "knows of its eviction", |status| status.counters.evictions > 0)?;
+        expect_no_copy(trial, "r1s0")?;
+        ensure!(trial.count_in_log("r1s0", "recovered from disk") == recoveries, "it read its disk again");
+        trial.prove_alone("r1s0")
+    }
+
+    /// A restarted node loads its own checkpoint and log, and copies nothing.
+    restart_from_own_checkpoint(trial: grid(2, 1).long_log()) {
+        trial.wait_for_checkpoint("r1s0")?;
+        trial.kill("r1s0");
+        trial.expect_service()?;
+        trial.start("r1s0")?;
+        expect_no_copy(trial, "r1s0")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// A node with an empty disk copies its shard and replays what it missed, and serves nothing before that.
+    rejoin_while_slots_keep_filling(trial: grid(2, 1).slow_copy().at_rate(20_000)) {
+        begin_copy(trial, "r1s0")?;
+        trial.expect_service()?;
+        trial.wait("r1s0 serves", |trial| {
+            let status = trial.status("r1s0")?;
+            let is_joining = status.state == protocol::State::Joining;
+            ensure!(!is_joining || status.counters.decided == 0, "r1s0 answered before it had caught up");
+            Ok(!is_joining)
+        })?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// A whole replica is replaced by empty disks.
+    empty_disks(trial: grid(2, 2)) {
+        trial.wait_for_checkpoint("r1s0")?;
+        trial.wipe("r0s0")?;
+        trial.wipe("r0s1")?;
+        trial.heal()?;
+        trial.wait_until_all_serve()?;
+        trial.prove_alone("r0s0")?;
+        trial.prove_alone("r0s1")
+    }
+
+    /// A node was away until the log had wrapped, so its disk is too old and it needs a copy.
+    old_disk(trial: grid(2, 1).set("log_bytes", "1 MiB").at_rate(20_000).set("checkpoint_every", "128 KiB")) {
+        trial.kill("r1s0");
+        let wrapped = trial.status("r0s0")?.counters.logged_bytes + (1 << 20);
+        trial.wait_until("r0s0", "has wrapped its log", |status| status.counters.logged_bytes > wrapped)?;
+        trial.start("r1s0")?;
+        trial.expect_log("r1s0", "a whole copy is needed")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// A node comes back at once, with its disk as it was some epochs ago.
+    rolled_back_disk(trial: grid(2, 1)) {
+        trial.save_disk("r1s0")?;
+        trial.wait_until_all_serve()?;
+        trial.kill("r0s0");
+        trial.expect_service()?;
+        trial.start("r0s0")?;
+        trial.wait_until_all_serve()?;
+        trial.roll_back("r1s0")?;
+        trial.start("r1s0")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// The source dies halfway through a copy, and the joiner goes on from another.
+    source_dies_during_a_copy(trial: grid(3, 1).slow_copy()) {
+        let source = begin_copy(trial, "r2s0")?;
+        trial.kill(&source);
+        trial.prove_alone("r2s0")
+    }
+
+    /// The only source dies halfway through a copy, and half a copy is not taken for a whole one.
+    only_source_dies_during_a_copy(trial: grid(2, 1).slow_copy()) {
+        begin_copy(trial, "r1s0")?;
+        trial.kill("r0s0");
+        trial.expect_no_service("r1s0")?;
+        trial.start("r0s0")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// The joiner dies halfway through its copy.
+    joiner_dies_during_a_copy(trial: grid(2, 1).slow_copy()) {
+        begin_copy(trial, "r1s0")?;
+        trial.kill("r1s0");
+        trial.start("r1s0")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// A node of another shard dies halfway through a copy, so the epoch changes under the joiner.
+    bystander_dies_during_a_copy(trial: grid(2, 2).slow_copy()) {
+        begin_copy(trial, "r1s0")?;
+        trial.kill("r0s1");
+        trial.prove_alone("r1s0")
+    }
+
+    /// After everything has died, nothing is served until every copy is back (Rule 10).
+    cold_start(trial: grid(3, 1)) {
+        trial.wait_for_checkpoint("r0s0")?;
+        trial.kill_everything();
+        for process in ["r2s0", "arbiter", "r0s0"] {
+            trial.start(process)?;
+        }
+        trial.expect_no_service("r0s0")?;
+        trial.start("r1s0")?;
+        trial.prove_alone("r1s0")
+    }
+
+    /// One disk is empty after everything has died, and is not taken for the truth.
+    cold_start_with_an_empty_disk(trial: grid(2, 1)) {
+        trial.kill_everything();
+        trial.wipe("r0s0")?;
+        trial.heal()?;
+        trial.prove_alone("r0s0")
+    }
+}
+
+/// Wipes the node, and starts it. Returns its source once it is halfway through copying.
+fn begin_copy(trial: &mut Trial, node: &str) -> Result<String> {
+    trial.nodes().iter().try_for_each(|source| trial.wait_for_checkpoint(source))?;
+    trial.wipe(node)?;
+    trial.start(node)?;
+    trial.wait_until_copying(node)
+}
+
+/// Waits until the node serves, and demands that the log was enough for that.
+pub(super) fn expect_no_copy(trial: &mut Trial, node: &str) -> Result<()> {
+    trial.wait_until_serving(node)?;
+    let Counters { copied_bytes, fetched_bytes, .. } = trial.status(node)?.counters;
+    ensure!(
+        copied_bytes == 0 && fetched_bytes > 0,
+        "{node} copied {copied_bytes} bytes, and fetched {fetched_bytes}"
+    );
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! The cluster and the load that a story begins with.
+
+use std::fmt;
+
+use config::{Override, Size};
+use local::Layout;
+use wire::{Grid, Settings, Tuning};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub grid: Grid,
+    pub rate: u32,
+    pub accounts: load::Accounts,
+    overrides: Vec<Override>,
+}
+
+/// A small cluster that takes checkpoints often.
+///
+/// Its limits on time are far longer than the defaults. A busy host pauses processes by itself, and an eviction
+/// that the story did not ask for would use up the one failure that the story needs.
+pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
+    let accounts =
+        load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
+    Setup { grid: Grid { replicas, shards }, rate: 4_000, accounts, overrides: Vec::new() }
+        .set("crash_after", 700)
+        .set("hung_after", 10_000)
+        .set("skew_bound_micros", 100_000)
+}
+
+impl Setup {
+    /// Sets one key of the cluster file.
+    pub fn set(mut self, key: &str, value: impl fmt::Display) -> Self {
+        self.overrides.push(Override::new(key, value));
+        self
+    }
+
+    pub fn at_rate(self, rate: u32) -> Self {
+        Self { rate, ..self }
+    }
+
+    /// With the limits on time that a production cluster has.
+    pub fn default_timing(self) -> Self {
+        let Tuning { crash_after, hung_after, skew_bound_micros, .. } = Tuning::default();
+        self.set("crash_after", crash_after)
+            .set("hung_after", hung_after)
+            .set("skew_bound_micros", skew_bound_micros)
+    }
+
+    /// With the strict rule: one frame more than the loss bound marks a node as crashed.
+    pub fn strict_timing(self) -> Self {
+        self.default_timing().set("crash_after", Tuning::default().loss_bound + 1)
+    }
+
+    /// With a log that outlasts any short absence.
+    pub fn long_log(self) -> Self {
+        self.set("log_bytes", "128 MiB")
+    }
+
+    /// With 4 MB of accounts in each shard, which take two seconds to copy.
+    pub fn slow_copy(mut self) -> Self {
+        self.accounts.count = 4_000 * u32::from(self.grid.shards);
+        self.accounts.profile_bytes = 1_000;
+        self.set("part_bytes", "64 KiB").set("copy_bytes_per_s", "2 MiB")
+    }
+
+    pub(crate) fn layout(&self, seed: u64) -> Layout {
+        const COMMAND_BYTES: u64 = wire::Request::HEAD_BYTES as u64;
+        const ID_BYTES: u64 = 48;
+        let rate = u64::from(self.rate) / u64::from(self.grid.shards);
+        let window_seconds = Settings::default().retry_window_millis / 1_000;
+        Layout::small(self.grid)
+            .set("fault_seed", seed >> 1) // The file's integers are signed.
+            .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))
+            .set("log_bytes", Size((16 * rate * COMMAND_BYTES).next_multiple_of(MIB).max(32 * MIB)))
+            .set("checkpoint_every", Size((rate * COMMAND_BYTES / 2).max(16 * KIB)))
+            .with(&self.overrides)
+    }
+}
+
+impl fmt::Display for Setup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.rate)
+    }
+}

@@ -1,0 +1,183 @@
+//! What a story can do to processes, links and clocks.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use layers::{ClockFaults, Faults, NetworkFaults};
+use local::Process;
+use storage::DiskFault;
+use wire::NodeId;
+
+use super::{Life, Trial};
+
+impl Trial {
+    /// Sends SIGKILL.
+    pub fn kill(&mut self, name: &str) {
+        self.kill_together(&[name]);
+    }
+
+    /// Sends SIGKILL to all of them at once.
+    pub fn kill_together(&mut self, names: &[impl AsRef<str>]) {
+        let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
+        self.note_fault(format_args!("kill {}", names.join(", ")));
+        let processes: Vec<_> = names.iter().map(|name| self.process(name)).collect();
+        self.local.kill_together(processes);
+    }
+
+    /// Sends SIGKILL to the arbiter and every node.
+    pub fn kill_everything(&mut self) {
+        self.note_fault("kill everything");
+        self.local.kill_all();
+    }
+
+    /// Starts the process, unless it is running.
+    pub fn start(&mut self, name: &str) -> Result<()> {
+        self.note(format_args!("start {name}"));
+        self.start_process(self.process(name))
+    }
+
+    pub(super) fn start_process(&mut self, process: Process) -> Result<()> {
+        if self.local.pid(process).is_none() {
+            self.lives.insert(process, Life { log_start: self.local.log(process).len(), ..Life::default() });
+            self.local.start(process)?;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGSTOP.
+    pub fn freeze(&mut self, name: &str) {
+        self.note_fault(format_args!("freeze {name}"));
+        self.set_frozen(self.process(name), true);
+    }
+
+    /// Sends SIGCONT.
+    pub fn thaw(&mut self, name: &str) {
+        self.note(format_args!("thaw {name}"));
+        self.set_frozen(self.process(name), false);
+    }
+
+    /// Freezes the process for a while.
+    pub fn pause(&mut self, name: &str, millis: u64) {
+        self.note_fault(format_args!("pause {name} for {millis} ms"));
+        self.set_frozen(self.process(name), true);
+        thread::sleep(Duration::from_millis(millis));
+        self.set_frozen(self.process(name), false);
+    }
+
+    pub(super) fn set_frozen(&mut self, process: Process, is_frozen: bool) {
+        if is_frozen {
+            self.local.pause(process)
+        } else {
+            self.local.unpause(process)
+        }
+        self.life(process).is_frozen = is_frozen;
+    }
+
+    /// Cuts the node off from all other nodes, both ways. It still reaches gateways and the arbiter.
+    pub fn partition(&mut self, name: &str) -> Result<()> {
+        self.note_fault(format_args!("cut {name} off from the other nodes"));
+        let others = self.setup.grid.nodes().without(self.node(name));
+        self.change_faults(self.node(name), |faults| {
+            faults.network.cut_to = others;
+            faults.network.cut_from = others;
+        })
+    }
+
+    /// Cuts one link, one way.
+    pub fn cut(&mut self, from: &str, to: &str) -> Result<()> {
+        self.note_fault(format_args!("cut the link from {from} to {to}"));
+        let to = self.node(to);
+        self.change_faults(self.node(from), |faults| faults.network.cut_to = faults.network.cut_to.with(to))
+    }
+
+    pub fn cut_from_arbiter(&mut self, name: &str) -> Result<()> {
+        self.note_fault(format_args!("cut {name} off from the arbiter"));
+        self.change_faults(self.node(name), |faults| faults.network.cut_arbiter = true)
+    }
+
+    /// Every link from the node loses `length` datagrams in a row, fifty times a second.
+    pub fn lose_bursts(&mut self, name: &str, length: u32) -> Result<()> {
+        self.note_fault(format_args!("{name} loses bursts of {length}"));
+        self.change_faults(self.node(name), |faults| {
+            faults.network.burst_length = length;
+            faults.network.burst_every_millis = 20;
+        })
+    }
+
+    /// The node's datagrams are late, and `percent` of them are lost, as many repeated and as many overtaken.
+    pub fn add_noise(&mut self, name: &str, percent: u32) -> Result<()> {
+        self.note_fault(format_args!("{name} delays datagrams, and loses, repeats and reorders {percent}%"));
+        self.change_faults(self.node(name), |faults| {
+            faults.network = NetworkFaults {
+                delay_micros: 300,
+                jitter_micros: 1_000,
+                loss_percent: percent.into(),
+                duplicate_percent: percent.into(),
+                reorder_percent: percent.into(),
+                ..faults.network
+            };
+        })
+    }
+
+    /// The node's slot clock jumps by `millis`, then drifts a tenth as far again, with some jitter.
+    pub fn skew(&mut self, name: &str, millis: i32) -> Result<()> {
+        self.note_fault(format_args!("skew the clock of {name} by {millis:+} ms"));
+        self.change_faults(self.node(name), |faults| {
+            faults.clock = ClockFaults {
+                skew_micros: i64::from(millis) * 1_000,
+                drift_ppm: millis * 100,
+                drift_limit_micros: Some(millis.unsigned_abs() * 100),
+                jitter_micros: 200,
+            };
+        })
+    }
+
+    pub fn break_disk(&mut self, name: &str, fault: DiskFault) -> Result<()> {
+        self.note_fault(format_args!("give the disk of {name} the fault {fault:?}"));
+        self.set_disk_fault(self.node(name), fault)
+    }
+
+    /// Ends every fault, and starts every process that is down. Nothing else helps the cluster back.
+    pub fn heal(&mut self) -> Result<()> {
+        self.note("heal everything");
+        self.look_for_deaths()?;
+        for process in self.local.processes() {
+            self.set_frozen(process, false);
+            if self.life(process).is_doomed() {
+                self.local.kill(process);
+            }
+            self.start_process(process)?;
+        }
+        for node in self.setup.grid.nodes().iter() {
+            if !self.life(node).faults.is_none() {
+                self.change_faults(node, |faults| *faults = Faults::default())?;
+            }
+            if self.life(node).disk_fault != DiskFault::None {
+                self.set_disk_fault(node, DiskFault::None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn change_faults(&mut self, node: NodeId, change: impl FnOnce(&mut Faults)) -> Result<()> {
+        change(&mut self.life(node).faults);
+        let faults = self.life(node).faults.clone();
+        self.tell(node, |cluster| node::admin::set_faults(cluster, node, faults.clone()).is_ok())
+    }
+
+    fn set_disk_fault(&mut self, node: NodeId, fault: DiskFault) -> Result<()> {
+        // A sync that has failed stays failed, whatever the disk does next.
+        if self.life(node).is_doomed() {
+            return Ok(());
+        }
+        self.life(node).disk_fault = fault;
+        self.tell(node, |cluster| node::admin::set_disk_fault(cluster, node, fault).is_ok())
+    }
+
+    /// Repeats `call` until it works, as the node may be just starting. A dead or frozen node is passed over.
+    fn tell(&mut self, node: NodeId, call: impl Fn(&config::Cluster) -> bool) -> Result<()> {
+        let what = format!("{} takes a change of its faults", self.local.name(node));
+        self.wait(&what, |trial| Ok(!trial.is_awake(node) || call(trial.local.cluster())))
+    }
+}

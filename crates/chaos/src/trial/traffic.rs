@@ -1,0 +1,232 @@
+//! The gateways' side of a trial: the load and its histories, and a gateway of the story's own.
+//!
+//! The story's gateway keeps a few *witness* accounts in every shard, which the load never touches. Rewriting
+//! their profiles proves that each shard decides; reading them first proves that the last rewrite survived.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use check::{HistoryFile, Record, Terms};
+use client::{Client, Decision, Endpoints, Pending, Reply};
+use load::{Generated, Load, Plan, Source};
+use wire::{AccountId, Kind, Request, RequestId};
+
+use super::Trial;
+use super::waits::PATIENCE;
+
+const WITNESSES_PER_SHARD: usize = 2;
+/// How long the story's gateway tries a request before it looks at the processes again.
+const ATTEMPT: Duration = Duration::from_millis(500);
+const MOST_RETRIES: usize = 20_000;
+/// A longer history gets no second opinion.
+const SMALL_HISTORY: u64 = 200_000;
+
+#[derive(Default)]
+pub(super) struct Traffic {
+    load: Option<Load>,
+    histories: Vec<PathBuf>,
+    client: Option<Client>,
+    /// How many times the witnesses' profiles have been written.
+    writings: u64,
+}
+
+impl Trial {
+    /// Waits until every shard decides the story's own requests, and the load's are being decided too.
+    pub fn expect_service(&mut self) -> Result<()> {
+        self.question_witnesses()?;
+        let enough = self.counts().decided + u64::from(self.setup.rate / 10);
+        self.wait("the load is served", |trial| Ok(trial.counts().decided >= enough))?;
+        self.note("requests are served");
+        Ok(())
+    }
+
+    /// Demands that the node's shard decides nothing for a while.
+    pub fn expect_no_service(&mut self, name: &str) -> Result<()> {
+        let shard = self.setup.grid.shard_of(self.node(name));
+        let witness =
+            self.witnesses().into_iter().find(|&account| self.setup.grid.shard_for(account) == shard);
+        let silence = 2 * self.local.cluster().settings.slot() * self.local.cluster().tuning.crash_after;
+        let read = self.client()?.with_timeout(silence).balance(witness.expect("every shard has witnesses"));
+        if let Reply::Decided(decision) = read.wait() {
+            bail!("the shard of {name} must not serve now, but answered {decision:?}");
+        }
+        self.note(format_args!("the shard of {name} serves nothing, as it must"));
+        Ok(())
+    }
+
+    /// Waits until the node serves, kills every other copy of its shard, and demands that it knows everything by
+    /// itself: each balance, each profile, and the first answer to each request, position included.
+    pub fn prove_alone(&mut self, name: &str) -> Result<()> {
+        self.wait_until_serving(name)?;
+        let (grid, node) = (self.setup.grid, self.node(name));
+        let others = grid.copies_of(grid.shard_of(node)).without(node);
+        self.kill_together(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>());
+        self.expect_service()?;
+        self.stop_load()?;
+        let retried = self.retry_earlier_requests()?;
+        self.note(format_args!("{name} alone gave the same balances, profiles and {retried} first answers"));
+        self.start_load()
+    }
+
+    /// What has become of the present load's requests.
+    pub fn counts(&self) -> load::Counts {
+        self.traffic.load.as_ref().expect("a story runs under load").progress().counts
+    }
+
+    pub(super) fn start_load(&mut self) -> Result<()> {
+        let number = self.traffic.histories.len();
+        let history = self.folder.join(format!("{number}.history"));
+        let plan = Plan {
+            history: Some(history.clone()),
+            verify_profiles: self.setup.accounts.count,
+            wait: PATIENCE,
+            settle: PATIENCE,
+            ..Plan::new(self.setup.accounts, (self.setup.rate / 4_000).max(2 * self.setup.grid.size() as u32))
+        };
+        let until_stopped = Duration::from_secs(3_600);
+        let generated =
+            Generated::new(self.setup.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
+        let load = Load::start(self.local.cluster(), plan, Source::Generated(generated))?;
+        if !load.wait_until_started() {
+            self.look_for_deaths()?;
+            return load.wait().map(drop).context("the load did not start");
+        }
+        self.traffic.load = Some(load);
+        self.traffic.histories.push(history);
+        Ok(())
+    }
+
+    /// Ends the load, which then settles its unknowns and reads every balance and profile.
+    pub(super) fn stop_load(&mut self) -> Result<()> {
+        let Some(load) = self.traffic.load.take() else { return Ok(()) };
+        load.stop();
+        let report = load.wait()?;
+        let start = self.origin.until_unix(report.summary.started_ns);
+        let ticks = (0..).map(|tick| start + load::TICK * tick).zip(report.summary.ticks);
+        self.timeline.ticks.extend(ticks);
+        self.look_for_deaths()?;
+        ensure!(report.failures.is_empty(), "the load failed: {}", report.failures.join("; "));
+        Ok(())
+    }
+
+    /// After a failure the cluster is gone, and the load would spend minutes trying to settle. It is left to
+    /// give up by itself.
+    pub(super) fn abandon_load(&mut self) {
+        if let Some(load) = self.traffic.load.take() {
+            load.stop();
+        }
+    }
+
+    pub(super) fn check_histories(&mut self) -> Result<()> {
+        let files = self.history_files()?;
+        let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
+        let load::Accounts { count, opening_balance, limit, .. } = self.setup.accounts;
+        let terms =
+            Terms { retry_window: self.retry_window(), ..Terms::new(count.into(), opening_balance, limit) };
+
+        let report = self.check.insert(check::check_all(&histories, &terms)?);
+        ensure!(report.is_clean(), "{report}");
+        if report.records <= SMALL_HISTORY {
+            let opinion = self.second_opinion.insert(check::second_opinion(&histories, &terms));
+            ensure!(opinion.is_clean(), "{opinion}");
+        }
+        Ok(())
+    }
+
+    fn history_files(&self) -> Result<Vec<HistoryFile>> {
+        Ok(self.traffic.histories.iter().map(|path| HistoryFile::open(path)).collect::<Result<_, _>>()?)
+    }
+
+    fn retry_window(&self) -> Duration {
+        Duration::from_millis(self.local.cluster().settings.retry_window_millis)
+    }
+
+    /// Sends an even sample of the decided payments and reversals again. Returns how many.
+    fn retry_earlier_requests(&mut self) -> Result<usize> {
+        let files = self.history_files()?;
+        let records = files.iter().flat_map(HistoryFile::records);
+        let decided =
+            records.filter(|it| it.class() == check::Class::Decided && it.kind != check::Kind::READ);
+        let sample: Vec<_> = decided.clone().step_by(decided.count() / MOST_RETRIES + 1).collect();
+        ensure!(!sample.is_empty(), "the load had no request decided");
+
+        let answers = self.decide_all("the retries are answered", &sample, |client, first| {
+            let (kind, id, account) = (Kind(first.kind.0), RequestId(first.id()), AccountId(first.account));
+            client.send(Request { kind, id, account, amount: first.amount, payload: &[] })
+        })?;
+        for (first, again) in sample.iter().zip(answers) {
+            let Record { outcome, slot, place, balance, .. } = **first;
+            let got = (again.outcome.0, again.position.slot.0, again.position.place, again.balance);
+            ensure!(got == (outcome.0, slot, place, balance), "the retry of {first} got {again:?}");
+        }
+        Ok(sample.len())
+    }
+
+    fn witnesses(&self) -> Vec<AccountId> {
+        const FIRST: u64 = 0x7717_0000_0000_0000;
+        let grid = self.setup.grid;
+        let in_shard =
+            |shard| (FIRST..).map(AccountId).filter(move |&account| grid.shard_for(account) == shard);
+        grid.shard_ids().flat_map(|shard| in_shard(shard).take(WITNESSES_PER_SHARD)).collect()
+    }
+
+    fn question_witnesses(&mut self) -> Result<()> {
+        const WHAT: &str = "every shard decides";
+        let (writings, bytes) = (self.traffic.writings, self.setup.accounts.profile_bytes.into());
+        let profile =
+            |account: AccountId, writing: u64| load::profile(AccountId(account.0 ^ writing << 32), bytes);
+        let witnesses = self.witnesses();
+        if writings > 0 {
+            let reads = self.decide_all(WHAT, &witnesses, |client, &account| client.read_profile(account))?;
+            for (&account, read) in witnesses.iter().zip(reads) {
+                ensure!(read.profile == profile(account, writings), "a written profile was lost: {read:?}");
+            }
+        }
+        // Dated ahead, so that it outlasts the wait even under a short retry window.
+        let id = RequestId::new(
+            self.client()?.new_id().millis() + PATIENCE.as_millis() as u64 / 2,
+            writings.into(),
+        );
+        let writes = self.decide_all(WHAT, &witnesses, |client, &account| match writings {
+            0 => client.open(account, id, 0, 0, &profile(account, 1)),
+            _ => client.write_profile(account, id, &profile(account, writings + 1)),
+        })?;
+        ensure!(writes.iter().all(Decision::is_ok), "a profile could not be written: {writes:?}");
+        self.traffic.writings += 1;
+        Ok(())
+    }
+
+    /// Sends a request for each item, again and again until it is decided.
+    fn decide_all<T>(
+        &mut self,
+        what: &str,
+        items: &[T],
+        send: impl Fn(&Client, &T) -> Pending,
+    ) -> Result<Vec<Decision>> {
+        let client = self.client()?;
+        let mut decisions = vec![None; items.len()];
+        self.wait(what, |_| {
+            let open = items.iter().zip(&mut decisions).filter(|(_, decision)| decision.is_none());
+            let sent: Vec<_> = open.map(|(item, decision)| (send(&client, item), decision)).collect();
+            for (pending, decision) in sent {
+                if let Reply::Decided(decided) = pending.wait() {
+                    *decision = Some(decided);
+                }
+            }
+            Ok(decisions.iter().all(Option::is_some))
+        })?;
+        Ok(decisions.into_iter().flatten().collect())
+    }
+
+    fn client(&mut self) -> Result<Client> {
+        if let Some(client) = &self.traffic.client {
+            return Ok(client.clone());
+        }
+        let cluster = self.local.cluster();
+        let endpoints =
+            Endpoints::resolve(cluster.id, cluster.grid, cluster.nodes.iter().map(|node| &node.gateways))?;
+        let client = Client::connect(endpoints, client::Options::default())?.with_timeout(ATTEMPT);
+        Ok(self.traffic.client.insert(client).clone())
+    }
+}

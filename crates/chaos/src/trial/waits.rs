@@ -1,0 +1,202 @@
+//! What a story can wait for, and demand.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use protocol::{Stage, State, Status};
+use wire::{Epoch, NodeId, NodeSet};
+
+use super::Trial;
+
+/// Far longer than anything takes, even on a small and busy machine.
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// What must stay the same while faults are within their bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Calm {
+    pub epoch: Epoch,
+    pub seals: u64,
+    refused: u64,
+    unknown: u64,
+}
+
+impl Trial {
+    /// Waits until `is_so`. It fails at once if a process dies that had no reason to.
+    pub fn wait(&mut self, what: &str, mut is_so: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            self.look_for_deaths()?;
+            if is_so(self)? {
+                return Ok(());
+            }
+            ensure!(started.elapsed() < PATIENCE, "waited in vain until {what}{}", self.describe_nodes());
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Waits until the node's own account of itself satisfies `is_so`.
+    pub fn wait_until(&mut self, name: &str, what: &str, is_so: impl Fn(&Status) -> bool) -> Result<()> {
+        let (node, what) = (self.node(name), format!("{name} {what}"));
+        self.wait(&what, |trial| Ok(trial.ask(node).is_some_and(|status| is_so(&status))))?;
+        self.note(what);
+        Ok(())
+    }
+
+    /// Lets the load run.
+    pub fn let_run(&mut self, millis: u64) -> Result<()> {
+        thread::sleep(Duration::from_millis(millis));
+        self.look_for_deaths()
+    }
+
+    pub fn wait_until_serving(&mut self, name: &str) -> Result<()> {
+        self.wait_until(name, "serves", |status| status.state == State::Serving)
+    }
+
+    pub fn wait_until_all_serve(&mut self) -> Result<()> {
+        self.wait("every node serves", |trial| Ok(trial.statuses_if_all_serve().is_some()))?;
+        self.note("every node serves");
+        Ok(())
+    }
+
+    /// Waits until the arbiter's record no longer names the node.
+    pub fn wait_until_left_out(&mut self, name: &str) -> Result<()> {
+        let what = format!("{name} is left out");
+        self.wait(&what, |trial| Ok(trial.is_left_out(name)))?;
+        self.note(what);
+        Ok(())
+    }
+
+    /// Waits until the node has copied some of a checkpoint and has more to copy. Returns its source.
+    pub fn wait_until_copying(&mut self, name: &str) -> Result<String> {
+        let (node, mut source) = (self.node(name), None);
+        self.wait(&format!("{name} is copying"), |trial| {
+            let progress = trial.ask(node).and_then(|status| status.progress);
+            let midway =
+                progress.filter(|it| it.stage == Stage::Copying && it.bytes_done > 0 && it.bytes_left > 0);
+            source = midway.and_then(|progress| progress.source);
+            Ok(source.is_some())
+        })?;
+        let source = self.local.name(source.expect("waited for above")).to_owned();
+        self.note(format_args!("{name} is copying from {source}"));
+        Ok(source)
+    }
+
+    /// Waits until the node has published a checkpoint that it began after this call.
+    pub fn wait_for_checkpoint(&mut self, name: &str) -> Result<()> {
+        let now = self.status(name)?.applied.slot;
+        self.wait_until(name, "has a new checkpoint", |status| {
+            status.checkpoint.is_some_and(|it| it.slot > now)
+        })
+    }
+
+    /// Waits until the process has logged `text` in its present life.
+    pub fn expect_log(&mut self, name: &str, text: &str) -> Result<()> {
+        let process = self.process(name);
+        self.wait(&format!("{name} logs {text:?}"), |trial| Ok(trial.recent_log(process).contains(text)))
+    }
+
+    /// Waits until the process has stopped by itself, with a failure and a message that has `text`.
+    pub fn expect_exit(&mut self, name: &str, text: &str) -> Result<()> {
+        let process = self.process(name);
+        self.wait(&format!("{name} stops"), |trial| Ok(trial.life(process).exit.is_some()))?;
+        self.note(format_args!("{name} has stopped"));
+        let (exit, log) = (self.life(process).exit.expect("waited for above"), self.recent_log(process));
+        ensure!(exit.code().is_some_and(|code| code != 0), "{name} ended with {exit}");
+        ensure!(log.contains(text), "{name} stopped without saying {text:?}");
+        Ok(())
+    }
+
+    pub fn calm(&mut self) -> Result<Calm> {
+        let statuses = self.nodes().iter().map(|name| self.status(name)).collect::<Result<Vec<_>>>()?;
+        let load::Counts { refused, unknown, .. } = self.counts();
+        let epoch = statuses.iter().map(|status| status.epoch).max().expect("a grid has a node");
+        Ok(Calm { epoch, seals: statuses.iter().map(|status| status.counters.seals).sum(), refused, unknown })
+    }
+
+    /// Demands service, and that since `before` no epoch was sealed and no request was refused or left unknown.
+    pub fn expect_undisturbed(&mut self, before: Calm) -> Result<()> {
+        self.expect_service()?;
+        let now = self.calm()?;
+        ensure!(now == before, "the cluster was disturbed: {before:?} became {now:?}");
+        Ok(())
+    }
+
+    pub fn status(&mut self, name: &str) -> Result<Status> {
+        let (node, mut status) = (self.node(name), None);
+        self.wait(&format!("{name} tells its status"), |trial| {
+            status = trial.ask(node);
+            Ok(status.is_some())
+        })?;
+        Ok(status.expect("waited for above"))
+    }
+
+    /// The members in the arbiter's record, if it can be read.
+    pub fn members(&self) -> Option<NodeSet> {
+        Some(arbiter::connect(self.local.cluster()).report().ok()?.record?.member_set())
+    }
+
+    pub fn is_left_out(&self, name: &str) -> bool {
+        self.members().is_some_and(|members| !members.contains(self.node(name)))
+    }
+
+    /// With no load, the copies of each shard must come to rest at one slot, with one digest.
+    pub(super) fn wait_until_copies_agree(&mut self) -> Result<()> {
+        let grid = self.setup.grid;
+        self.wait("the copies of each shard have applied the same slots", |trial| {
+            let Some(statuses) = trial.statuses_if_all_serve() else { return Ok(false) };
+            let mut digests = BTreeMap::new();
+            for (node, Status { applied, .. }) in grid.nodes().iter().zip(statuses) {
+                let digest = *digests.entry((grid.shard_of(node), applied.slot)).or_insert(applied.digest);
+                ensure!(digest == applied.digest, "copies differ at slot {}", applied.slot);
+            }
+            Ok(digests.len() == usize::from(grid.shards))
+        })
+    }
+
+    pub(super) fn look_for_deaths(&mut self) -> Result<()> {
+        for (process, exit) in self.local.reap() {
+            self.life(process).exit = Some(exit);
+            if !self.life(process).is_doomed() {
+                let log = self.recent_log(process);
+                let lines: Vec<_> = log.lines().collect();
+                let last_words = lines[lines.len().saturating_sub(6)..].join("\n");
+                bail!("{} ended by itself ({exit}):\n{last_words}", self.local.name(process));
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(&self, node: NodeId) -> Option<Status> {
+        let report = self.is_awake(node).then(|| node::admin::status(self.local.cluster(), node).ok())??;
+        Some(report.status)
+    }
+
+    fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {
+        let all = self.setup.grid.nodes();
+        let serves = |status: &Status| status.state == State::Serving && status.members == all;
+        let statuses: Vec<_> = all.iter().map(|node| self.ask(node).filter(serves)).collect::<Option<_>>()?;
+        statuses.iter().all(|status| status.epoch == statuses[0].epoch).then_some(statuses)
+    }
+
+    fn describe_nodes(&self) -> String {
+        let mut text = String::new();
+        for node in self.setup.grid.nodes().iter() {
+            let account = self.ask(node).map_or("does not answer".into(), |status| {
+                let Status { state, epoch, members, hears, applied, held, unfit, stuck, progress, .. } = status;
+                format!(
+                    "is {} in epoch {epoch} of {members:?}, hears {hears:?}, applied {}, holds {}; unfit: {unfit:?}; \
+                     stuck: {stuck:?}; progress: {progress:?}",
+                    state.name(),
+                    applied.slot,
+                    held.slot
+                )
+            });
+            write!(text, "\n  {} {account}", self.local.name(node)).expect("a string takes any text");
+        }
+        text
+    }
+}
