@@ -14,11 +14,21 @@ use clap::Parser;
 enum Task {
     /// Runs every test, doc tests included.
     Test(test::Args),
+    /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
+    #[command(disable_help_flag = true)]
+    Sim {
+        /// Passed on to it.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<String>,
+    },
 }
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Test(args) => test::run(&args),
+        Task::Sim { args } => {
+            finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
+        }
     }
 }
 

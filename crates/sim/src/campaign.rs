@@ -1,0 +1,90 @@
+//! Many seeds, on many threads.
+
+use std::fmt;
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use crate::{Failure, Profile, Report, Run, Tally, Trace};
+
+/// A range of seeds to run.
+#[derive(Clone, Debug)]
+pub struct Campaign {
+    /// The seeds.
+    pub seeds: Range<u64>,
+    /// Overrides the profile that each would draw.
+    pub profile: Option<Profile>,
+    /// How many run at once.
+    pub threads: NonZero<usize>,
+    /// No further seed is started once this many have failed.
+    pub most_failures: usize,
+}
+
+/// How a campaign went.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// How many seeds ran.
+    pub runs: u64,
+    /// Those that failed.
+    pub failures: Vec<(Run, Failure)>,
+    /// What they reached.
+    pub tally: Tally,
+    cut_short: u64,
+    simulated: Duration,
+    decided: u64,
+}
+
+impl Campaign {
+    /// Runs the seeds, and shows `watch` the summary after each.
+    pub fn run(&self, watch: impl Fn(&Summary) + Sync) -> Summary {
+        let shared = Mutex::new((self.seeds.clone(), Summary::default()));
+        let next_seed = || {
+            let (seeds, summary) = &mut *shared.lock().unwrap();
+            seeds.next().filter(|_| summary.failures.len() < self.most_failures)
+        };
+        let work = || {
+            for run in std::iter::from_fn(next_seed).map(|seed| Run { seed, profile: self.profile }) {
+                let report = run.run(Trace::Off);
+                let (_, summary) = &mut *shared.lock().unwrap();
+                summary.add(run, report);
+                watch(summary);
+            }
+        };
+        // The history checker spreads its work over the pool that it is called in. Each thread has a pool to
+        // itself, as the others are busy enough.
+        let alone =
+            || rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+        std::thread::scope(|scope| {
+            for _ in 0..self.threads.get() {
+                scope.spawn(|| alone().install(work));
+            }
+        });
+        let (_, mut summary) = shared.into_inner().unwrap();
+        summary.failures.sort_by_key(|(run, _)| run.seed);
+        summary
+    }
+}
+
+impl Summary {
+    fn add(&mut self, run: Run, report: Report) {
+        self.runs += 1;
+        self.failures.extend(report.failure.map(|failure| (run, failure)));
+        self.tally.merge(&report.tally);
+        self.cut_short += u64::from(report.was_cut_short);
+        self.simulated += report.simulated;
+        self.decided += report.decided;
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.tally)?;
+        for (run, failure) in &self.failures {
+            writeln!(f, "FAILED {failure}\n  replay: {run}\n")?;
+        }
+        let Self { runs, cut_short, simulated, decided, .. } = self;
+        write!(f, "{runs} seeds, {} simulated seconds, {decided} decided requests. ", simulated.as_secs())?;
+        write!(f, "{cut_short} ended early with no good disk left. {} failed.", self.failures.len())
+    }
+}

@@ -1,0 +1,82 @@
+//! True time, which only the simulator knows, and each machine's idea of it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use wire::{Moment, UnixTime};
+
+use crate::dice::Dice;
+
+/// The true Unix time at which every run begins.
+const DAWN: UnixTime = UnixTime(1_800_000_000_000_000_000);
+
+const MILLION: i128 = 1_000_000;
+
+/// The true Unix time, `now` into a run.
+pub fn true_time(now: Duration) -> UnixTime {
+    DAWN + now
+}
+
+/// How many nanoseconds `reading` is ahead of the true time.
+pub fn lead(reading: UnixTime, now: Duration) -> i64 {
+    reading.0 as i64 - true_time(now).0 as i64
+}
+
+/// One machine's clocks. Both run off the same imperfect crystal.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    origin: Moment,
+    drift_ppm: i64,
+    /// How many nanoseconds ahead the wall clock was set.
+    wall_offset: i64,
+    /// And by how many it has been stepped since.
+    pub wall_step: i64,
+}
+
+impl Clock {
+    /// A clock in good order, whose wall time is up to some tens of milliseconds off.
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self {
+            origin: Moment(dice.spread(1..=1 << 50) - 1),
+            drift_ppm: dice.random_range(-100..=100),
+            wall_offset: dice.signed(1_000..=40_000_000),
+            wall_step: 0,
+        }
+    }
+
+    pub fn monotonic(&self, now: Duration) -> Moment {
+        let nanos = now.as_nanos() as i64;
+        Moment(self.origin.0 + (nanos + nanos * self.drift_ppm / MILLION as i64) as u64)
+    }
+
+    pub fn wall(&self, now: Duration) -> UnixTime {
+        UnixTime(
+            (DAWN + (self.monotonic(now) - self.origin))
+                .0
+                .saturating_add_signed(self.wall_offset + self.wall_step),
+        )
+    }
+
+    /// A true time by which the monotonic clock has just reached `moment`.
+    pub fn when(&self, moment: Moment) -> Duration {
+        let nanos =
+            (moment - self.origin).as_nanos() as i128 * MILLION / (MILLION + i128::from(self.drift_ppm));
+        Duration::from_nanos(nanos.min(i64::MAX.into()) as u64 + 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sleeper_never_wakes_before_its_deadline() {
+        let mut dice = Dice::new(1);
+        for _ in 0..10_000 {
+            let clock = Clock::draw(&mut dice);
+            let deadline = clock.origin + Duration::from_nanos(dice.spread(1..=1 << 40));
+            let woken = clock.monotonic(clock.when(deadline));
+            assert!(woken >= deadline && woken - deadline < Duration::from_nanos(5));
+        }
+    }
+}

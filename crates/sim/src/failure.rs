@@ -1,0 +1,77 @@
+//! How a run goes wrong.
+
+use std::fmt;
+
+/// What a run is held to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// The answers keep every promise, as gateways saw them and as nodes gave them.
+    History,
+    /// Copies apply one log, which no cut shortens, and reach one state.
+    Copies,
+    /// Ledger time never runs backward, and never jumps on one clock's word.
+    LedgerTime,
+    /// Every request is answered exactly once.
+    AnsweredOnce,
+    /// Only an incarnation that the record names decides anything.
+    Membership,
+    /// An alarm is raised, or a process stops, exactly when there is cause.
+    Alarms,
+    /// Every message can be read by its receiver.
+    Messages,
+    /// A data folder holds the log and a few checkpoints.
+    DiskUse,
+    /// Faults within the bounds cause no refusal and no change of epoch.
+    Calm,
+    /// The cluster serves whenever it can.
+    Progress,
+    /// No assertion fails.
+    Panic,
+}
+
+/// The first check that a run failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// Which.
+    pub check: Check,
+    /// The evidence.
+    pub what: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.check, self.what)
+    }
+}
+
+/// Why a run ends before its story does.
+#[derive(Debug)]
+pub enum Halt {
+    Failed(Failure),
+    /// A race left a shard with no good disk in its last epoch, so nothing more is promised.
+    BeyondAssumption,
+}
+
+/// The result of anything that moves the world on, or judges it.
+pub type Step<T = ()> = Result<T, Halt>;
+
+/// Fails a check.
+macro_rules! fail {
+    ($check:ident, $($what:tt)+) => {
+        return Err($crate::failure::Halt::Failed($crate::Failure {
+            check: $crate::Check::$check,
+            what: format!($($what)+),
+        }))
+    };
+}
+
+/// Fails a check unless the condition holds.
+macro_rules! demand {
+    ($holds:expr, $($failure:tt)+) => {
+        if !$holds {
+            $crate::failure::fail!($($failure)+);
+        }
+    };
+}
+
+pub(crate) use {demand, fail};

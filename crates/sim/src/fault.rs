@@ -1,0 +1,88 @@
+//! Everything that can be done to a cluster.
+
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+
+/// A kind of fault. Its victim, its size and its length are drawn when it strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Fault {
+    /// The process dies. Its unsynced writes stay in the page cache.
+    Kill,
+    /// The machine goes silent, and loses some of its unsynced writes.
+    PowerCut,
+    /// The power goes for all copies of a shard, a whole replica, or everything.
+    Blackout,
+    /// The process stands still.
+    Pause,
+
+    /// The process runs on, but its traffic is held.
+    HeldTraffic,
+    Loss,
+    /// Runs of K, K+1 or more losses on each link.
+    Bursts,
+    Delay,
+    Duplication,
+    Reordering,
+    /// Some datagrams arrive again much later, perhaps in another epoch or incarnation.
+    Stragglers,
+    /// The node neither hears nor reaches any other.
+    Isolation,
+    /// It hears nobody, or reaches nobody.
+    OneWay,
+    /// Some of its links are cut, in one direction or both.
+    PartialCut,
+    /// Its replica is cut from the others.
+    Split,
+    /// Its links go up and down.
+    Flapping,
+    /// It cannot reach the arbiter.
+    CutFromArbiter,
+
+    /// The slot clock jumps, and later jumps back.
+    Skew,
+    Drift,
+    Jitter,
+    /// One machine's wall clock is stepped, by up to hours.
+    WallStep,
+
+    SlowDisk,
+    HungDisk,
+    /// The machine stops between two of a job's writes.
+    CrashInJob,
+    FailedSync,
+    FullDisk,
+    Wipe,
+    /// The disk goes back to an earlier state.
+    Rollback,
+    /// One bit flips.
+    Rot,
+    LostFile,
+
+    ArbiterDown,
+    ArbiterSlow,
+    /// Requests and replies go missing.
+    ArbiterLossy,
+    /// Swaps are applied after their senders have given up.
+    ArbiterLate,
+
+    /// A gateway's connections stall, and some are reset.
+    GatewayStall,
+    /// Many requests arrive at once.
+    Surge,
+}
+
+impl Fault {
+    /// Whether it destroys data that was synced.
+    pub fn destroys_data(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback | Self::Rot | Self::LostFile)
+    }
+
+    /// How often it strikes, compared with the other faults of a run.
+    pub fn weight(self) -> u32 {
+        match self {
+            Self::Kill | Self::PowerCut | Self::Pause => 4,
+            Self::Isolation | Self::OneWay | Self::PartialCut | Self::CrashInJob | Self::Blackout => 2,
+            _ => 1,
+        }
+    }
+}

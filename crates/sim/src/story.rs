@@ -1,0 +1,249 @@
+//! What happens in a run of each profile, from the first start to the last comparison.
+//!
+//! A service that always refuses is perfectly safe. So every story but those that must end in refusal ends by
+//! demanding that the cluster recovers.
+
+use std::time::Duration;
+
+use layers::ClockFaults;
+use rand::Rng;
+use wire::{NodeId, NodeSet, Outcome};
+
+use crate::failure::{Step, demand};
+use crate::fault::Fault;
+use crate::judge::Expect;
+use crate::probe::Probe;
+use crate::scenario::Profile;
+use crate::world::{Death, Purpose, World};
+
+/// How long a cluster may take to do what it can do. A node that kept failing waits out its back-off first.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Runs the scenario's story. The histories are left for the caller to check.
+pub fn tell(world: &mut World) -> Step {
+    match world.scenario.profile {
+        Profile::Storm | Profile::Large => storm(world)?,
+        Profile::Calm => calm(world)?,
+        Profile::Failover => failover(world)?,
+        Profile::AcceptLoss => accept_loss(world)?,
+        Profile::Disaster => return disaster(world),
+        Profile::Divergence => return divergence(world),
+    }
+    recover(world)
+}
+
+fn storm(world: &mut World) -> Step {
+    world.heal()?;
+    if !world.dice.one_in(4) {
+        demand_all_serve(world)?;
+    }
+    world.set_traffic(true);
+    world.begin_storm();
+    world.run_for(world.scenario.weather.length)
+}
+
+/// Starts the cluster, and lets it serve for a while with nothing wrong.
+fn warm_up(world: &mut World) -> Step {
+    world.heal()?;
+    demand_all_serve(world)?;
+    world.set_traffic(true);
+    pass_some_time(world)
+}
+
+fn pass_some_time(world: &mut World) -> Step {
+    let span = world.dice.span(world.scenario.slots(20), world.scenario.slots(300));
+    world.run_for(span)
+}
+
+/// Bursts of K losses on every link throughout. Whatever `crash_after` leaves beyond them goes to skew, and
+/// then to pauses.
+fn calm(world: &mut World) -> Step {
+    warm_up(world)?;
+    demand_all_serve(world)?;
+    world.judge.expect = Expect::Calm;
+    let (tuning, slot) = (world.scenario.tuning, world.scenario.slots(1));
+    let spare = slot * (tuning.crash_after - tuning.loss_bound - 1);
+    let skew = Duration::from_micros(tuning.skew_bound_micros.into());
+    let longest_pause = spare.saturating_sub(skew + slot);
+    for node in world.grid().nodes().iter() {
+        // Half the bound either way, of which the steering's own error takes a share.
+        let most = skew.min(spare).as_micros() as i64 / 4;
+        let skew_micros = world.dice.random_range(-most..=most);
+        let every = world.dice.spread(1..=60) as u32;
+        let duplicates = world.dice.pick(&[0.0, 10.0]);
+        world.change_layers(node, |faults| {
+            faults.clock =
+                ClockFaults { skew_micros, jitter_micros: most as u32 / 4, ..ClockFaults::default() };
+            (faults.network.burst_length, faults.network.burst_every_millis) = (tuning.loss_bound, every);
+            faults.network.duplicate_percent = duplicates;
+        });
+    }
+    let end = world.now() + world.scenario.weather.length;
+    while world.now() < end {
+        let (node, pause) = (world.any_node(), world.dice.about(longest_pause));
+        world.pause(node, pause);
+        world.run_for(pause + world.scenario.slots(tuning.crash_after))?;
+        pass_some_time(world)?;
+    }
+    world.judge.expect = Expect::Trouble;
+    Ok(())
+}
+
+/// The promise of f failures: nothing is healed until the survivors have shown that they serve.
+fn failover(world: &mut World) -> Step {
+    warm_up(world)?;
+    let grid = world.grid();
+    for _ in 0..grid.replicas - world.scenario.settings.min_copies {
+        let first = world.any_node();
+        let victims = if world.dice.one_in(3) { world.replica_of(first) } else { NodeSet::only(first) };
+        let fault = world.dice.pick(&[
+            Fault::Kill,
+            Fault::PowerCut,
+            Fault::Pause,
+            Fault::Isolation,
+            Fault::OneWay,
+            Fault::Flapping,
+            Fault::HungDisk,
+        ]);
+        victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
+        if world.dice.one_in(2) {
+            pass_some_time(world)?;
+        }
+    }
+    for _ in 0..2 {
+        demand_every_shard_decides(world)?;
+        pass_some_time(world)?;
+    }
+    Ok(())
+}
+
+/// Evicts `node`, and lets the others answer requests that it never sees.
+fn leave_behind(world: &mut World, node: NodeId) -> Step {
+    world.stop(node, Death::PowerCut);
+    world.demand("it is evicted", PATIENCE, |world| !world.record().member_set().contains(node))?;
+    pass_some_time(world)
+}
+
+/// Whatever the cluster answers afterward must still be right, so it had better not answer.
+fn disaster(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, node) = (world.grid(), world.any_node());
+    let copies = grid.copies_of(grid.shard_of(node));
+    copies.iter().for_each(|copy| world.photograph_disk(copy));
+    pass_some_time(world)?;
+    if copies.len() > 1 && world.dice.one_in(2) {
+        leave_behind(world, node)?;
+    }
+    let last = world.member_copies(node);
+    let darkened = if world.dice.one_in(2) { grid.nodes() } else { last };
+    darkened.iter().for_each(|node| world.stop(node, Death::PowerCut));
+    // A swap may be on its way.
+    world.run_for(world.scenario.slots(4))?;
+    world.member_copies(node).iter().for_each(|copy| {
+        world.stop(copy, Death::PowerCut);
+        world.ruin_disk(copy);
+    });
+    world.heal()?;
+    world.run_for(world.scenario.slots(600))
+}
+
+/// Every answer is on every copy of the last epoch. So if one of those is left, nothing at all may be lost.
+fn accept_loss(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, kept) = (world.grid(), world.any_node());
+    let shard = grid.shard_of(kept);
+    let is_stale = world.dice.one_in(2);
+    if is_stale {
+        leave_behind(world, kept)?;
+    }
+    let gone = match is_stale || world.scenario.settings.min_copies == 1 {
+        true => grid.copies_of(shard).without(kept),
+        false => world.dice.node(grid.copies_of(shard).without(kept)).into_iter().collect(),
+    };
+    grid.copies_of(shard).iter().for_each(|copy| world.stop(copy, Death::PowerCut));
+    (grid.copies_of(shard) - gone).iter().try_for_each(|copy| world.start(copy))?;
+    world.demand("it is stuck", PATIENCE, |world| world.is_stuck(kept))?;
+    pass_some_time(world)?;
+
+    let epoch = world.record().epoch;
+    if !world.record().member_set().contains(kept) {
+        world.judge.check_histories()?;
+        world.judge.expect = Expect::LostAnswers;
+    }
+    world.accept_loss(epoch, shard);
+    world.demand("the epoch changes", PATIENCE, |world| world.record().epoch > epoch)?;
+    pass_some_time(world)
+}
+
+/// The broken copy says `ledger_full` where the others open an account. No gateway may ever be told so.
+fn divergence(world: &mut World) -> Step {
+    world.judge.expect = Expect::Divergence;
+    let node = world.any_node();
+    world.break_ledger(node);
+    warm_up(world)?;
+    let shard = world.grid().shard_of(node);
+    for _ in 0..2 {
+        let open = world.workload.open_in(shard, world.gateways_time());
+        world.submit(Duration::ZERO, open, Purpose::Traffic);
+    }
+    world.run_for(world.scenario.slots(400))?;
+    let answers = world.judge.at_nodes.attempts();
+    let wrong = answers.iter().find(|attempt| attempt.outcome == Outcome::LEDGER_FULL);
+    demand!(wrong.is_none(), History, "the broken copy's answer got out: {wrong:?}");
+    demand!(world.tally.has_reached(Probe::Diverged), Alarms, "two copies disagree, and nobody says so");
+    Ok(())
+}
+
+/// Heals everything, and demands a cluster that is as good as new.
+fn recover(world: &mut World) -> Step {
+    world.heal()?;
+    demand_all_serve(world)?;
+    world.set_traffic(false);
+    world.demand("every request has its answer", PATIENCE, |world| world.unfinished_errands() == 0)?;
+    demand_every_shard_decides(world)?;
+    for read in world.workload.audit() {
+        world.submit(Duration::ZERO, read, Purpose::Settlement);
+    }
+    world.demand("every account is read", PATIENCE, |world| world.unfinished_errands() == 0)?;
+    demand_every_lane_decides(world)?;
+    world.demand("all copies have applied the same", PATIENCE, |world| {
+        world.serving() == world.grid().nodes() && !world.owes_answers() && agree(world, |it| it.applied())
+    })?;
+    demand!(agree(world, ledger::Ledger::state_digest), Copies, "copies with the same log differ in state");
+    Ok(())
+}
+
+fn demand_all_serve(world: &mut World) -> Step {
+    world.demand("all nodes serve", PATIENCE, |world| world.serving() == world.grid().nodes())
+}
+
+fn demand_every_shard_decides(world: &mut World) -> Step {
+    for shard in world.grid().shard_ids() {
+        let proof = world.workload.proof(shard, world.gateways_time());
+        world.submit(Duration::ZERO, proof, Purpose::Proof);
+    }
+    world.demand("every shard decides a new request", PATIENCE, |world| world.unfinished(Purpose::Proof) == 0)
+}
+
+/// Gateways keep to the nodes that they like, so each node is also asked directly.
+fn demand_every_lane_decides(world: &mut World) -> Step {
+    let (mut unproven, mut seen) = (world.grid().nodes(), world.judge.at_nodes.attempts().len());
+    world.demand("every node decides a request", PATIENCE, |world| {
+        if !world.owes_answers() {
+            let attempts = world.judge.at_nodes.attempts();
+            let decided = attempts[seen..].iter().filter(|attempt| attempt.is_decided());
+            (unproven, seen) = (unproven - decided.filter_map(|it| it.node).collect(), attempts.len());
+            unproven.iter().for_each(|node| world.examine(node));
+        }
+        unproven.is_empty()
+    })
+}
+
+/// Whether all copies of each shard have a ledger, and show the same of it.
+fn agree<T: PartialEq>(world: &World, show: impl Fn(&ledger::Ledger) -> T) -> bool {
+    world.grid().shard_ids().all(|shard| {
+        let copies = world.grid().copies_of(shard).iter();
+        let shown: Vec<_> = copies.map(|copy| world.node(copy)?.ledger().map(&show)).collect();
+        shown.iter().all(|copy| copy.is_some() && *copy == shown[0])
+    })
+}

@@ -1,0 +1,89 @@
+//! Disk jobs. Each waits, takes effect, and is reported later still, so jobs overtake each other both ways.
+
+use std::time::Duration;
+
+use storage::{Job, StoreError};
+use wire::NodeId;
+
+use super::host::{Input, Pid};
+use super::{Death, Happening, World};
+use crate::Trace;
+use crate::failure::{Step, demand};
+use crate::probe::Probe;
+
+/// What is wrong with a disk, short of losing data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskTrouble {
+    /// Each job takes up to this much longer.
+    pub slowness: Duration,
+    pub is_hung: bool,
+    /// Whether some operation has been set to fail.
+    pub is_trapped: bool,
+}
+
+impl World {
+    pub(super) fn queue_job(&mut self, pid: Pid, job: Job) {
+        let wait = self.half_a_job(pid.node);
+        self.after(wait, Happening::DiskJob(pid, Box::new(job)));
+    }
+
+    pub(super) fn run_job(&mut self, pid: Pid, job: Box<Job>) -> Step {
+        if self.process(pid).is_none() {
+            return Ok(());
+        }
+        if self.hosts[pid.node.index()].trouble.is_hung {
+            let wait = self.dice.about(self.scenario.slots(4));
+            self.after(wait, Happening::DiskJob(pid, job));
+            return Ok(());
+        }
+        self.say_of(Trace::Jobs, pid.node, format_args!("runs {}", Brief(&job)));
+        if let Job::Publish { checkpoint, .. } = &*job {
+            let used = self.hosts[pid.node.index()].disk.bytes_used();
+            self.judge.note_disk_use(
+                pid.node,
+                checkpoint,
+                used.saturating_sub(self.scenario.tuning.log_bytes),
+            )?;
+        }
+        match self.running(pid).store.run(*job) {
+            Ok(done) => {
+                let wait = self.half_a_job(pid.node);
+                self.deliver(pid, wait, Input::Disk(Box::new(done)));
+                Ok(())
+            }
+            Err(error) => self.stop_for_disk(pid.node, &error),
+        }
+    }
+
+    /// Rule 11: the process stops. What it had not synced may or may not be there afterward.
+    pub(super) fn stop_for_disk(&mut self, node: NodeId, error: &StoreError) -> Step {
+        self.say_of(Trace::Events, node, format_args!("{error}"));
+        demand!(self.hosts[node.index()].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
+        self.tally.reach(Probe::StoppedByDisk);
+        self.clear_disk_traps(node);
+        let death = self.dice.pick(&[Death::Killed, Death::PowerCut]);
+        self.crash(node, death)
+    }
+
+    pub(super) fn clear_disk_traps(&mut self, node: NodeId) {
+        let host = &mut self.hosts[node.index()];
+        host.trouble.is_trapped = false;
+        host.disk.fail_after(None);
+        host.disk.fail_syncs(false);
+        host.disk.set_capacity(None);
+    }
+
+    fn half_a_job(&mut self, node: NodeId) -> Duration {
+        let most = (self.scenario.machines.disk_job + self.hosts[node.index()].trouble.slowness) / 2;
+        self.dice.span(most / 8, most)
+    }
+}
+
+/// A job without its bytes.
+struct Brief<'a>(&'a Job);
+
+impl std::fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:.140}", format!("{:?}", self.0))
+    }
+}
