@@ -102,6 +102,10 @@ impl Checkpoints {
         CheckpointStatus { slot, digest, bytes: self.published.bytes() }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.stage, Stage::Idle)
+    }
+
     /// Begins a checkpoint of the ledger as it is now, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
         if matches!(self.stage, Stage::Idle) {

@@ -15,6 +15,8 @@ use crate::Now;
 const SLEW: i64 = 200;
 /// For this long after first hearing a member, a node follows it in steps of any size.
 const FREE_STEPS: Duration = Duration::from_secs(1);
+/// A slot clock that leads the wall clocks by more than this has run ahead.
+const MAX_LEAD: Duration = Duration::from_millis(20);
 /// However wrong the clock layer is, the schedule stays this close to the steered clock. Otherwise a lone
 /// survivor's fault could carry ledger time, which never comes back, hours ahead (Rule 5).
 const MAX_ERROR_NANOS: i64 = 1_000_000_000;
@@ -59,6 +61,8 @@ pub struct SlotClock {
     following_since: Option<Moment>,
     /// How far it may still step forward in this slot, once its steps are no longer free.
     allowance: i64,
+    /// Whether it has run ahead of what most wall clocks say.
+    is_ahead: bool,
 }
 
 impl SlotClock {
@@ -99,6 +103,14 @@ impl SlotClock {
         let error = if is_member { difference(walls.nearest(steered).0, steered.0) } else { -most };
         self.anchor = (now.monotonic, shifted(steered, error.clamp(-most, most)));
         self.allowance = 4 * most;
+        self.is_ahead = steered - walls.latest > MAX_LEAD;
+    }
+
+    /// Whether to follow a member only as far as its reading goes, with nothing added for the way. That way is
+    /// taken to be half the round trip. Where paths differ by direction, the guesses round a ring of three nodes
+    /// can add up to more than the truth, and the three would leapfrog for ever.
+    pub fn is_ahead(&self) -> bool {
+        self.is_ahead
     }
 }
 

@@ -38,6 +38,8 @@ pub struct ShardCopy {
     logged_epoch: Epoch,
     /// When the log was last seen to have nothing to do, or to finish something.
     log_moved: Moment,
+    /// When it was last seen not to be waiting for this node's own disk.
+    disk_moved: Moment,
     /// Whether an entry is waiting for room in the log.
     is_blocked: bool,
 }
@@ -51,6 +53,7 @@ impl ShardCopy {
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in),
             logged_epoch: record.epoch,
             log_moved: cx.awake,
+            disk_moved: cx.awake,
             is_blocked: false,
             ledger,
             log,
@@ -160,6 +163,11 @@ impl ShardCopy {
         if self.log.is_synced() && !self.is_blocked {
             self.log_moved = cx.awake;
         }
+        // A log that is full of entries which a sibling has yet to confirm waits for that sibling's disk.
+        let waits_for_checkpoint = self.is_out_of_room() && self.checkpoints.is_under_way();
+        if !self.log.is_writing() && !waits_for_checkpoint {
+            self.disk_moved = cx.awake;
+        }
         if let Some(batch) = self.log.poll_batch() {
             cx.run(Job::Append(batch));
         }
@@ -169,7 +177,7 @@ impl ShardCopy {
         match done {
             Done::Synced(synced) => {
                 self.log.handle_synced(synced);
-                self.log_moved = cx.awake;
+                (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);
             }
             other => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
         }
@@ -178,6 +186,11 @@ impl ShardCopy {
     /// For how long the log has had work and made no progress, be it for a sync or for lack of room.
     pub fn stalled_for(&self, cx: &Context) -> Duration {
         cx.since(self.log_moved)
+    }
+
+    /// Whether the log has long waited for this node's own disk, to sync or to finish a checkpoint.
+    pub fn disk_is_hung(&self, cx: &Context) -> bool {
+        cx.since(self.disk_moved) > cx.limits.hung
     }
 
     /// Whether the log waits for room, and not for the disk.

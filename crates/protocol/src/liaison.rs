@@ -26,6 +26,7 @@ pub struct Liaison {
     in_flight: Option<ArbiterRequest>,
     replied_at: Option<Moment>,
     health: Health,
+    has_seen_record: bool,
     /// Its wall clock minus this node's monotonic clock, and when that was.
     clock: Option<(i64, Moment)>,
 }
@@ -34,6 +35,11 @@ impl Liaison {
     /// Whether the last request ended in a record that can be believed.
     pub fn is_in_touch(&self) -> bool {
         self.health == Health::Good
+    }
+
+    /// Whether the arbiter has shown this process a record that can be believed.
+    pub fn has_seen_record(&self) -> bool {
+        self.has_seen_record
     }
 
     pub fn wall(&self, cx: &Context, now: Now) -> Option<UnixTime> {
@@ -83,6 +89,7 @@ impl Liaison {
             (ArbiterReply::Missing, _) => (Health::Amnesic, None),
             (ArbiterReply::Unreachable, _) => (Health::Unreachable, None),
         };
+        self.has_seen_record |= record.is_some();
         if std::mem::replace(&mut self.health, health) != health {
             cx.tell(match health {
                 Health::Good => Event::ArbiterBack,

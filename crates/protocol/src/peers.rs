@@ -149,7 +149,8 @@ impl Peers {
         let delay = (peer.lag()?.saturating_add(their_lag) / 2).clamp(0, MAX_DELAY_NANOS);
         let skew = difference(theirs.reading.0, clock.reading(now).0) + delay;
         peer.skews[0] = peer.skews[0].max(Some(skew));
-        Some(shifted(theirs.steered, (delay - DELAY_MARGIN_NANOS).max(0)))
+        let way = if clock.is_ahead() { 0 } else { (delay - DELAY_MARGIN_NANOS).max(0) };
+        Some(shifted(theirs.steered, way))
     }
 
     /// What to tell `node` about the frames that come from it.

@@ -37,6 +37,7 @@ pub struct Summary {
 
 impl Campaign {
     /// Runs the seeds, and shows `watch` the summary after each.
+    #[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
     pub fn run(&self, watch: impl Fn(&Summary) + Sync) -> Summary {
         let shared = Mutex::new((self.seeds.clone(), Summary::default()));
         let next_seed = || {

@@ -69,6 +69,8 @@ pub struct Traffic {
     pub gateways: u32,
     /// The mean time between two requests, over all gateways.
     pub gap: Duration,
+    /// No new request is made while this many are unfinished.
+    pub most_unfinished: usize,
     /// How long a gateway tries a request, and how long it bears a node's silence.
     pub deadline: Duration,
     pub patience: Duration,
@@ -149,8 +151,9 @@ fn traffic(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tra
     Traffic {
         gateways: if is_large { 2_000 } else { dice.random_range(2..=2 * grid.size() as u32 + 2) },
         gap: if is_large { slot / 100 } else { dice.span(slot / 4, slot * 4) },
+        most_unfinished: if is_large { 20_000 } else { 500 },
         deadline: dice.span(slot * 20, slot * 1_000).max(slot * 500 * u32::from(profile.needs_room())),
-        patience: dice.pick(&[slot * 8, slot * 60]),
+        patience: slot * if profile.needs_room() { 100 } else { dice.pick(&[8, 60]) },
         accounts: if is_large { 5_000 } else { dice.spread(2..=400) },
         opening_balance: dice.pick(&[0, 500, 100_000]),
         limit: dice.pick(&[0, -300]),

@@ -242,6 +242,8 @@ impl Node {
         let mut found: Vec<Divergence> = Vec::new();
         match &mut self.holding {
             Holding::Recovering => {}
+            // A damaged disk's record may be old. A folder born under it would claim to have been there since.
+            Holding::Bare(_) if !self.liaison.has_seen_record() => {}
             Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
             Holding::Copy(copy, Role::Joiner(catch_up)) => {
                 catch_up.advance(cx, copy, record.epoch, sources);
@@ -272,10 +274,12 @@ impl Node {
         self.siblings_such_that(|standing| standing.is_member())
     }
 
-    /// The nodes that a joiner may fetch from. In a cold start those are the copies with longer logs (Rule 10).
+    /// The nodes that a joiner may fetch from. In a cold start those are the last epoch's copies with longer logs
+    /// (Rule 10). Any other could bring a disk that is too old up to the last cut, where it would pass for good.
     fn sources(&self) -> NodeSet {
+        let last = self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set);
         match (&self.holding, self.member_sources()) {
-            (Holding::Copy(copy, _), NodeSet::EMPTY) => self.siblings_such_that(|standing| {
+            (Holding::Copy(copy, _), NodeSet::EMPTY) => last & self.siblings_such_that(|standing| {
                 matches!(standing, Standing::Joining { held, believable: true, .. } if held.slot > copy.end().slot)
             }),
             (_, members) => members,

@@ -57,7 +57,7 @@ impl Node {
         let disk_is_hung = match &self.holding {
             Holding::Recovering => false,
             Holding::Bare(rebuild) => rebuild.disk_is_hung(cx),
-            Holding::Copy(copy, _) => copy.stalled_for(cx) > cx.limits.hung,
+            Holding::Copy(copy, _) => copy.disk_is_hung(cx),
         };
         if disk_is_hung {
             Some(Unfit::Disk)

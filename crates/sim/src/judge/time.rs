@@ -18,6 +18,8 @@ const SLACK_NANOS: i64 = 250_000_000;
 pub struct LedgerTime {
     /// The greatest lead that two clocks have vouched for.
     vouched: i64,
+    /// The greatest that any one clock has shown.
+    claimed: i64,
     /// The greatest error that the clock layer has added.
     injected: i64,
     /// What such errors may have added up to, as each epoch starts where a slot clock left the last.
@@ -33,6 +35,12 @@ impl LedgerTime {
     pub fn note_wall_clocks(&mut self, mut leads: Vec<i64>) {
         leads.sort_unstable();
         self.vouched = self.vouched.max(leads[leads.len().saturating_sub(2)]);
+        self.claimed = self.claimed.max(leads[leads.len() - 1]);
+    }
+
+    /// One replica goes on alone, under an arbiter that does not tell the time. It has no second clock to ask.
+    pub fn note_no_witness(&mut self) {
+        self.vouched = self.claimed;
     }
 
     pub fn note_injected_error(&mut self, nanos: i64) {

@@ -104,6 +104,9 @@ impl World {
         if !old.members.is_empty() && new.first_time - old.first_time > self.now + Duration::from_secs(60) {
             self.tally.reach(Probe::LedgerTimeJumped);
         }
+        if self.arbiter.clock.is_none() && members.iter().any(|member| members == self.replica_of(member)) {
+            self.judge.time.note_no_witness();
+        }
         self.check_assumption()?;
         self.judge.note_record(self.now, &old, new)
     }

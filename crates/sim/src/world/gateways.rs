@@ -17,6 +17,10 @@ use crate::judge::Judge;
 use crate::scenario::Scenario;
 use crate::workload::Ask;
 
+/// A request that must be decided waits this long before it is tried again. With short deadlines, retries alone
+/// could keep a small cluster overloaded for ever.
+const LONG_DEADLINE: Duration = Duration::from_secs(5);
+
 /// Why a request is sent, which says how hard it is tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -108,7 +112,7 @@ impl World {
     pub(super) fn make_request(&mut self) {
         let gap = self.scenario.traffic.gap.mul_f64(self.dice.random_range(0.0..2.0));
         self.after(gap, Happening::NewRequest);
-        if self.gateways.is_sending {
+        if self.gateways.is_sending && self.unfinished_errands() < self.scenario.traffic.most_unfinished {
             self.surge(1);
         }
     }
@@ -148,7 +152,12 @@ impl World {
             News::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
             News::Request(ask, purpose) => {
                 let number = self.judge.at_gateways.begin(self.now, gateway, (*ask).clone());
-                let deadline = now + self.scenario.traffic.deadline;
+                let deadline = now
+                    + if purpose == Purpose::Traffic {
+                        self.scenario.traffic.deadline
+                    } else {
+                        LONG_DEADLINE
+                    };
                 if let Err(refusal) = station.core.submit(ask.request(), deadline, (number, purpose)) {
                     self.complete(refusal)?;
                 }
