@@ -1,6 +1,7 @@
 //! The cluster and the load that a story begins with.
 
 use std::fmt;
+use std::time::Duration;
 
 use config::{Override, Size};
 use local::Layout;
@@ -14,6 +15,8 @@ pub(crate) struct Setup {
     pub grid: Grid,
     pub rate: u32,
     pub accounts: load::Accounts,
+    /// How long a gateway tries a request before it is unknown.
+    pub deadline: Duration,
     overrides: Vec<Override>,
 }
 
@@ -24,10 +27,16 @@ pub(crate) struct Setup {
 pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
     let accounts =
         load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
-    Setup { grid: Grid { replicas, shards }, rate: 4_000, accounts, overrides: Vec::new() }
-        .set("crash_after", 700)
-        .set("hung_after", 10_000)
-        .set("skew_bound_micros", 100_000)
+    Setup {
+        grid: Grid { replicas, shards },
+        rate: 4_000,
+        accounts,
+        deadline: Duration::from_secs(2),
+        overrides: Vec::new(),
+    }
+    .set("crash_after", 700)
+    .set("hung_after", 10_000)
+    .set("skew_bound_micros", 100_000)
 }
 
 impl Setup {
@@ -39,6 +48,10 @@ impl Setup {
 
     pub fn at_rate(self, rate: u32) -> Self {
         Self { rate, ..self }
+    }
+
+    pub fn deadline(self, millis: u64) -> Self {
+        Self { deadline: Duration::from_millis(millis), ..self }
     }
 
     /// With the limits on time that a production cluster has.

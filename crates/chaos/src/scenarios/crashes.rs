@@ -50,7 +50,7 @@ stories! {
     }
 
     /// Everything dies at once and stays down until gateways give up; their retries settle what became of each.
-    kill_everything(trial: grid(2, 2)) {
+    kill_everything(trial: grid(2, 2).deadline(300)) {
         trial.kill_everything();
         trial.wait("gateways give up", |trial| Ok(trial.counts().unknown + trial.counts().refused > 0))
     }

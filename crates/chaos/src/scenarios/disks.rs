@@ -81,14 +81,14 @@ stories! {
         trial.prove_alone("r1s0")
     }
 
-    /// A node writes its disk budget several times over and forgets old IDs, and stays within the budget.
+    /// Log and checkpoints each write more than the disk budget, old IDs are forgotten, and the budget holds.
     bounded_disk(trial: tight_budget()) {
-        trial.wait("the budget has been written three times, and IDs forgotten", |trial| {
+        trial.wait("the budget has been written over, and IDs forgotten", |trial| {
             let used = trial.disk_bytes("r0s0").max(trial.disk_bytes("r1s0"));
             ensure!(used <= DISK_BUDGET, "a node uses {used} bytes of disk");
             let status = trial.status("r0s0")?;
             let has_forgotten = status.ledger.is_some_and(|ledger| ledger.horizon_millis > 0);
-            Ok(has_forgotten && status.counters.logged_bytes + status.counters.checkpoint_bytes > 3 * DISK_BUDGET)
+            Ok(has_forgotten && status.counters.logged_bytes.min(status.counters.checkpoint_bytes) > DISK_BUDGET)
         })
     }
 }
@@ -98,10 +98,10 @@ fn tight_budget() -> Setup {
         .at_rate(40_000)
         .set("disk_budget", DISK_BUDGET)
         .set("account_memory", "1 MiB")
-        .set("id_memory", "2 MiB")
+        .set("id_memory", "3 MiB")
         .set("log_bytes", "1 MiB")
         .set("checkpoint_every", "256 KiB")
-        .set("retry_window_millis", 500)
+        .set("retry_window_millis", 1_000)
 }
 
 fn flip_a_bit(trial: &mut Trial, kind: DataFile) -> Result<()> {

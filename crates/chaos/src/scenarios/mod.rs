@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::setup::Setup;
+use crate::setup::{Setup, grid};
 use crate::trial::Trial;
 
 /// Declares a module's stories: for each, one sentence, a name, its setup and its steps.
@@ -42,7 +42,22 @@ impl Scenario {
     /// The mix of faults that the seed draws.
     pub const RANDOM: Self = random::MIX;
 
-    /// Every scenario.
+    /// Goes beyond f failures and loses answers, so that a test can see the harness notice. It must fail.
+    pub const BEYOND_THE_PROMISE: Self = Self {
+        name: "lone_survivor_rolled_back",
+        about: "The disk of a lone survivor is rolled back within its epoch, which no node can see.",
+        setup: |_| grid(2, 1),
+        story: |trial| {
+            trial.kill("r1s0");
+            trial.expect_service()?;
+            trial.save_disk("r0s0")?;
+            let enough = trial.counts().approved + 500;
+            trial.wait("more is approved", |trial| Ok(trial.counts().approved > enough))?;
+            trial.roll_back("r0s0")
+        },
+    };
+
+    /// Every scenario that must pass.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         let subjects = [
             crashes::STORIES,

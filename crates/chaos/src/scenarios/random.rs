@@ -24,9 +24,9 @@ pub(super) const MIX: Scenario = Scenario {
     story,
 };
 
-const ROUNDS: usize = 5;
+const ROUNDS: usize = 6;
 /// Other faults may keep the epoch from changing, so the wait for an eviction has to end.
-const EVICTION_WAIT: Duration = Duration::from_millis(1_500);
+const EVICTION_WAIT: Duration = Duration::from_millis(800);
 
 struct Dice(Xoshiro256PlusPlus);
 
@@ -53,6 +53,7 @@ fn setup(seed: u64) -> Setup {
     let (replicas, shards) = dice.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
     grid(replicas, shards)
         .default_timing()
+        .deadline(dice.pick(&[30, 150, 2_000]))
         .set("crash_after", dice.pick(&[4, 20, 50, 50, 200]))
         .set("mtu", dice.pick(&[1_500, 65_536]))
         .set("part_bytes", dice.pick(&["16 KiB", "2 MiB"]))
@@ -72,6 +73,11 @@ fn story(trial: &mut Trial) -> Result<()> {
         if dice.0.random_bool(0.5) {
             trial.wait_until_all_serve()?;
             trial.expect_service()?;
+            // Amid other faults a disk is often spared, so a healthy cluster gets this one more often.
+            if dice.0.random_bool(0.5) {
+                let node = dice.pick(&trial.nodes());
+                ruin_disk(trial, &mut dice, &node)?;
+            }
         } else {
             trial.let_run(dice.pick(&[10, 50, 200]))?;
         }
@@ -82,7 +88,7 @@ fn story(trial: &mut Trial) -> Result<()> {
 fn strike(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
     use DiskFault::{FailSync, Full, HangSync, Slow};
     let (node, other) = (&dice.pick(&trial.nodes()), &dice.pick(&trial.nodes()));
-    match dice.0.random_range(0..20) {
+    match dice.0.random_range(0..19) {
         0 | 1 => trial.kill(node),
         2 => {
             trial.kill(node);
@@ -99,15 +105,14 @@ fn strike(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
         12 => trial.add_noise(node, dice.pick(&[1, 5, 30]))?,
         13 | 14 => trial.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
         15 | 16 => trial.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?,
-        _ => {
-            let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
-            ruin_disk(trial, node, dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]))?;
-        }
+        _ => ruin_disk(trial, dice, node)?,
     }
     Ok(())
 }
 
-fn ruin_disk(trial: &mut Trial, node: &str, ruin: Ruin) -> Result<()> {
+fn ruin_disk(trial: &mut Trial, dice: &mut Dice, node: &str) -> Result<()> {
+    let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
+    let ruin = dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]);
     trial.kill(node);
     let killed = Instant::now();
     trial.wait("the wait ends", |trial| Ok(trial.is_left_out(node) || killed.elapsed() > EVICTION_WAIT))?;

@@ -80,6 +80,7 @@ impl Trial {
         let plan = Plan {
             history: Some(history.clone()),
             verify_profiles: self.setup.accounts.count,
+            deadline: self.setup.deadline,
             wait: PATIENCE,
             settle: PATIENCE,
             ..Plan::new(self.setup.accounts, (self.setup.rate / 4_000).max(2 * self.setup.grid.size() as u32))
@@ -183,11 +184,7 @@ impl Trial {
                 ensure!(read.profile == profile(account, writings), "a written profile was lost: {read:?}");
             }
         }
-        // Dated ahead, so that it outlasts the wait even under a short retry window.
-        let id = RequestId::new(
-            self.client()?.new_id().millis() + PATIENCE.as_millis() as u64 / 2,
-            writings.into(),
-        );
+        let id = self.client()?.new_id();
         let writes = self.decide_all(WHAT, &witnesses, |client, &account| match writings {
             0 => client.open(account, id, 0, 0, &profile(account, 1)),
             _ => client.write_profile(account, id, &profile(account, writings + 1)),
