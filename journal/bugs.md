@@ -17,3 +17,15 @@ the recovery code found it. The log's file now ends in a page that ties it to it
 Below about 7 KiB of `id_memory`, the least size of the tables was added to the ring's share instead of being taken out of it.
 With few segments, buckets were also rounded too narrow to span the retry window, so a trickle was refused as `overloaded`.
 The ledger's model test and a test of a trickle found them. The ring now gets what the tables leave, and widths round up.
+
+## `fault partition` could let the side without the arbiter win
+
+The command told every node at once, but on a busy machine one heard 118 ms late. Its peer had already cut the link, so
+it sealed and reached the arbiter that it was about to lose, and the cluster waited for the wrong side. Safe, but not the
+fault that was asked for. Found by a command-line test, once in six runs on two cores. The arbiter is now cut first, and
+the links after that.
+
+## `recover accept-loss` reported a success that never came
+
+With every copy of a shard wiped, the nodes took the consent and, rightly, still would not start from nothing. The command
+said that the shard was going on. Found by hand. It now refuses that case, and otherwise waits until the shard no longer does.

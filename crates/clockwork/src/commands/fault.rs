@@ -197,6 +197,13 @@ fn partition(cluster: &Cluster, first: Side, second: Side, one_way: bool) -> any
         (first.nodes & second.nodes).is_empty() && !(first.has_arbiter && second.has_arbiter),
         "the two sides overlap; name each process on one side only"
     );
+    // The nodes are not told at one instant. One that still had the arbiter when its links were cut could win
+    // the next epoch from the wrong side. Whoever misses this first word is reported at the second.
+    for (side, other) in [(first, second), (second, first)] {
+        if other.has_arbiter {
+            amend(cluster, side.nodes, |_, faults| faults.network.cut_arbiter = true);
+        }
+    }
     Ok(amend(cluster, first.nodes | second.nodes, |node, Faults { network, .. }| {
         let is_first = first.nodes.contains(node);
         let other = if is_first { second } else { first };

@@ -1,5 +1,8 @@
 //! `clockwork recover accept-loss` (Rule 10).
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail, ensure};
 use config::Cluster;
 use node::admin;
@@ -9,6 +12,8 @@ use wire::{Epoch, NodeId, ShardId, Slot};
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
 use crate::survey::survey;
+
+const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -26,10 +31,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let (shard, shards) = (ShardId(args.shard), cluster.grid.shards);
     ensure!(shard.0 < shards, "there is no shard {}; give one from 0 to {}", shard.0, shards - 1);
-    let reports = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
-    let statuses: Vec<_> =
-        reports.into_iter().filter_map(|(node, it)| Some((node, it.ok()?.status))).collect();
-
+    let statuses = gather(cluster);
     let (epoch, stuck) = why_stuck(shard, &statuses)?;
     say!("In epoch {epoch}, {stuck}.");
     explain_loss(cluster, shard, stuck, &statuses)?;
@@ -43,8 +45,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for (_, outcome) in survey(running, |node| admin::accept_loss(cluster, node, epoch, shard)) {
         outcome.context("not every node was told, so run this again if the shard still waits")?;
     }
-    say!("Shard {} now goes on without them. `clockwork status` shows how it fares.", shard.0);
+    let deadline = Instant::now() + PATIENCE;
+    while let Ok((_, stuck)) = why_stuck(shard, &gather(cluster)) {
+        ensure!(Instant::now() < deadline, "the nodes were told, but still {stuck}; see their logs");
+        thread::sleep(Duration::from_millis(50));
+    }
+    say!("Shard {} waits no longer. `clockwork status` shows whether anything else does.", shard.0);
     Ok(())
+}
+
+/// The status of each node that answers.
+fn gather(cluster: &Cluster) -> Vec<(NodeId, Status)> {
+    let reports = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
+    reports.into_iter().filter_map(|(node, report)| Some((node, report.ok()?.status))).collect()
 }
 
 /// Only the newest epoch counts: a node that knows an older one may be waiting for something long settled.
@@ -72,20 +85,25 @@ fn explain_loss(
     statuses: &[(NodeId, Status)],
 ) -> anyhow::Result<()> {
     let all_copies = cluster.grid.copies_of(shard);
-    let copies: Vec<_> = statuses.iter().filter(|&&(node, _)| all_copies.contains(node)).collect();
-    for (node, status) in &copies {
+    let mut best = None;
+    for (node, status) in statuses.iter().filter(|&&(node, _)| all_copies.contains(node)) {
         let name = cluster.grid.name(*node);
         let is_reading = status.progress.is_some_and(|progress| progress.stage == Stage::Recovering);
         ensure!(!is_reading, "{name} is still reading its disk, which may have everything; wait for it");
-        say!("  {name} has the log up to slot {}.", status.held.slot);
+        if status.ledger.is_some() {
+            say!("  {name} has the log up to slot {}.", status.held.slot);
+            best = best.max(Some(status.held.slot));
+        } else {
+            say!("  {name} has an empty or damaged folder.");
+        }
     }
-    let best = copies.iter().map(|(_, status)| status.held.slot).max().with_context(|| {
-        format!(
-            "no copy of shard {} runs; start {}, with an empty folder if need be",
+    let Some(best) = best else {
+        bail!(
+            "shard {} has nothing to go on from; start one of {} with an intact data folder, however old",
             shard.0,
             names(cluster, all_copies)
-        )
-    })?;
+        );
+    };
 
     if best == Slot(0) {
         say!("Going on LOSES THE WHOLE SHARD: every one of its accounts, and every answer given about them.");

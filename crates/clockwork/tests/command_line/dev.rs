@@ -1,0 +1,70 @@
+//! `clockwork dev`.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Background, clockwork, decide, eventually, exists, signal, states, status_when};
+
+const DEV: &str = "dev --dir . --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
+
+/// Starts `dev`, and gives the pids of its nodes and then of its arbiter.
+fn start(folder: &Path, options: &str) -> (Background, Vec<u64>) {
+    let mut dev = Background::start(folder, &format!("{DEV} {options}"));
+    dev.wait_for("Every node is serving");
+    let is_whole = |status: &Value| status["arbiter_pid"].is_u64() && !states(status).contains(&"down");
+    let status = status_when(folder, "every process", is_whole);
+    let nodes = status["nodes"].as_array().unwrap().iter().map(|node| &node["pid"]);
+    (dev, nodes.chain([&status["arbiter_pid"]]).map(|pid| pid.as_u64().unwrap()).collect())
+}
+
+#[test]
+fn sigterm_stops_every_process_and_the_same_command_resumes_the_ledger() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut dev, pids) = start(folder, "--shards 2");
+    assert_eq!(pids.len(), 5);
+    decide(folder, "open --account 7 --balance 70").exits(0);
+    assert!(dev.end_with(Signal::TERM).success());
+    assert!(!pids.into_iter().any(exists));
+
+    clockwork(folder, &format!("{DEV} --shards 3")).fails_with("has --replicas 2 --shards 2");
+    let _resumed = start(folder, "--crash-after 60");
+    assert_eq!(decide(folder, "balance --account 7").json()["balance"], 70);
+    assert!(fs::read_to_string(folder.join("cluster.toml")).unwrap().contains("\ncrash_after = 60\n"));
+}
+
+#[test]
+fn a_dead_node_is_reaped_but_not_restarted_and_can_be_started_by_hand() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (mut dev, pids) = start(folder, "");
+    signal(pids[0], Signal::KILL);
+    dev.wait_for("r0s0 has ended");
+    assert!(!exists(pids[0]) && exists(pids[1]) && exists(pids[2]));
+    let down = &status_when(folder, "r0s0 to be down", |status| states(status)[0] == "down")["nodes"][0];
+    assert_eq!((&down["name"], &down["pid"]), (&"r0s0".into(), &Value::Null));
+    assert!(Path::new(down["data_dir"].as_str().unwrap()).is_dir());
+
+    let _by_hand = Background::start(folder, "node --cluster cluster.toml --name r0s0");
+    status_when(folder, "both to serve", |status| states(status) == ["serving", "serving"]);
+}
+
+#[test]
+fn no_process_outlives_a_dev_that_is_killed_outright() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut dev, pids) = start(folder.path(), "");
+    dev.end_with(Signal::KILL);
+    // Whoever inherits them may be slow to reap, but a zombie has no command line.
+    let runs = |pid: &u64| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
+    eventually("its children to die", || (!pids.iter().any(runs)).then_some(()));
+}
+
+#[test]
+fn a_new_cluster_that_cannot_start_ends_dev_with_the_reason() {
+    let folder = tempfile::tempdir().unwrap();
+    let too_much = node::usable_memory().next_multiple_of(1 << 20);
+    clockwork(folder.path(), &format!("{DEV} --set id_memory={too_much}")).fails_with("id_memory come to");
+}

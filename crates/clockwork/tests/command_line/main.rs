@@ -1,0 +1,8 @@
+//! The commands, run as an operator runs them, against real processes.
+
+mod bad_input;
+mod demo;
+mod dev;
+mod operating;
+mod requests;
+mod support;

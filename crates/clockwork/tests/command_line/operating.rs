@@ -1,0 +1,150 @@
+//! `init`, `status`, `fault`, `inspect` and `recover`.
+
+use std::fs;
+
+use config::Cluster;
+use local::{Layout, Process};
+use serde_json::{Value, json};
+use wire::NodeSet;
+
+use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
+
+fn has_note(status: &Value, words: &str) -> bool {
+    status["notes"].to_string().contains(words)
+}
+
+#[test]
+fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let init =
+        "init --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --arbiter 192.0.2.4 --set disk_budget=20GiB";
+    clockwork(folder.path(), init).exits(0).says("clockwork init --record").says("node --name r1s1");
+    let cluster = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
+    let frames: Vec<_> = cluster.nodes.iter().map(|node| node.frames.to_string()).collect();
+    assert_eq!(frames, ["192.0.2.1:7400", "192.0.2.1:7410", "192.0.2.2:7400", "192.0.2.3:7400"]);
+    assert!(!cluster.arbiter.data_dir.exists() && !cluster.allow_faults);
+    clockwork(folder.path(), "fault clear").fails_with("allow_faults");
+    clockwork(folder.path(), init).fails_with("exists");
+}
+
+#[test]
+fn init_creates_the_record_itself_when_the_arbiter_is_on_this_machine() {
+    let folder = tempfile::tempdir().unwrap();
+    clockwork(folder.path(), "init --hosts localhost,localhost --arbiter localhost").exits(0);
+    assert!(folder.path().join("arbiter/record").is_file());
+}
+
+#[test]
+fn a_new_cluster_waits_for_its_record() {
+    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
+    fixture.local.wipe(Process::Arbiter).unwrap();
+    fixture.local.start_all().unwrap();
+    let waits =
+        |status: &Value| states(status) == ["joining", "joining"] && has_note(status, "init --record");
+    status_when(fixture.path(), "the nodes to wait", waits);
+    eventually("the record", || fixture.run("init --record").code.filter(|&code| code == 0));
+    fixture.wait_until_serving(PAIR.nodes());
+}
+
+#[test]
+fn faults_add_up_until_they_are_cleared() {
+    let mut fixture = Fixture::serving();
+    fixture.run("fault clock r1 --skew-micros -300").exits(0);
+    fixture.run("fault partition r0s0,arbiter r1s0").exits(0);
+    fixture.run("fault network all --loss-percent 1").exits(0);
+    fixture.run("fault network all --loss-percent 101").fails_with("from 0 to 100");
+    let status = status_when(fixture.path(), "r0s0 to go on alone", |status| {
+        states(status)[0] == "serving" && !["serving", "down"].contains(&states(status)[1])
+    });
+    let Value::Object(faults) = &status["nodes"][1]["report"]["faults"] else { panic!("{status}") };
+    assert_eq!(faults["clock"]["skew_micros"], -300);
+    let network =
+        ["cut_to", "cut_from", "cut_arbiter", "loss_percent"].map(|key| faults["network"][key].clone());
+    assert_eq!(network, [json!([0]), json!([0]), json!(true), json!(1.0)]);
+
+    fixture.run("fault clear").exits(0);
+    fixture.wait_until_serving(PAIR.nodes());
+    fixture.run("status").exits(0).says("r1s0     serving");
+}
+
+#[test]
+fn inspect_lists_the_same_commands_at_the_same_positions_for_both_copies() {
+    let mut fixture = Fixture::serving();
+    let paid = fixture.decide("authorize --account 1 --amount 42").exits(0).json();
+    let (slot, place, id) = (&paid["slot"], &paid["place"], paid["id"].as_str().unwrap());
+    fixture.balance();
+    fixture.wait_until_serving(PAIR.nodes());
+    fixture.local.kill_all();
+
+    for name in ["r0s0", "r1s0"] {
+        fixture
+            .run(&format!("inspect {name} --verify"))
+            .exits(0)
+            .says("all intact")
+            .says("with [r0s0, r1s0]");
+        let listed = fixture.run(&format!("inspect {name} --commands --from {slot} --to {slot}")).exits(0);
+        let listed = listed.says(&format!("\n{slot} {place} ")).says(&format!(" authorize 1 {id} 42\n"));
+        assert!(!listed.stdout.contains(" open ") && !listed.stdout.contains(" read "), "{listed:?}");
+    }
+    fs::write(fixture.local.data_dir(R0S0).join("log"), "rot").unwrap();
+    fixture.run("inspect r0s0").exits(1).says("DAMAGED");
+}
+
+#[test]
+fn going_on_without_a_lost_copy_takes_a_stuck_shard_and_explicit_consent() {
+    let mut fixture = Fixture::serving();
+    let consent = "recover accept-loss --shard 0 --lose-acknowledged-answers";
+    fixture.run(consent).fails_with("is not waiting");
+
+    // r1s0 goes on alone, answers once more, and is then lost.
+    fixture.wait_until_serving(PAIR.nodes());
+    fixture.local.kill(R0S0);
+    fixture.decide("authorize --account 1 --amount 1").exits(0);
+    fixture.local.kill(R1S0);
+    fixture.local.start(R0S0).unwrap();
+    status_when(fixture.path(), "the cold start to wait", |status| has_note(status, "waits for r1s0"));
+
+    fixture.run("recover accept-loss --shard 0").says("MAY LOSE").fails_with("nothing was changed");
+    fixture.run(consent).exits(0);
+    fixture.wait_until_serving(NodeSet::only(R0S0));
+    assert_eq!(fixture.balance(), 1000);
+}
+
+#[test]
+fn a_shard_with_no_disk_left_is_never_started_empty() {
+    let mut fixture = Fixture::serving();
+    fixture.local.kill_all();
+    fixture.local.wipe(R0S0).unwrap();
+    fixture.local.wipe(R1S0).unwrap();
+    fixture.local.start_all().unwrap();
+    status_when(fixture.path(), "the cold start to wait", |status| has_note(status, "every copy of shard 0"));
+    fixture
+        .run("recover accept-loss --shard 0 --lose-acknowledged-answers")
+        .fails_with("nothing to go on from");
+}
+
+#[test]
+fn a_lost_record_is_rebuilt_only_with_the_word_of_every_node() {
+    let mut fixture = Fixture::serving();
+    fixture.run("recover rebuild-record").fails_with("the arbiter has a record");
+    fixture.local.kill(R0S0);
+    fixture.decide("authorize --account 1 --amount 1").exits(0);
+    fixture.local.wipe(Process::Arbiter).unwrap();
+    fixture.local.kill_all();
+
+    // The one node that is up has the older record.
+    fixture.local.start(Process::Arbiter).unwrap();
+    fixture.local.start(R0S0).unwrap();
+    let has_read_its_disk = |status: &Value, node: usize| {
+        status["arbiter_state"] == "no record" && status["nodes"][node]["progress"]["stage"] == "waiting"
+    };
+    status_when(fixture.path(), "r0s0", |status| has_read_its_disk(status, 0));
+    fixture.run("init --record").fails_with("this cluster is not new");
+    fixture.run("recover rebuild-record").fails_with("--risk-lost-answers-without r1s0");
+
+    fixture.local.start(R1S0).unwrap();
+    status_when(fixture.path(), "r1s0", |status| has_read_its_disk(status, 1));
+    fixture.run("recover rebuild-record").exits(0);
+    fixture.wait_until_serving(PAIR.nodes());
+    assert_eq!(fixture.balance(), 999);
+}

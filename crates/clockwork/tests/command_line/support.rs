@@ -1,0 +1,207 @@
+//! Running the binary, and small clusters to run it against.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use local::{Layout, LocalCluster};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use wire::{Grid, NodeId, NodeSet};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_clockwork");
+pub const PAIR: Grid = Grid { replicas: 2, shards: 1 };
+pub const R0S0: NodeId = NodeId(0);
+pub const R1S0: NodeId = NodeId(1);
+/// Only a test that fails waits this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// What a finished command left.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ran {
+    #[track_caller]
+    pub fn exits(self, code: i32) -> Self {
+        assert_eq!(self.code, Some(code), "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub fn says(self, words: &str) -> Self {
+        assert!(self.stdout.contains(words), "expected `{words}` in {self:#?}");
+        self
+    }
+
+    /// Asserts that it ended with an error on one line, which has these words.
+    #[track_caller]
+    pub fn fails_with(self, words: &str) -> Self {
+        let last = self.stderr.lines().next_back().unwrap_or_default();
+        assert!(last.starts_with("error: ") && last.contains(words), "expected `{words}` in {self:#?}");
+        self.exits(1)
+    }
+
+    #[track_caller]
+    pub fn json(&self) -> Value {
+        let last = self.stdout.lines().next_back().unwrap_or_default();
+        serde_json::from_str(last).unwrap_or_else(|error| panic!("{error} in {self:#?}"))
+    }
+}
+
+fn command(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(line.split_whitespace()).current_dir(folder).stdin(Stdio::null());
+    command.env("TMPDIR", folder).env_remove("CLOCKWORK_CLUSTER");
+    command
+}
+
+/// Runs `clockwork` in `folder`, where it finds `cluster.toml`.
+pub fn clockwork(folder: &Path, line: &str) -> Ran {
+    let output = command(folder, line).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+/// Sends a request that changes the ledger, or reads it, until it is decided. Every attempt has the same ID.
+pub fn decide(folder: &Path, request: &str) -> Ran {
+    let is_read =
+        request.starts_with("balance") || request.starts_with("profile") && !request.contains("--write");
+    let id = if is_read || request.contains("--id") { String::new() } else { format!("--id {}", new_id()) };
+    eventually(request, || {
+        Some(clockwork(folder, &format!("{request} {id} --json")))
+            .filter(|ran| !matches!(ran.code, Some(4 | 5)))
+    })
+}
+
+pub fn new_id() -> String {
+    let millis = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    format!("{:032x}", wire::RequestId::new(millis, rand::random()).0)
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = found() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for: {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The first `status --json` for which `holds`.
+#[track_caller]
+pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    eventually(what, || Some(clockwork(folder, "status --json").exits(0).json()).filter(&holds))
+}
+
+pub fn states(status: &Value) -> Vec<&str> {
+    status["nodes"].as_array().unwrap().iter().map(|node| node["state"].as_str().unwrap()).collect()
+}
+
+pub fn signal(pid: u64, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Whether the process exists, even if only as a zombie that nobody has reaped.
+pub fn exists(pid: u64) -> bool {
+    Path::new(&format!("/proc/{pid}")).exists()
+}
+
+/// A command that keeps running. It is killed when dropped.
+pub struct Background {
+    child: Child,
+    output: PathBuf,
+}
+
+impl Background {
+    pub fn start(folder: &Path, line: &str) -> Self {
+        let output = folder.join(format!("output-{:x}", rand::random::<u32>()));
+        let file = File::create(&output).unwrap();
+        let child = command(folder, line).stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        Self { child, output }
+    }
+
+    #[track_caller]
+    pub fn wait_for(&mut self, words: &str) {
+        eventually(words, || {
+            let has_ended = self.child.try_wait().unwrap().is_some();
+            let output = fs::read_to_string(&self.output).unwrap();
+            assert!(output.contains(words) || !has_ended, "it ended without `{words}`:\n{output}");
+            output.contains(words).then_some(())
+        });
+    }
+
+    pub fn end_with(&mut self, how: Signal) -> ExitStatus {
+        signal(self.child.id().into(), how);
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+/// A small cluster in a folder of its own.
+pub struct Fixture {
+    pub local: LocalCluster,
+    folder: TempDir,
+}
+
+impl Fixture {
+    pub fn laid_out(layout: &Layout) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self { local: LocalCluster::create(Path::new(BINARY), folder.path(), layout).unwrap(), folder }
+    }
+
+    /// Two serving replicas, on which account 1 has 1,000.
+    pub fn serving() -> Self {
+        let mut fixture = Self::laid_out(&Layout::small(PAIR));
+        fixture.local.start_all().unwrap();
+        fixture.wait_until_serving(PAIR.nodes());
+        fixture.decide("open --account 1 --balance 1000").exits(0);
+        fixture
+    }
+
+    #[track_caller]
+    pub fn wait_until_serving(&mut self, nodes: NodeSet) {
+        self.local.wait_until_serving(nodes, PATIENCE).unwrap();
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        clockwork(self.path(), line)
+    }
+
+    pub fn decide(&self, request: &str) -> Ran {
+        decide(self.path(), request)
+    }
+
+    pub fn balance(&self) -> Value {
+        self.decide("balance --account 1").exits(0).json()["balance"].clone()
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for process in self.local.processes() {
+                eprintln!("---- {}\n{}", self.local.name(process), self.local.log(process));
+            }
+        }
+    }
+}
