@@ -29,3 +29,8 @@ the links after that.
 
 With every copy of a shard wiped, the nodes took the consent and, rightly, still would not start from nothing. The command
 said that the shard was going on. Found by hand. It now refuses that case, and otherwise waits until the shard no longer does.
+
+## A cluster of wiped nodes waited without saying why
+
+Only nodes that had a log worked out the next epoch, so with every disk gone nobody noted the obstacle, and neither `status`
+nor the logs gave a reason. A command-line test found it. A node with no log now works it out too, but proposes nothing.

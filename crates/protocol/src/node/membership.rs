@@ -194,6 +194,11 @@ impl Node {
             }
             Standing::Sealed { .. } => self.propose(now),
             Standing::Joining { .. } if self.member_sources().is_empty() => self.propose(now),
+            // It proposes nothing, but may be the only one left to tell the operator why nobody does.
+            Standing::Bare if self.member_sources().is_empty() => {
+                self.plan_next(now);
+                self.liaison.read(&mut self.cx, limits.settle * 2);
+            }
             // It may be the last to know. Also, only a node that is in touch with the arbiter is admitted.
             _ => {
                 (self.succession.stuck, self.succession.possible_since) = (None, None);
@@ -202,8 +207,9 @@ impl Node {
         }
     }
 
-    fn propose(&mut self, now: Now) {
-        let Some(record) = &self.record else { return };
+    /// Works out the next epoch, or notes what stands in its way.
+    fn plan_next(&mut self, now: Now) -> Option<Plan> {
+        let record = self.record.as_ref()?;
         let own = Heard { incarnation: self.cx.incarnation, epoch: record.epoch, report: self.report };
         let word_of = |node| if node == self.cx.me() { Some(own) } else { self.peers.heard(node).copied() };
         let heard: Vec<_> = self.cx.grid().nodes().iter().map(word_of).collect();
@@ -224,8 +230,20 @@ impl Node {
         let (cx, succession) = (&mut self.cx, &mut self.succession);
         let since = succession.stuck.map_or(cx.awake, |(_, since)| since);
         succession.stuck = planned.as_ref().err().map(|&stuck| (stuck, since));
-        match planned {
-            Ok(plan) if self.liaison.is_in_touch() => {
+        if let Err(stuck) = planned {
+            succession.possible_since = None;
+            if cx.since(since) > cx.limits.hung && !std::mem::replace(&mut succession.has_told, true) {
+                cx.tell(Event::Stuck(stuck));
+            }
+        }
+        planned.ok()
+    }
+
+    fn propose(&mut self, now: Now) {
+        let planned = self.plan_next(now);
+        let (cx, succession) = (&mut self.cx, &mut self.succession);
+        match planned.zip(self.record.as_ref()) {
+            Some((plan, record)) if self.liaison.is_in_touch() => {
                 let waited = cx.since(*succession.possible_since.get_or_insert(cx.awake));
                 if waited >= Self::patience(cx, record, &plan) && self.liaison.is_free() {
                     let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
@@ -233,13 +251,8 @@ impl Node {
                     return self.liaison.ask(cx, ArbiterRequest::Swap(plan.record));
                 }
             }
-            Ok(_) => return self.liaison.read(cx, Duration::ZERO),
-            Err(stuck) => {
-                succession.possible_since = None;
-                if cx.since(since) > cx.limits.hung && !std::mem::replace(&mut succession.has_told, true) {
-                    cx.tell(Event::Stuck(stuck));
-                }
-            }
+            Some(_) => return self.liaison.read(cx, Duration::ZERO),
+            None => {}
         }
         self.liaison.read(cx, cx.limits.settle);
     }
