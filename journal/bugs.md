@@ -34,3 +34,9 @@ said that the shard was going on. Found by hand. It now refuses that case, and o
 
 Only nodes that had a log worked out the next epoch, so with every disk gone nobody noted the obstacle, and neither `status`
 nor the logs gave a reason. A command-line test found it. A node with no log now works it out too, but proposes nothing.
+
+## A new local cluster's arbiter found its own folder locked
+
+The record is created under the folder's lock, which was let go by closing it. A child that another thread had just forked, for
+another cluster, still had a copy of the descriptor. One chaos scenario of 63 failed to start. The lock is now released
+explicitly, and the probes for free ports, which could linger in the same way, no longer stand in a node's way.

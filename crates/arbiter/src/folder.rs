@@ -78,6 +78,13 @@ impl Folder {
     }
 }
 
+impl Drop for Folder {
+    /// Closing is not enough: a child that another thread has just forked shares the lock until it runs its program.
+    fn drop(&mut self) {
+        _ = self.handle.unlock();
+    }
+}
+
 fn checksum_line(json: &str) -> String {
     format!("clockwork record, xxh3 {}", Digest::default().then(json.as_bytes()))
 }
@@ -152,6 +159,13 @@ mod tests {
         let json = r#"{"format": 2, "record": []}"#;
         fs::write(path.path().join(RECORD), format!("{}\n{json}", checksum_line(json))).unwrap();
         assert!(matches!(Folder::open(path.path(), CLUSTER), Err(ArbiterError::OtherFormat(_, 2))));
+    }
+
+    #[test]
+    fn a_copy_of_its_descriptor_does_not_keep_a_closed_folder_locked() {
+        let path = tempfile::tempdir().unwrap();
+        let _as_after_a_fork = Folder::open(path.path(), CLUSTER).unwrap().handle.try_clone().unwrap();
+        Folder::open(path.path(), CLUSTER).unwrap();
     }
 
     #[test]

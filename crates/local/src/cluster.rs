@@ -41,7 +41,7 @@ pub struct LocalCluster {
     /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
     children: BTreeMap<Process, Child>,
     _ports: Ports,
-    _folder_lock: File,
+    folder_lock: File,
 }
 
 impl LocalCluster {
@@ -85,7 +85,7 @@ impl LocalCluster {
 
     fn new(binary: &Path, folder: PathBuf, cluster: Cluster, ports: Ports, lock: File) -> Self {
         let children = BTreeMap::new();
-        Self { binary: binary.into(), folder, cluster, children, _ports: ports, _folder_lock: lock }
+        Self { binary: binary.into(), folder, cluster, children, _ports: ports, folder_lock: lock }
     }
 
     /// Where a cluster in `folder` has its cluster file.
@@ -237,6 +237,8 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_all();
+        // Closing would leave it locked for as long as a child that another thread has forked has a copy.
+        _ = self.folder_lock.unlock();
     }
 }
 

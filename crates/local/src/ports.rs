@@ -6,8 +6,8 @@
 //! keeps its first port bound, which is a lock that every local cluster honours and that no crash leaves behind.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::{fs, io};
 
 use config::{Address, Cluster, Draft, NodeConfig, Override};
 use rand::seq::SliceRandom;
@@ -82,12 +82,17 @@ impl Block {
         UdpSocket::bind((HOST, first)).ok().map(|lock| Self { first, _lock: lock })
     }
 
+    /// A child that another thread forks just now keeps the probes open for a moment, so they must not be in the
+    /// node's way: the TCP one shares its port with a later listener, and the UDP one is on another address,
+    /// where it still meets any service that listens on all of them.
     fn is_free(&self) -> bool {
-        (self.first + 1..self.first + BLOCK).all(|port| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into();
-            let binds = |kind| Socket::new(Domain::IPV4, kind, None).and_then(|probe| probe.bind(&address));
-            binds(Type::STREAM).is_ok() && binds(Type::DGRAM).is_ok()
-        })
+        let probe = |port| -> io::Result<()> {
+            UdpSocket::bind(("127.0.0.2", port))?;
+            let stream = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+            stream.set_reuse_address(true)?;
+            stream.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+        };
+        (self.first + 1..self.first + BLOCK).all(|port| probe(port).is_ok())
     }
 
     fn address(&self, index: usize) -> Address {

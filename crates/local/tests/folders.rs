@@ -1,4 +1,4 @@
-//! Laying out and resuming clusters. Nothing here forks, since a fork would hold other tests' locks for a moment.
+//! Laying out and resuming clusters.
 
 use std::collections::BTreeSet;
 use std::path::Path;
