@@ -72,9 +72,9 @@ pub struct Link {
 
 impl Link {
     /// A link whose other end may have `window` bytes in flight.
-    pub fn new(window: usize) -> Self {
+    pub fn new(window: usize, loss_bound: u32) -> Self {
         Self {
-            outgoing: Outgoing::new(WINDOWS.start),
+            outgoing: Outgoing::new(WINDOWS.start, loss_bound),
             incoming: Incoming::default(),
             closed: Closed::default(),
             window: (window as u64).clamp(WINDOWS.start, WINDOWS.end),

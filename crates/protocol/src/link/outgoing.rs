@@ -22,10 +22,13 @@ pub struct Outgoing {
     /// Repairs under way, each with the number of its datagram. The receiver asks in every frame, so without
     /// this a gap would be sent once for each slot of the round trip.
     repairing: Vec<(u64, Range<u64>)>,
+    loss_bound: u32,
+    /// How many more times the next piece of a repair is sent.
+    repeats: u32,
 }
 
 impl Outgoing {
-    pub fn new(window: u64) -> Self {
+    pub fn new(window: u64, loss_bound: u32) -> Self {
         Self {
             bytes: VecDeque::new(),
             received: 0,
@@ -33,6 +36,8 @@ impl Outgoing {
             window,
             asked: VecDeque::new(),
             repairing: vec![],
+            loss_bound,
+            repeats: 0,
         }
     }
 
@@ -60,7 +65,10 @@ impl Outgoing {
         let cut = |range: Range<u64>| range.start..range.end.min(range.start + room as u64);
         if let Some(gap) = self.asked.pop_front() {
             let range = cut(gap.clone());
-            if range.end < gap.end {
+            if self.repeats > 0 {
+                self.repeats -= 1;
+                self.asked.push_front(gap);
+            } else if range.end < gap.end {
                 self.asked.push_front(range.end..gap.end);
             }
             self.repairing.push((number, range.clone()));
@@ -89,6 +97,11 @@ impl Outgoing {
 
     /// Takes the receiver's list of gaps, which it made after it had seen datagram `as_of`.
     pub fn handle_gaps(&mut self, gaps: &[Range<u64>], as_of: u64) {
+        // Losses that come in step with the requests could take every repair. So once the repair that holds up
+        // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
+        let lost = self.repairing.iter().filter(|(_, range)| range.contains(&self.received));
+        let is_lost = lost.map(|(number, _)| *number).max().is_some_and(|last| last <= as_of);
+        self.repeats = if is_lost { self.loss_bound } else { self.repeats };
         self.repairing.retain(|(number, range)| *number > as_of && range.end > self.received);
         self.repairing.sort_unstable_by_key(|(_, range)| range.start);
         self.asked.clear();

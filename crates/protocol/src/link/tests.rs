@@ -20,7 +20,7 @@ struct End {
 
 impl End {
     fn new() -> Self {
-        Self { link: Link::new(0), number: 0, repairs: 0, commands: Vec::new(), closed: Slot(0) }
+        Self { link: Link::new(0, 3), number: 0, repairs: 0, commands: Vec::new(), closed: Slot(0) }
     }
 
     fn frame(&mut self, slot: Slot, commands: &[u8]) -> Vec<Datagram> {
