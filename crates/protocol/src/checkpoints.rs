@@ -49,6 +49,8 @@ pub struct Checkpoints {
     is_wanted: bool,
     /// Parts on disk that the published checkpoint may no longer list.
     garbage: BTreeSet<PartId>,
+    /// Garbage that a joiner was still copying when last looked at.
+    spared: BTreeSet<PartId>,
     is_removing: bool,
     steps_left: u32,
     pace: Pace,
@@ -72,6 +74,7 @@ impl Checkpoints {
             stage: Stage::Idle,
             is_wanted: false,
             garbage: BTreeSet::new(),
+            spared: BTreeSet::new(),
             is_removing: false,
             steps_left: 0,
             pace: Pace::default(),
@@ -143,17 +146,15 @@ impl Checkpoints {
         }
     }
 
-    fn remove_garbage<'a>(
-        &mut self,
-        cx: &mut Context,
-        mut pinned: impl Iterator<Item = &'a Arc<Checkpoint>>,
-    ) {
-        // A joiner may be reading an older checkpoint. It is not for long, and the log's size limits how much
-        // can be written meanwhile.
-        if self.is_removing || self.garbage.is_empty() || pinned.any(|pin| !Arc::ptr_eq(pin, &self.published))
-        {
+    fn remove_garbage<'a>(&mut self, cx: &mut Context, pinned: impl Iterator<Item = &'a Arc<Checkpoint>>) {
+        let mut older = pinned.filter(|pin| !Arc::ptr_eq(pin, &self.published)).peekable();
+        if older.peek().is_none() {
+            self.garbage.append(&mut self.spared);
+        }
+        if self.is_removing || self.garbage.is_empty() {
             return;
         }
+        self.spared.extend(older.flat_map(|pin| &pin.parts).filter(|id| self.garbage.remove(id)));
         self.is_removing = true;
         cx.run(Job::Remove(std::mem::take(&mut self.garbage).into_iter().collect()));
     }
@@ -238,6 +239,7 @@ impl Checkpoints {
         else {
             unreachable!("the caller matched the stage");
         };
+        self.garbage.append(&mut self.spared);
         self.garbage.extend(&std::mem::replace(&mut self.published, checkpoint).parts);
         self.published.parts.iter().for_each(|id| _ = self.garbage.remove(id));
         self.replay_from = replay_from;

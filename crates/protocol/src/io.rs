@@ -125,4 +125,6 @@ pub struct Stretch {
     pub held: Point,
     /// About how much of the source's log the joiner lacked when it asked.
     pub lag_bytes: u64,
+    /// How much of that these entries took up. Small entries take much more than their own size.
+    pub covered_bytes: u64,
 }

@@ -25,6 +25,8 @@ pub enum Fault {
     Reordering,
     /// Some datagrams arrive again much later, perhaps in another epoch or incarnation.
     Stragglers,
+    /// Its full datagrams vanish and its short ones pass, as behind a wrong MTU.
+    BlackHole,
     /// The node neither hears nor reaches any other.
     Isolation,
     /// It hears nobody, or reaches nobody.

@@ -40,7 +40,6 @@ pub enum Probe {
     StuckBySplit,
     UnfitDisk,
     UnfitClock,
-    UnfitForArbiter,
     FitAgain,
     ArbiterLost,
     ArbiterBack,
@@ -103,7 +102,7 @@ impl Probe {
             Event::Stuck(Stuck::Split(_)) => Self::StuckBySplit,
             Event::Unfit(Unfit::Disk) => Self::UnfitDisk,
             Event::Unfit(Unfit::Clock) => Self::UnfitClock,
-            Event::Unfit(Unfit::Arbiter) => Self::UnfitForArbiter,
+
             Event::Fit => Self::FitAgain,
             Event::ArbiterLost => Self::ArbiterLost,
             Event::ArbiterBack => Self::ArbiterBack,

@@ -103,6 +103,7 @@ fn failover(world: &mut World) -> Step {
             Fault::Isolation,
             Fault::OneWay,
             Fault::Flapping,
+            Fault::BlackHole,
             Fault::HungDisk,
         ]);
         victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;

@@ -40,6 +40,7 @@ pub struct CatchUp {
     call: Option<(CallId, Moment)>,
     next_call: Moment,
     fetched: Fetched,
+    /// In bytes of the source's log, like the lag.
     fetched_bytes: u64,
     /// When a stretch last brought everything that the source held.
     level_at: Option<Moment>,
@@ -129,9 +130,13 @@ impl CatchUp {
         let (fetched, gained) =
             (self.fetched_bytes - fetched_before, lag_before.saturating_sub(self.fetched.lag_bytes));
         let was_level = self.level_at.is_some_and(|level_at| level_at >= at);
-        let is_losing = fetched > 0 && !was_level && gained < fetched / 8;
-        self.throttle =
-            if is_losing { (self.throttle + 1).min(MAX_THROTTLE) } else { self.throttle.saturating_sub(1) };
+        // It eases off only if it would still gain on twice the traffic. Otherwise it could win and lose the same
+        // ground for ever.
+        if fetched == 0 || was_level || gained > fetched / 8 * 5 {
+            self.throttle = self.throttle.saturating_sub(1);
+        } else if gained < fetched / 8 {
+            self.throttle = (self.throttle + 1).min(MAX_THROTTLE);
+        }
         self.time_left = time_left(gained.min(fetched), cx.since(at), self.fetched.lag_bytes);
         self.review = (cx.awake, self.fetched.lag_bytes, self.fetched_bytes);
     }
@@ -165,7 +170,7 @@ impl CatchUp {
         cx: &mut Context,
         copy: &ShardCopy,
         source: NodeId,
-        Stretch { entries, committed, held, lag_bytes }: Stretch,
+        Stretch { entries, committed, held, lag_bytes, covered_bytes }: Stretch,
     ) -> Result<(), Setback> {
         let forked = Setback::Fatal(Fatal::Forked { slot: copy.end().slot });
         let chain =
@@ -173,7 +178,7 @@ impl CatchUp {
         let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
 
         let bytes: u64 = entries.iter().map(|entry| entry.body.len() as u64).sum();
-        self.fetched_bytes += bytes;
+        self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
         cx.counters.fetched_bytes += bytes;
         if end.slot >= held.slot {
             if self.level_at.replace(cx.awake).is_none() {

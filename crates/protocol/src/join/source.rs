@@ -88,7 +88,8 @@ impl Source {
                 self.pins.insert(from, Pin { position, checkpoint: None, renewed: cx.awake });
                 let (committed, held, lag_bytes) =
                     (copy.committed(), copy.held(), copy.log.bytes_after(position));
-                let stretch = Stretch { entries: Vec::new(), committed, held, lag_bytes };
+                let stretch =
+                    Stretch { entries: Vec::new(), committed, held, lag_bytes, covered_bytes: read.bytes() };
                 if !read.is_empty() {
                     self.reading.insert(call, (after, stretch));
                     return cx.run(Job::ReadLog { reader: call.0, read });

@@ -14,12 +14,19 @@ const SMALL_FILES: u64 = 16 * PAGE;
 /// The published checkpoint, the one being written, and one for each of two joiners.
 const CHECKPOINTS_KEPT: u64 = 4;
 
+/// What a folder holds besides its log and its spare files, which have limits of their own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUse {
+    pub parts: u64,
+    pub bytes: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Copies {
     applied: BTreeMap<Slot, Digest>,
     states: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Epoch, Slot>,
-    largest_checkpoint: u64,
+    largest_checkpoint: DiskUse,
 }
 
 impl Copies {
@@ -57,16 +64,15 @@ impl Copies {
         Ok(())
     }
 
-    /// A copy publishes `checkpoint`, and has this many bytes of files besides its log. That is when it has most.
-    pub fn note_disk_use(&mut self, who: NodeId, checkpoint: &Checkpoint, bytes: u64) -> Step {
-        let size = checkpoint.parts.iter().map(|part| part.bytes().next_multiple_of(PAGE)).sum();
-        self.largest_checkpoint = self.largest_checkpoint.max(size);
-        let most = SMALL_FILES + CHECKPOINTS_KEPT * self.largest_checkpoint;
-        demand!(
-            bytes <= most,
-            DiskUse,
-            "{who:?} uses {bytes} bytes besides its log, for a checkpoint of {size}"
-        );
+    /// A copy publishes `checkpoint`, which is when its folder is fullest.
+    pub fn note_disk_use(&mut self, who: NodeId, checkpoint: &Checkpoint, used: DiskUse) -> Step {
+        let bytes = checkpoint.parts.iter().map(|part| part.bytes().next_multiple_of(PAGE)).sum();
+        let largest = &mut self.largest_checkpoint;
+        (largest.parts, largest.bytes) =
+            (largest.parts.max(checkpoint.parts.len() as u64), largest.bytes.max(bytes));
+        let is_bounded = used.parts <= CHECKPOINTS_KEPT * largest.parts
+            && used.bytes <= SMALL_FILES + CHECKPOINTS_KEPT * largest.bytes;
+        demand!(is_bounded, DiskUse, "{who:?} has {used:?}, though the largest checkpoint has {largest:?}");
         Ok(())
     }
 }

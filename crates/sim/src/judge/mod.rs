@@ -12,6 +12,7 @@ use storage::Checkpoint;
 use wire::{Class, Epoch, Grid, NodeId, NodeSet, Outcome, Point, Record};
 
 use self::copies::Copies;
+pub use self::copies::DiskUse;
 pub use self::history::{Attempt, History};
 use self::time::LedgerTime;
 use crate::failure::{Step, demand};
@@ -73,9 +74,9 @@ impl Judge {
         self.copies(node).map_or(Ok(()), |copies| copies.note_applied(node, epoch, point))
     }
 
-    /// `node` publishes `checkpoint`, and has this many bytes of files besides its log.
-    pub fn note_disk_use(&mut self, node: NodeId, checkpoint: &Checkpoint, bytes: u64) -> Step {
-        self.copies(node).map_or(Ok(()), |copies| copies.note_disk_use(node, checkpoint, bytes))
+    /// `node` publishes `checkpoint`.
+    pub fn note_disk_use(&mut self, node: NodeId, checkpoint: &Checkpoint, used: DiskUse) -> Step {
+        self.copies(node).map_or(Ok(()), |copies| copies.note_disk_use(node, checkpoint, used))
     }
 
     /// The arbiter has put `new` in place of `old`.

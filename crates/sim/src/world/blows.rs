@@ -70,6 +70,7 @@ impl World {
         let mut victims = NodeSet::only(node);
         match fault {
             Fault::Stragglers => host.sends_stragglers = true,
+            Fault::BlackHole => host.black_hole = Some(self.dice.random_range(250..=400)),
             Fault::SlowDisk => host.trouble.slowness = self.dice.span(slot, slot * 100),
             Fault::HungDisk => host.trouble.is_hung = true,
             Fault::FullDisk => self.trap_disk(fault, node),
@@ -110,7 +111,9 @@ impl World {
         let (slot, bound) = (micros(self.scenario.slots(1)), self.scenario.tuning.loss_bound);
         let (everyone, dice) = (self.scenario.grid.nodes(), &mut self.dice);
         let ways = dice.pick(&[(true, false), (false, true), (true, true)]);
+        let is_stranded = dice.one_in(3);
         let mut cut = |nodes: NodeSet, (to, from): (bool, bool)| {
+            network.cut_arbiter = is_stranded;
             (network.cut_to, network.cut_from) = (nodes.filter(|_| to), nodes.filter(|_| from));
         };
         match fault {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use storage::{Job, StoreError};
+use storage::{Disk, Job, StoreError};
 use wire::NodeId;
 
 use super::host::{Input, Pid};
 use super::{Death, Happening, World};
 use crate::Trace;
 use crate::failure::{Step, demand};
+use crate::judge::DiskUse;
 use crate::probe::Probe;
 
 /// What is wrong with a disk, short of losing data.
@@ -38,12 +39,7 @@ impl World {
         }
         self.say_of(Trace::Jobs, pid.node, format_args!("runs {}", Brief(&job)));
         if let Job::Publish { checkpoint, .. } = &*job {
-            let used = self.hosts[pid.node.index()].disk.bytes_used();
-            self.judge.note_disk_use(
-                pid.node,
-                checkpoint,
-                used.saturating_sub(self.scenario.tuning.log_bytes),
-            )?;
+            self.judge.note_disk_use(pid.node, checkpoint, self.disk_use(pid.node))?;
         }
         match self.running(pid).store.run(*job) {
             Ok(done) => {
@@ -71,6 +67,13 @@ impl World {
         host.disk.fail_after(None);
         host.disk.fail_syncs(false);
         host.disk.set_capacity(None);
+    }
+
+    fn disk_use(&self, node: NodeId) -> DiskUse {
+        let disk = &self.hosts[node.index()].disk;
+        let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
+        // The spare files may take as much as the log.
+        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * self.scenario.tuning.log_bytes) }
     }
 
     fn half_a_job(&mut self, node: NodeId) -> Duration {

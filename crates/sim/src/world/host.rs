@@ -45,6 +45,8 @@ pub struct Host {
     pub wear: Wear,
     pub faults: Faults,
     pub sends_stragglers: bool,
+    /// Its datagrams are lost from this size on.
+    pub black_hole: Option<usize>,
     pub has_power: bool,
     /// What its ledger is built with. A sound machine has the cluster's.
     pub ledger_settings: Settings,
@@ -99,6 +101,7 @@ impl Host {
             wear: Wear::default(),
             faults: Faults::default(),
             sends_stragglers: false,
+            black_hole: None,
             has_power: true,
             ledger_settings: scenario.settings,
             process: None,

@@ -20,7 +20,11 @@ impl World {
         let (bytes, most) = (datagram.len(), self.scenario.machines.datagram_bytes);
         demand!(bytes <= most, Messages, "a datagram has {bytes} bytes, where {most} fit");
         self.fingerprint = self.fingerprint.then(datagram);
-        if self.hosts[pid.node.index()].sends_stragglers && self.dice.one_in(20) {
+        let host = &self.hosts[pid.node.index()];
+        if host.black_hole.is_some_and(|least| bytes >= least) {
+            return Ok(());
+        }
+        if host.sends_stragglers && self.dice.one_in(20) {
             let delay = self.dice.span(self.scenario.slots(1), self.scenario.weather.longest);
             self.after(delay, Happening::Straggler { from: pid.node, to, datagram: datagram.to_vec() });
         }

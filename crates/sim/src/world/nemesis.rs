@@ -85,7 +85,7 @@ impl World {
             self.clear_disk_traps(node);
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node.index()];
-            (host.trouble, host.sends_stragglers) = (DiskTrouble::default(), false);
+            (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
             host.process.iter_mut().for_each(|process| process.fuse = None);
             self.start(node)?;
         }
@@ -201,6 +201,7 @@ impl World {
         let host = &mut self.hosts[node.index()];
         match fault {
             Fault::Stragglers => host.sends_stragglers = false,
+            Fault::BlackHole => host.black_hole = None,
             Fault::SlowDisk => host.trouble.slowness = Duration::ZERO,
             Fault::HungDisk => host.trouble.is_hung = false,
             Fault::FullDisk => host.disk.set_capacity(None),
@@ -213,9 +214,12 @@ impl World {
                 Fault::Delay => (network.delay_micros, network.jitter_micros) = (0, 0),
                 Fault::Duplication => network.duplicate_percent = 0.0,
                 Fault::Reordering => network.reorder_percent = 0.0,
-                Fault::CutFromArbiter => network.cut_arbiter = false,
+
                 Fault::Skew | Fault::Drift | Fault::Jitter => *clock = ClockFaults::default(),
-                _ => (network.cut_to, network.cut_from) = (NodeSet::EMPTY, NodeSet::EMPTY),
+                _ => {
+                    (network.cut_to, network.cut_from, network.cut_arbiter) =
+                        (NodeSet::EMPTY, NodeSet::EMPTY, false)
+                }
             }),
         }
     }

@@ -61,6 +61,11 @@ impl LogRead {
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
+
+    /// How much of the ring it covers.
+    pub fn bytes(&self) -> u64 {
+        self.batches.end - self.batches.start
+    }
 }
 
 /// A stretch of the log to check. Made by [`Log::plan_scrub`].
