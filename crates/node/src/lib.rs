@@ -33,6 +33,7 @@ mod monitor;
 mod ports;
 mod start;
 mod threads;
+mod time_slice;
 
 pub use error::NodeError;
 pub use machine::usable_memory;

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::{panic, process, thread};
 
-use crate::NodeError;
+use crate::{NodeError, time_slice};
 
 /// How far behind a timer may fire. The kernel's default is 50 µs, a twentieth of a slot.
 const TIMER_SLACK_NANOS: NonZeroU64 = NonZeroU64::new(1_000).unwrap();
@@ -25,6 +25,7 @@ impl Priority {
         _ = rustix::process::nice(self as i32);
         if let Self::Urgent = self {
             _ = rustix::thread::set_current_timer_slack(Some(TIMER_SLACK_NANOS));
+            _ = rustix::process::getpriority_process(None).map(time_slice::shorten);
         }
     }
 }
