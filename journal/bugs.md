@@ -40,3 +40,9 @@ nor the logs gave a reason. A command-line test found it. A node with no log now
 The record is created under the folder's lock, which was let go by closing it. A child that another thread had just forked, for
 another cluster, still had a copy of the descriptor. One chaos scenario of 63 failed to start. The lock is now released
 explicitly, and the probes for free ports, which could linger in the same way, no longer stand in a node's way.
+
+## An unread log could stop the arbiter, and a node's failover
+
+The arbiter, and the node's thread that calls it, wrote to standard error themselves, so a full pipe blocked
+them. Found by listing which threads log, and shown by starting the arbiter on a full pipe: it never answered.
+Every line now goes through one bounded queue that drops lines when full.

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{arbiter, demo, dev, fault, init, inspect, node, recover, request, status};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -49,8 +50,11 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    log_to_standard_error();
-    run(command).unwrap_or_else(|error| {
+    let log = log_to_standard_error();
+    let outcome = run(command);
+    // The last lines of the log often explain the error, so they are written first.
+    drop(log);
+    outcome.unwrap_or_else(|error| {
         _ = writeln!(io::stderr(), "error: {}", output::one_sentence(&error));
         ExitCode::FAILURE
     })
@@ -75,10 +79,19 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 /// `CLOCKWORK_LOG` can name a level such as `debug`, or levels for crates.
-fn log_to_standard_error() {
+///
+/// Standard error may be a pipe that nobody reads, and no slot or swap may wait for it. So one thread writes
+/// the lines, and when too many wait for it the newest are dropped.
+fn log_to_standard_error() -> WorkerGuard {
+    const WAITING_LINES: usize = 4_096;
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(WAITING_LINES)
+        .thread_name("log")
+        .finish(io::stderr());
     let chosen = std::env::var("CLOCKWORK_LOG").ok().and_then(|text| text.parse().ok());
     let filter = chosen.unwrap_or_else(|| Targets::new().with_default(LevelFilter::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer).with_target(false);
     // A log that cannot be written must not stop a node.
     tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).init();
+    guard
 }

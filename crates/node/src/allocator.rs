@@ -6,7 +6,7 @@
 
 #![allow(unsafe_code)]
 
-/// Call it before any thread is started.
+/// Call it before the node's threads are started.
 #[cfg(target_env = "gnu")]
 pub(crate) fn keep_freed_memory() {
     const MIB: i32 = 1 << 20;

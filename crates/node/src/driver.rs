@@ -23,7 +23,6 @@ use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::doorbell::Doorbell;
-use crate::events::EventLog;
 use crate::inbox::{self, Input, Responder};
 
 /// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
@@ -41,7 +40,6 @@ pub(crate) struct Surroundings {
     pub(crate) doors: Doors,
     pub(crate) disk: DiskThreads,
     pub(crate) callers: Callers,
-    pub(crate) events: EventLog,
 }
 
 pub(crate) struct Driver {
@@ -86,15 +84,13 @@ impl Driver {
 
     /// Runs until the node must stop, and says why.
     pub(crate) fn run(mut self) -> NodeError {
-        let error = loop {
+        loop {
             let started = self.clock.monotonic();
             match self.turn() {
                 Ok(deadline) => self.sleep(started, deadline),
-                Err(error) => break error,
+                Err(error) => return error,
             }
-        };
-        self.outside.events.finish();
-        error
+        }
     }
 
     /// Returns when the next turn is due.
@@ -233,7 +229,8 @@ impl Driver {
             Action::Reply { call, reply } => {
                 self.open_calls.remove(&call).expect("the protocol replies once to each call").respond(reply);
             }
-            Action::Tell(event) => self.outside.events.tell(event),
+            Action::Tell(event) if event.is_alarm() => tracing::error!("{event}"),
+            Action::Tell(event) => tracing::info!("{event}"),
             Action::Stop(fatal) => return Err(fatal.into()),
         }
         Ok(())

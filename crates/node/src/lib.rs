@@ -8,9 +8,8 @@
 //!   gateways <-> doors <------+           +--> disk-log, disk-bulk <-> data folder
 //!                             v           v
 //!   peers' frames <-- UDP --> core (driver) <--> transfer <-> the shard's other copies
-//!                             ^     |     ^
-//!   admin, metrics <----------+     v     +--> arbiter-call <-> arbiter
-//!                                 events
+//!                             ^           ^
+//!   admin, monitor <----------+           +--> arbiter-call <-> arbiter
 //! ```
 
 mod addresses;
@@ -23,7 +22,6 @@ mod disk;
 mod doorbell;
 mod driver;
 mod error;
-mod events;
 mod histogram;
 mod http;
 mod inbox;

@@ -15,7 +15,6 @@ use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, Surroundings};
-use crate::events::EventLog;
 use crate::inbox::Inbox;
 use crate::machine::{self, Machine};
 use crate::ports::Ports;
@@ -28,7 +27,8 @@ const DOOR_ROOM: usize = 1 << 19;
 /// Runs node `me` of the cluster, with the calling thread as its core thread.
 ///
 /// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
-/// threads behind. When this returns, print the error and exit.
+/// threads behind. When this returns, print the error and exit. The core thread logs through `tracing`, so
+/// the subscriber must never block.
 pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     allocator::keep_freed_memory();
     threads::stop_process_on_panic();
@@ -51,7 +51,6 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     monitor::serve(ports.metrics, inbox.clone())?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, me, &inbox)?;
-    let events = EventLog::start()?;
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",
         node.name,
@@ -62,8 +61,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     // Threads inherit a priority, so the doors start after this and the others before.
     Priority::Urgent.adopt();
     let doors = open_doors(ports.gateways, cluster, me, machine, &inbox)?;
-    let outside =
-        Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, events };
+    let outside = Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
     driver.set_faults(node.faults.clone());
     Err(driver.run())

@@ -3,6 +3,7 @@
 mod bad_input;
 mod demo;
 mod dev;
+mod monitoring;
 mod operating;
 mod requests;
 mod support;

@@ -1,6 +1,7 @@
 //! Running the binary, and small clusters to run it against.
 
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
@@ -124,9 +125,15 @@ pub struct Background {
 
 impl Background {
     pub fn start(folder: &Path, line: &str) -> Self {
+        Self::start_logging_to(folder, line, None)
+    }
+
+    /// Standard error goes to `log`, or else joins the output.
+    pub fn start_logging_to(folder: &Path, line: &str, log: Option<OwnedFd>) -> Self {
         let output = folder.join(format!("output-{:x}", rand::random::<u32>()));
         let file = File::create(&output).unwrap();
-        let child = command(folder, line).stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        let log = log.unwrap_or_else(|| file.try_clone().unwrap().into());
+        let child = command(folder, line).stdout(file).stderr(log).spawn().unwrap();
         Self { child, output }
     }
 

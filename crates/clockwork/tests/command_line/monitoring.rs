@@ -1,0 +1,105 @@
+//! What a monitoring system sees of a node, and what strangers can do to one.
+
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::os::unix::net::UnixStream;
+
+use local::{Layout, Process};
+use rand::{RngCore, SeedableRng};
+use wire::{NodeId, NodeSet};
+
+use crate::support::{Background, Fixture, PAIR, R0S0, R1S0, eventually};
+
+/// The status code and the body, if the node answers.
+fn get(fixture: &Fixture, node: NodeId, path: &str) -> Option<(u16, String)> {
+    let mut stream = TcpStream::connect(&fixture.local.cluster().node(node).metrics).ok()?;
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
+}
+
+#[track_caller]
+fn wait_for_page(fixture: &Fixture, path: &str, code: u16, body: &str) {
+    eventually(&format!("{path} to be {code} {body}"), || {
+        get(fixture, R0S0, path).filter(|page| page.0 == code && page.1.trim() == body)
+    });
+}
+
+fn metric(fixture: &Fixture, node: NodeId, name: &str) -> f64 {
+    let (_, page) = eventually("the metrics", || get(fixture, node, "/metrics").filter(|page| page.0 == 200));
+    let value = page.lines().find_map(|line| line.strip_prefix(&format!("clockwork_{name} ")));
+    value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
+}
+
+#[test]
+fn a_node_that_is_no_member_is_healthy_but_not_ready() {
+    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
+    fixture.local.start(R0S0).unwrap();
+    wait_for_page(&fixture, "/health", 200, "joining");
+    wait_for_page(&fixture, "/ready", 503, "joining");
+    assert_eq!(metric(&fixture, R0S0, r#"state{state="joining"}"#), 1.0);
+
+    fixture.local.start(Process::Arbiter).unwrap();
+    fixture.local.start(R1S0).unwrap();
+    wait_for_page(&fixture, "/ready", 200, "serving");
+    wait_for_page(&fixture, "/", 404, "try /metrics, /health or /ready");
+}
+
+#[test]
+fn the_metrics_follow_payments_and_a_failover() {
+    let mut fixture = Fixture::serving();
+    fixture.decide("authorize --account 1 --amount 5").exits(0);
+    fixture.wait_until_serving(PAIR.nodes());
+    let epoch = metric(&fixture, R1S0, "epoch");
+    fixture.local.kill(R0S0);
+    eventually("a new epoch", || (metric(&fixture, R1S0, "epoch") > epoch).then_some(()));
+    fixture.wait_until_serving(NodeSet::only(R1S0));
+    assert_eq!(fixture.balance(), 995);
+
+    assert_eq!(metric(&fixture, R1S0, "members"), 1.0);
+    assert_eq!(metric(&fixture, R1S0, "accounts"), 1.0);
+    for name in [r#"answers_total{class="decided"}"#, "remembered_ids", "seals_total", "sync_seconds_count"] {
+        assert!(metric(&fixture, R1S0, name) >= 1.0, "{name}");
+    }
+}
+
+#[test]
+fn random_bytes_at_every_port_change_nothing() {
+    let mut fixture = Fixture::serving();
+    let node = fixture.local.cluster().node(R0S0).clone();
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let lengths: Vec<usize> = (0..40).chain([1_472, 9_000, 60_000]).collect();
+    for &length in &lengths {
+        let mut noise = vec![0; length];
+        random.fill_bytes(&mut noise);
+        socket.send_to(&noise, &node.frames).unwrap();
+        for address in [&node.gateways, &node.transfer, &node.admin, &node.metrics] {
+            // The node may hang up before it has read everything.
+            _ = TcpStream::connect(address).unwrap().write_all(&noise);
+        }
+    }
+    let strangers = || metric(&fixture, R0S0, r#"datagrams_dropped_total{reason="stranger"}"#);
+    eventually("the datagrams to be counted", || (strangers() >= lengths.len() as f64).then_some(()));
+    fixture.wait_until_serving(PAIR.nodes());
+    assert_eq!(fixture.balance(), 1_000);
+}
+
+#[test]
+fn a_log_that_nobody_reads_holds_up_neither_a_node_nor_the_arbiter() {
+    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
+    // A socket stands in for the pipe, because it can be filled without blocking.
+    let (mut full, _unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let _processes = ["arbiter", "node --name r0s0"].map(|line| {
+        Background::start_logging_to(fixture.path(), line, Some(full.try_clone().unwrap().into()))
+    });
+    fixture.local.start(R1S0).unwrap();
+    fixture.wait_until_serving(PAIR.nodes());
+    fixture.local.kill(R1S0);
+    fixture.decide("open --account 1 --balance 1000").exits(0);
+}
