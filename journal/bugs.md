@@ -46,3 +46,7 @@ explicitly, and the probes for free ports, which could linger in the same way, n
 The arbiter, and the node's thread that calls it, wrote to standard error themselves, so a full pipe blocked
 them. Found by listing which threads log, and shown by starting the arbiter on a full pipe: it never answered.
 Every line now goes through one bounded queue that drops lines when full.
+## Ctrl-C could take 30 s to end the demo
+
+The signal also ends the nodes, and the demo then waited out the deadline of a payment that nobody would answer. Found by
+signalling its process group at several moments. It now watches for the signal while it waits.

@@ -36,6 +36,11 @@ impl Pending {
         })
     }
 
+    /// Whether the request has ended, so that [`Pending::wait`] would not block.
+    pub fn is_ready(&self) -> bool {
+        lock(&self.0).reply.is_some()
+    }
+
     /// Blocks until the request ends, which it does by its deadline.
     pub fn wait(mut self) -> Reply {
         let waker = Waker::from(Arc::new(Unpark(thread::current())));

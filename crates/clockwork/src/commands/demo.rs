@@ -92,20 +92,20 @@ impl<'a> Demo<'a> {
     fn pay_by_hand(&self) -> anyhow::Result<Purchase> {
         say!("\n2. Pay with one card. Each answer is on both disks before it is given");
         let client = &self.client;
-        show("open the card with $100.00", client.open(CARD, client.new_id(), 10_000, 0, &[]))?;
+        self.show("open the card with $100.00", client.open(CARD, client.new_id(), 10_000, 0, &[]))?;
         let (id, amount) = (client.new_id(), 450);
         let coffee =
-            Purchase { id, amount, answer: show("coffee, $4.50", client.authorize(CARD, id, amount))? };
+            Purchase { id, amount, answer: self.show("coffee, $4.50", client.authorize(CARD, id, amount))? };
         self.retry(&coffee)?;
-        show("a bicycle, $899.00", client.authorize(CARD, client.new_id(), 89_900))?;
+        self.show("a bicycle, $899.00", client.authorize(CARD, client.new_id(), 89_900))?;
         let taxi = client.new_id();
-        show("a taxi, $32.00", client.authorize(CARD, taxi, 3_200))?;
-        show("the taxi is reversed", client.reverse(CARD, taxi))?;
+        self.show("a taxi, $32.00", client.authorize(CARD, taxi, 3_200))?;
+        self.show("the taxi is reversed", client.reverse(CARD, taxi))?;
         Ok(coffee)
     }
 
     fn retry(&self, Purchase { id, amount, answer }: &Purchase) -> anyhow::Result<()> {
-        let again = show("the coffee again, same ID", self.client.authorize(CARD, *id, *amount))?;
+        let again = self.show("the coffee again, same ID", self.client.authorize(CARD, *id, *amount))?;
         ensure!(
             Decision { node: answer.node, ..again } == *answer,
             "a retry got another answer than the first"
@@ -133,7 +133,7 @@ impl<'a> Demo<'a> {
         say!("\n4. kill -9 r0s0, in the middle of that");
         let killed = Instant::now();
         self.local.kill(VICTIM);
-        show("lunch, $12.00", self.client.authorize(CARD, self.client.new_id(), 1_200))?;
+        self.show("lunch, $12.00", self.client.authorize(CARD, self.client.new_id(), 1_200))?;
         say!(
             "   That answer came {} ms after the kill. r1s0 now carries the load alone.",
             killed.elapsed().as_millis()
@@ -179,7 +179,7 @@ impl<'a> Demo<'a> {
         self.local.kill(SURVIVOR);
         self.local.wait_until_serving(NodeSet::only(VICTIM), PATIENCE)?;
         self.retry(coffee)?;
-        let balance = show("read the balance", self.client.balance(CARD))?.balance;
+        let balance = self.show("read the balance", self.client.balance(CARD))?.balance;
         ensure!(balance == 10_000 - 450 - 1_200, "the card's balance is wrong");
         Ok(())
     }
@@ -195,6 +195,26 @@ impl<'a> Demo<'a> {
         Ok(())
     }
 
+    /// Waits for an answer about the card, and prints it on one line.
+    fn show(&self, what: &str, pending: Pending) -> anyhow::Result<Decision> {
+        // Ctrl-C ends the nodes too, and then no answer will come.
+        self.wait_until(|| pending.is_ready())?;
+        let decision = match pending.wait() {
+            Reply::Decided(decision) => decision,
+            Reply::Refused(outcome) => bail!("\"{what}\" was refused as {outcome}"),
+            Reply::Unknown => bail!("\"{what}\" got no answer"),
+        };
+        let Decision { outcome, balance, position, node, .. } = decision;
+        let verdict = if decision.is_ok() { "approved".into() } else { format!("declined: {outcome}") };
+        let dollars = format!("${}.{:02}", balance / 100, balance % 100);
+        say!(
+            "   {what:<28}{verdict:<29}{dollars:>7} left   slot {:<6} via {}",
+            position.slot,
+            GRID.name(node)
+        );
+        Ok(decision)
+    }
+
     fn let_a_scene_pass(&self) -> anyhow::Result<()> {
         let began = Instant::now();
         self.wait_until(|| began.elapsed() >= SCENE)
@@ -203,22 +223,8 @@ impl<'a> Demo<'a> {
     fn wait_until(&self, is_over: impl Fn() -> bool) -> anyhow::Result<()> {
         while !is_over() {
             ensure!(!self.stop.is_asked(), "interrupted");
-            thread::sleep(Duration::from_millis(10));
+            thread::sleep(Duration::from_millis(1));
         }
         Ok(())
     }
-}
-
-/// Waits for an answer about the card, and prints it on one line.
-fn show(what: &str, pending: Pending) -> anyhow::Result<Decision> {
-    let decision = match pending.wait() {
-        Reply::Decided(decision) => decision,
-        Reply::Refused(outcome) => bail!("\"{what}\" was refused as {outcome}"),
-        Reply::Unknown => bail!("\"{what}\" got no answer"),
-    };
-    let Decision { outcome, balance, position, node, .. } = decision;
-    let verdict = if decision.is_ok() { "approved".into() } else { format!("declined: {outcome}") };
-    let dollars = format!("${}.{:02}", balance / 100, balance % 100);
-    say!("   {what:<28}{verdict:<29}{dollars:>7} left   slot {:<6} via {}", position.slot, GRID.name(node));
-    Ok(decision)
 }
