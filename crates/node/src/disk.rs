@@ -28,6 +28,7 @@ enum Chore {
 }
 
 pub(crate) struct DiskThreads {
+    store: Arc<Store<FileDisk>>,
     log: Sender<Chore>,
     bulk: Sender<Chore>,
 }
@@ -46,6 +47,7 @@ impl DiskThreads {
         Ok(Self {
             log: pool("disk-log", Priority::Urgent, 1)?,
             bulk: pool("disk-bulk", Priority::Background, BULK_THREADS)?,
+            store,
         })
     }
 
@@ -55,6 +57,10 @@ impl DiskThreads {
             Queue::Bulk => &self.bulk,
         };
         queue.try_send(Chore::Run(job)).expect("the jobs in flight are bounded");
+    }
+
+    pub(crate) fn replayed_commands(&self) -> u64 {
+        self.store.replayed_commands()
     }
 
     /// Unmapping gigabytes takes many slots.

@@ -248,6 +248,7 @@ impl Driver {
             uptime: now.monotonic - Moment(0),
             is_serving: self.node.is_serving(),
             status: self.node.status(now),
+            replayed_commands: self.outside.disk.replayed_commands(),
             door: self.outside.doors.stats(),
             datagrams: self.outside.datagrams.stats(),
             timings: self.timings.clone(),

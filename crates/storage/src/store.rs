@@ -4,11 +4,12 @@
 //! manifest names is durable before that manifest is. Nothing is removed until a manifest that does not name
 //! it is durable.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledger::Memory;
-use wire::{Digest, Record, Settings, Tuning};
+use wire::{Digest, Record, Requests, Settings, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
@@ -30,6 +31,7 @@ pub struct Store<D: Disk> {
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
     append_buffer: Mutex<Buffer>,
+    replayed_commands: AtomicU64,
 }
 
 impl<D: Disk> Store<D> {
@@ -70,7 +72,14 @@ impl<D: Disk> Store<D> {
             parts,
             log: Mutex::default(),
             append_buffer: Mutex::default(),
+            replayed_commands: AtomicU64::new(0),
         })
+    }
+
+    /// How many commands of its own log it has replayed so far. Until the first, a recovery is still loading the
+    /// checkpoint.
+    pub fn replayed_commands(&self) -> u64 {
+        self.replayed_commands.load(Ordering::Relaxed)
     }
 
     /// Does one job. An error is fatal to the process (Rule 11). Damage is no error: the result tells of it.
@@ -192,7 +201,11 @@ impl<D: Disk> Store<D> {
             published,
             self.folder.allows_threads(),
             |batch| recovery::note_record(&mut record, batch),
-            |entry| ledger.apply(&entry, |_, _| {}),
+            |entry| {
+                ledger.apply(&entry, |_, _| {});
+                let commands = entry.frames().flat_map(|(_, commands)| Requests::new(commands)).count();
+                self.replayed_commands.fetch_add(commands as u64, Ordering::Relaxed);
+            },
         )?;
         file.settle(torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;

@@ -33,6 +33,8 @@ pub struct NodeReport {
     pub is_serving: bool,
     /// What the protocol says.
     pub status: Status,
+    /// Commands that it has replayed from its own log since it started.
+    pub replayed_commands: u64,
     /// Its gateways' traffic.
     pub door: DoorStats,
     /// Its peers' traffic.
