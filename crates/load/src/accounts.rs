@@ -5,6 +5,7 @@ use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use wire::{AccountId, Outcome};
 
+use crate::history::Exchange;
 use crate::progress::Stage;
 use crate::sweep::{Question, Sweeper, WINDOW};
 
@@ -20,7 +21,7 @@ pub(crate) fn write_profile(account: AccountId, profile: &mut [u8]) {
 }
 
 /// Accounts `first..=last`.
-fn numbered(first: u32, last: u32) -> impl ExactSizeIterator<Item = AccountId> {
+pub(crate) fn numbered(first: u32, last: u32) -> impl ExactSizeIterator<Item = AccountId> + Clone {
     (first - 1..last).map(|before| AccountId(u64::from(before) + 1))
 }
 
@@ -38,34 +39,35 @@ fn resume_at(first_missing: u32, count: u32) -> u32 {
 
 const PROBES: u32 = 1024;
 
+/// Whether an opening made a new account. It fails if the account does not exist afterwards.
+pub(crate) fn was_opened(open: &Exchange) -> anyhow::Result<bool> {
+    let account = open.arrival.account.0;
+    match open.outcome {
+        Outcome::OK => Ok(true),
+        Outcome::ACCOUNT_EXISTS => Ok(false),
+        Outcome::LEDGER_FULL => bail!(
+            "the ledger has no room for account {account}; ask for fewer, or start a cluster with more \
+             `account_memory`"
+        ),
+        Outcome::WRONG_PROFILE_SIZE => {
+            bail!(
+                "this ledger's profiles have another size; give the --profile-bytes that it was opened with"
+            )
+        }
+        outcome => bail!("opening account {account} was declined as `{outcome}`"),
+    }
+}
+
 impl Sweeper<'_> {
-    /// Opens whichever accounts are missing. Returns how many it opened.
-    pub fn open_missing(&mut self) -> anyhow::Result<u64> {
+    /// The account from which the opening must go on, if any is missing.
+    pub fn first_to_open(&mut self) -> anyhow::Result<Option<u32>> {
         let count = self.accounts.count;
         let last_window = numbered(count.saturating_sub(WINDOW as u32) + 1, count);
         let missing = match self.first_missing(spread(PROBES, count))? {
             None => self.first_missing(last_window)?,
             missing => missing,
         };
-        let Some(missing) = missing else { return Ok(0) };
-        let mut opened = 0;
-        self.sweep(Stage::Opening, Question::Open, numbered(resume_at(missing, count), count), |open, _| {
-            let account = open.arrival.account.0;
-            match open.outcome {
-                Outcome::OK => opened += 1,
-                Outcome::ACCOUNT_EXISTS => {}
-                Outcome::LEDGER_FULL => bail!(
-                    "the ledger has no room for account {account}; ask for fewer, or start a cluster with more \
-                     `account_memory`"
-                ),
-                Outcome::WRONG_PROFILE_SIZE => {
-                    bail!("this ledger's profiles have another size; give the --profile-bytes that it was opened with")
-                }
-                outcome => bail!("opening account {account} was declined as `{outcome}`"),
-            }
-            Ok(())
-        })?;
-        Ok(opened)
+        Ok(missing.map(|missing| resume_at(missing, count)))
     }
 
     fn first_missing(

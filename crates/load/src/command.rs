@@ -117,6 +117,7 @@ impl Args {
             settle: Duration::from_secs(self.settle_seconds),
             history: self.history.clone(),
             history_share: self.history_share,
+            history_reserve: 0,
             audit: self.audit,
             verify_profiles: self.verify_profiles,
         }

@@ -13,7 +13,7 @@ use wire::UnixTime;
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader, conveyor};
 use crate::trace::{Arrival, TraceError, TraceReader};
-use crate::traffic::Traffic;
+use crate::traffic::{Shape, Traffic};
 
 const GENERATED_RUN: usize = 4096;
 /// Up to a million arrivals in all: an eighth of a second at the highest rates.
@@ -23,10 +23,20 @@ const HEAD_START: Duration = Duration::from_millis(50);
 
 pub(crate) enum Supply {
     Trace(TraceReader<Box<dyn Read + Send>>),
-    Traffic(Box<Traffic>),
+    Traffic(Box<dyn Iterator<Item = Arrival> + Send>),
 }
 
 impl Supply {
+    /// The traffic of each shape in turn.
+    pub fn generated(shapes: Vec<Shape>) -> Self {
+        let mut next_start = UnixTime(0);
+        Self::Traffic(Box::new(shapes.into_iter().flat_map(move |shape| {
+            let start = next_start;
+            next_start = UnixTime(start.0.saturating_add(shape.duration.as_nanos() as u64));
+            Traffic::new(shape).map(move |arrival| arrival.starting_at(start))
+        })))
+    }
+
     fn read(&mut self, run: &mut Vec<Arrival>) -> Result<(), TraceError> {
         match self {
             Self::Trace(reader) => reader.read(run)?,

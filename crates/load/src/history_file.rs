@@ -5,12 +5,12 @@
 //! past the cache, in blocks that keep the disk for under a millisecond, from a thread of its own.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
 use crate::history::Exchange;
@@ -40,9 +40,13 @@ pub(crate) struct HistoryFile {
 }
 
 impl HistoryFile {
-    /// Replaces whatever is at `path`.
-    pub fn create(path: &Path) -> io::Result<Self> {
+    /// Replaces whatever is at `path`, and takes `reserve` bytes for it at once.
+    pub fn create(path: &Path, reserve: u64) -> io::Result<Self> {
         let file = File::create(path)?;
+        if reserve > 0 {
+            file.set_len(reserve)?;
+            touch(&File::options().read(true).write(true).open(path)?)?;
+        }
         let ((full, to_write), (written, spare)) = (bounded(QUEUED_BLOCKS), bounded(QUEUED_BLOCKS));
         let writer = thread::Builder::new()
             .name("load-history".into())
@@ -72,10 +76,23 @@ impl HistoryFile {
     }
 }
 
+/// Through a mapping, because writes to one file take turns, and page faults do not.
+fn touch(file: &File) -> io::Result<()> {
+    const THREADS: usize = 8;
+    let map = &MmapRaw::map_raw(file)?;
+    let share = map.len().div_ceil(THREADS);
+    thread::scope(|scope| {
+        let touch = |at| move || map.advise_range(Advice::PopulateWrite, at, share.min(map.len() - at));
+        let threads: Vec<_> = (0..map.len()).step_by(share).map(|at| scope.spawn(touch(at))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("advice does not panic"))
+    })
+}
+
 fn write(mut file: File, to_write: &Receiver<Block>, written: &Sender<Block>) -> io::Result<()> {
     let cached = fcntl_getfl(&file)?;
     // On a pipe the flag means something else, and some file systems refuse it. Those get ordinary writes.
-    let direct = file.metadata()?.is_file() && fcntl_setfl(&file, cached | OFlags::DIRECT).is_ok();
+    let is_file = file.metadata()?.is_file();
+    let direct = is_file && fcntl_setfl(&file, cached | OFlags::DIRECT).is_ok();
     for mut block in to_write {
         if direct && block.filled < BLOCK_BYTES {
             fcntl_setfl(&file, cached)?;
@@ -83,6 +100,10 @@ fn write(mut file: File, to_write: &Receiver<Block>, written: &Sender<Block>) ->
         file.write_all(&block.memory[..block.filled])?;
         block.filled = 0;
         let _ = written.try_send(block);
+    }
+    if is_file {
+        let end = file.stream_position()?;
+        file.set_len(end)?;
     }
     Ok(())
 }
@@ -99,9 +120,9 @@ mod tests {
     fn the_file_holds_exactly_the_records_whether_or_not_they_fill_a_block() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("history");
-        for count in [20_001, 8192, 1, 0] {
+        for (count, reserve) in [(20_001, 0), (20_001, 1_000), (8192, 0), (1, 1 << 20), (0, 0)] {
             let exchanges: Vec<_> = (0..count).map(|at| exchange(arrival(at), 1, Outcome::OK)).collect();
-            let mut file = HistoryFile::create(&path).unwrap();
+            let mut file = HistoryFile::create(&path, reserve).unwrap();
             exchanges.iter().try_for_each(|exchange| file.append(exchange)).unwrap();
             file.finish().unwrap();
             let expected: Vec<_> = exchanges.iter().flat_map(Exchange::encode).collect();
@@ -111,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_full_disk_is_reported() {
-        let mut file = HistoryFile::create(Path::new("/dev/full")).unwrap();
+        let mut file = HistoryFile::create(Path::new("/dev/full"), 0).unwrap();
         file.append(&exchange(arrival(0), 1, Outcome::OK)).unwrap();
         assert_eq!(file.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
     }

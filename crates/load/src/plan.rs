@@ -59,6 +59,19 @@ pub enum Source {
     Trace(Box<dyn Read + Send>),
     /// The generator.
     Generated(Generated),
+    /// The generator, with one choice after another and no gap between them.
+    Steps(Vec<Generated>),
+}
+
+impl Source {
+    /// None for a trace.
+    pub(crate) fn steps(&self) -> &[Generated] {
+        match self {
+            Self::Trace(_) => &[],
+            Self::Generated(generated) => std::slice::from_ref(generated),
+            Self::Steps(steps) => steps,
+        }
+    }
 }
 
 /// Everything about a run but its cluster and its source.
@@ -80,6 +93,9 @@ pub struct Plan {
     pub history: Option<PathBuf>,
     /// The share of accounts that the history records.
     pub history_share: f64,
+    /// For a history in a file system of memory: this many bytes are taken before the load, because the first
+    /// touch of memory can be slower than a history grows.
+    pub history_reserve: u64,
     /// Whether to hold every final balance against a running sum.
     pub audit: bool,
     /// How many profiles to read back at the end.
@@ -102,6 +118,7 @@ impl Plan {
             settle: Duration::from_secs(Self::SETTLE_SECONDS),
             history: None,
             history_share: 1.0,
+            history_reserve: 0,
             audit: false,
             verify_profiles: 0,
         }

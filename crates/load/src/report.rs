@@ -35,7 +35,9 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
-struct Wait(f64);
+/// A wait in milliseconds, for people to read.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait(pub f64);
 
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

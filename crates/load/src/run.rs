@@ -1,7 +1,7 @@
 //! A run from end to end: open, connect, load and settle, read, verify.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -9,11 +9,13 @@ use anyhow::{Context, ensure};
 use client::Endpoints;
 use config::Cluster;
 use crossbeam_channel::bounded;
-use wire::Request;
+use wire::{AccountId, Request};
 
+use crate::accounts::{numbered, was_opened};
 use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader, conveyor};
+use crate::crew::{Crew, Hand};
 use crate::feed::{Feed, News, Supply};
 use crate::gateways::{self, Gateways};
 use crate::history::{Exchange, Share};
@@ -25,7 +27,6 @@ use crate::report::Report;
 use crate::sender::Sender;
 use crate::sweep::{Question, Sweeper};
 use crate::trace::{Arrival, TraceReader};
-use crate::traffic::Traffic;
 
 /// Batches of answers that may wait for the recorder: a third of a second at peak.
 const QUEUED_ANSWER_BATCHES: usize = 1024;
@@ -42,19 +43,18 @@ pub struct Load {
 impl Load {
     /// Returns at once. The run begins by waiting for the cluster and opening the accounts.
     pub fn start(cluster: &Cluster, plan: Plan, source: Source) -> anyhow::Result<Self> {
-        let generated = if let Source::Generated(generated) = source { Some(generated) } else { None };
-        validate(&plan, generated)?;
+        let steps = source.steps().to_vec();
+        validate(&plan, &steps)?;
         gateways::make_room_for(plan.gateways, cluster.grid.replicas)?;
         let addresses = cluster.nodes.iter().map(|node| &node.gateways);
         let endpoints = Endpoints::resolve(cluster.id, cluster.grid, addresses)?;
         let retry_window = Duration::from_millis(cluster.settings.retry_window_millis);
         let supply = match source {
             Source::Trace(input) => Supply::Trace(TraceReader::new(input, plan.gateways)),
-            Source::Generated(generated) => Supply::Traffic(Box::new(Traffic::new(generated.shape(&plan)))),
+            _ => Supply::generated(steps.iter().map(|step| step.shape(&plan)).collect()),
         };
         let control = Arc::new(Control::default());
-        let run =
-            Run { endpoints, retry_window, plan, generated, clock: Clock::new(), control: control.clone() };
+        let run = Run { endpoints, retry_window, plan, steps, clock: Clock::new(), control: control.clone() };
         Ok(Self { control, thread: named("load").spawn(move || run.run(supply))? })
     }
 
@@ -87,7 +87,7 @@ impl Load {
     }
 }
 
-fn validate(plan: &Plan, generated: Option<Generated>) -> anyhow::Result<()> {
+fn validate(plan: &Plan, steps: &[Generated]) -> anyhow::Result<()> {
     let Accounts { count, opening_balance, limit, profile_bytes } = plan.accounts;
     let most = Request::MAX_PROFILE_BYTES;
     ensure!(plan.gateways > 0, "--gateways must be at least 1");
@@ -95,7 +95,7 @@ fn validate(plan: &Plan, generated: Option<Generated>) -> anyhow::Result<()> {
     ensure!(usize::from(profile_bytes) <= most, "--profile-bytes must be at most {most}");
     ensure!(!plan.deadline.is_zero(), "--deadline-ms must be at least 1");
     ensure!((0.0..=1.0).contains(&plan.history_share), "--history-share must be from 0 to 1");
-    if let Some(Generated { rate, hot_share, .. }) = generated {
+    for &Generated { rate, hot_share, .. } in steps {
         ensure!(count > 0, "generated traffic needs --accounts of at least 1");
         ensure!((0.01..=1e9).contains(&rate), "--rate must be from 0.01 to 1,000,000,000");
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share must be from 0 to 1");
@@ -118,7 +118,8 @@ struct Run {
     endpoints: Endpoints,
     retry_window: Duration,
     plan: Plan,
-    generated: Option<Generated>,
+    /// Empty for a trace.
+    steps: Vec<Generated>,
     clock: Clock,
     control: Arc<Control>,
 }
@@ -126,13 +127,15 @@ struct Run {
 impl Run {
     fn run(&self, supply: Supply) -> anyhow::Result<Report> {
         let plan = &self.plan;
-        let create =
-            |path| HistoryFile::create(path).with_context(|| format!("cannot create {}", path.display()));
+        let create = |path| {
+            HistoryFile::create(path, plan.history_reserve)
+                .with_context(|| format!("cannot create {}", path.display()))
+        };
         let history = plan.history.as_deref().map(create).transpose()?;
         let mut report = Report {
-            seed: self.generated.map(|generated| generated.seed),
+            seed: self.steps.first().map(|step| step.seed),
             gateways: plan.gateways,
-            threads: plan.senders(self.generated.map(|generated| generated.rate)),
+            threads: plan.senders(self.steps.iter().map(|step| step.rate).reduce(f64::max)),
             history_share: history.is_some().then_some(plan.history_share),
             ..Report::default()
         };
@@ -169,12 +172,53 @@ impl Run {
         })
     }
 
+    /// Asks each account, on as many threads as their number is worth. `sink` gets the decided exchanges, a batch
+    /// at a time, and its first error ends the sweep.
+    fn sweep_together(
+        &self,
+        (stage, question): (Stage, Question),
+        accounts: impl ExactSizeIterator<Item = AccountId> + Clone + Sync,
+        sink: impl FnMut(&Exchange) -> anyhow::Result<()> + Send,
+    ) -> anyhow::Result<()> {
+        const BATCH: usize = 1024;
+        self.control.begin(stage, Some(accounts.len() as u64));
+        let (gateways, patience) = match stage {
+            // The history names the gateway of each read, so there are no more here than the run has.
+            Stage::ReadingLast => (SWEEPING_GATEWAYS.min(self.plan.gateways), self.plan.settle),
+            _ => (SWEEPING_GATEWAYS, self.plan.wait),
+        };
+        let sink = Mutex::new(sink);
+        let hand_over = |batch: &mut Vec<Exchange>| {
+            let mut sink = sink.lock().expect("no sink panics");
+            batch.drain(..).try_for_each(|exchange| sink(&exchange))
+        };
+        Crew::for_accounts(accounts.len()).work(|hand: Hand<'_>| {
+            let mut batch = Vec::new();
+            self.sweeper(gateways, patience)?.sweep_share(
+                stage,
+                question,
+                hand,
+                accounts.clone(),
+                |exchange, _| {
+                    batch.push(*exchange);
+                    if batch.len() < BATCH { Ok(()) } else { hand_over(&mut batch) }
+                },
+            )?;
+            hand_over(&mut batch)
+        })
+    }
+
     fn prepare_accounts(&self, report: &mut Report) -> anyhow::Result<Option<Audit>> {
         let mut sweeper = self.sweeper(SWEEPING_GATEWAYS, self.plan.wait)?;
         sweeper.gateways.wait_until_serving(self.plan.wait, &self.control)?;
-        report.opened = sweeper.open_missing()?;
+        if let Some(first) = sweeper.first_to_open()? {
+            let missing = numbered(first, self.plan.accounts.count);
+            self.sweep_together((Stage::Opening, Question::Open), missing, |open| {
+                was_opened(open).map(|is_new| report.opened += u64::from(is_new))
+            })?;
+        }
         let balances = self.plan.audit.then(|| sweeper.starting_balances(report.opened)).transpose()?;
-        Ok(balances.map(|balances| Audit::new(balances, self.generated.is_some())))
+        Ok(balances.map(|balances| Audit::new(balances, !self.steps.is_empty())))
     }
 
     /// Connects and sends. The outer error comes before the load starts; the inner result is the senders'.
@@ -200,7 +244,10 @@ impl Run {
             let senders = queues.into_iter().enumerate().map(spawn).collect::<io::Result<Vec<_>>>()?;
             connected.iter().take(count).collect::<anyhow::Result<()>>()?;
 
-            control.begin(Stage::Loading, self.generated.map(Generated::expected_requests));
+            control.begin(
+                Stage::Loading,
+                self.steps.iter().map(|step| step.expected_requests()).reduce(u64::saturating_add),
+            );
             // Never joined: when the load is stopped, it may be waiting on a pipe.
             named("load-feed").spawn(move || feed.run(supply, clock))?;
             let statistics = recorder.follow(&answers, &news, control);
@@ -208,8 +255,8 @@ impl Run {
         })?;
 
         report.stopped_early = control.is_stopped();
-        let planned = self.generated.filter(|_| !report.stopped_early).map(|generated| generated.duration);
-        report.summary = statistics.map(|it| it.summary(planned.unwrap_or_default())).unwrap_or_default();
+        let planned = self.steps.iter().filter(|_| !report.stopped_early).map(|step| step.duration).sum();
+        report.summary = statistics.map(|it| it.summary(planned)).unwrap_or_default();
         report.failures.extend(news.error.get().map(ToString::to_string));
         Ok(unsettled)
     }
@@ -253,17 +300,12 @@ impl Run {
             report.unsettled,
             self.plan.settle.as_secs()
         );
-        // The history names the gateway of each read, so there are no more here than the run has.
+        let accounts = recorder.accounts_to_read();
+        self.sweep_together((Stage::ReadingLast, Question::Read), accounts.iter().copied(), |read| {
+            recorder.note_final_read(read);
+            Ok(())
+        })?;
         let mut sweeper = self.sweeper(SWEEPING_GATEWAYS.min(self.plan.gateways), self.plan.settle)?;
-        sweeper.sweep(
-            Stage::ReadingLast,
-            Question::Read,
-            recorder.accounts_to_read().into_iter(),
-            |read, _| {
-                recorder.note_final_read(read);
-                Ok(())
-            },
-        )?;
         report.profiles_verified = sweeper.verify_profiles(self.plan.verify_profiles)?;
         Ok(())
     }

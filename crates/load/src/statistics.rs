@@ -4,6 +4,7 @@
 //! makes the figures worse and never better. A refusal or an unknown is a wait without end.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -86,6 +87,11 @@ impl Waits {
         self.longest_ns = self.longest_ns.max(nanoseconds);
     }
 
+    fn add(&mut self, other: &Self) {
+        self.nanoseconds.add(&other.nanoseconds).expect("the histogram grows as needed");
+        self.longest_ns = self.longest_ns.max(other.longest_ns);
+    }
+
     /// The wait that `thousandths` of `requests` kept within. Those that were never recorded missed.
     fn percentile_ms(&self, thousandths: u64, requests: u64) -> f64 {
         let rank = (requests * thousandths).div_ceil(1000);
@@ -105,6 +111,8 @@ impl Waits {
 struct Tally {
     /// Of the decided requests.
     waits: Waits,
+    /// Of all, from when they were due until they were sent.
+    lateness: Waits,
     approved: u64,
     answered: u64,
     refused: u64,
@@ -114,14 +122,18 @@ struct Tally {
 impl Tally {
     fn sum(parts: &[Tally]) -> Self {
         parts.iter().fold(Self::default(), |mut sum, part| {
-            sum.waits.nanoseconds.add(&part.waits.nanoseconds).expect("the histogram grows as needed");
-            sum.waits.longest_ns = sum.waits.longest_ns.max(part.waits.longest_ns);
+            sum.waits.add(&part.waits);
+            sum.lateness.add(&part.lateness);
             sum.approved += part.approved;
             sum.answered += part.answered;
             sum.refused += part.refused;
             sum.unknown += part.unknown;
             sum
         })
+    }
+
+    fn late_ms(&self, thousandths: u64) -> f64 {
+        self.lateness.percentile_ms(thousandths, self.lateness.nanoseconds.len())
     }
 
     fn figures(&self, offering: Duration, deciding: Duration) -> Figures {
@@ -141,6 +153,46 @@ impl Tally {
             p999_ms: self.waits.percentile_ms(999, offered),
             max_ms: self.waits.percentile_ms(1000, offered),
             max_decided_ms: self.waits.longest_ns as f64 / 1e6,
+        }
+    }
+}
+
+fn worst_p99_ms(seconds: &[Tally]) -> f64 {
+    let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()).max(1));
+    windows.map(|window| Tally::sum(window).figures(TICK, TICK).p99_ms).fold(0.0, f64::max)
+}
+
+/// Every wait of a run, kept so that any part of it can be summed up afterwards.
+#[derive(Clone, Debug, Default)]
+pub struct Timeline(Vec<Tally>);
+
+/// The figures of a part of a run. [`Summary`] explains each.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Span {
+    /// Its rates are over the whole span, even if the run ended within it.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// The worst `p99_ms` of any ten consecutive seconds.
+    pub worst_10s_p99_ms: f64,
+    /// The tool's own lateness, at the 99th percentile.
+    pub late_p99_ms: f64,
+    /// The same, at worst.
+    pub late_max_ms: f64,
+}
+
+impl Timeline {
+    /// The requests that were due between these times from the start, widened to whole [`TICK`]s.
+    pub fn span(&self, times: Range<Duration>) -> Span {
+        let first = (times.start.as_nanos() / TICK.as_nanos()) as usize;
+        let count = (times.end.as_nanos().div_ceil(TICK.as_nanos()) as usize).saturating_sub(first);
+        let ticks = self.0.get(first..self.0.len().min(first + count)).unwrap_or_default();
+        let seconds: Vec<_> = ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
+        let (whole, length) = (Tally::sum(&seconds), TICK * count as u32);
+        Span {
+            figures: whole.figures(length, length),
+            worst_10s_p99_ms: worst_p99_ms(&seconds),
+            late_p99_ms: whole.late_ms(990),
+            late_max_ms: whole.late_ms(1000),
         }
     }
 }
@@ -172,6 +224,9 @@ pub struct Summary {
     /// Each [`TICK`] from the start.
     #[serde(skip)]
     pub ticks: Vec<Figures>,
+    /// For the figures of any other span.
+    #[serde(skip)]
+    pub timeline: Timeline,
 }
 
 pub(crate) struct Statistics {
@@ -179,7 +234,6 @@ pub(crate) struct Statistics {
     ticks: Vec<Tally>,
     outcomes: [u64; 256],
     counts: Counts,
-    lateness: Waits,
     last_due: UnixTime,
     last_sent: UnixTime,
     last_decided: UnixTime,
@@ -187,9 +241,9 @@ pub(crate) struct Statistics {
 
 impl Statistics {
     pub fn new(start: UnixTime) -> Self {
-        let (ticks, counts, lateness) = Default::default();
+        let (ticks, counts) = Default::default();
         let (last_due, last_sent, last_decided) = (start, start, start);
-        Self { start, ticks, outcomes: [0; 256], counts, lateness, last_due, last_sent, last_decided }
+        Self { start, ticks, outcomes: [0; 256], counts, last_due, last_sent, last_decided }
     }
 
     #[inline]
@@ -200,7 +254,7 @@ impl Statistics {
         let due = UnixTime(exchange.arrival.at_ns);
         self.counts.offered += 1;
         self.outcomes[usize::from(exchange.outcome.0)] += 1;
-        self.lateness.record(exchange.sent.0 - due.0);
+        self.tick_at(due).lateness.record(exchange.sent.0 - due.0);
         self.last_due = self.last_due.max(due);
         self.last_sent = self.last_sent.max(exchange.sent);
         match exchange.outcome.class() {
@@ -245,14 +299,13 @@ impl Statistics {
 
     /// `planned` is how long the load was meant to last, as far as is known. Rates are taken over the time that
     /// sending or deciding really took, if that was longer.
-    pub fn summary(&self, planned: Duration) -> Summary {
+    pub fn summary(self, planned: Duration) -> Summary {
         let offering = planned.max(self.last_sent - self.start);
         let deciding = offering.max(self.last_decided - self.start);
         let mut seconds: Vec<_> = self.ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
         let whole = Tally::sum(&seconds);
         // The last answers spill into a second in which nothing was due.
         seconds.truncate(self.tick_index(self.last_due) / TICKS_PER_SECOND + 1);
-        let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()).max(1));
         let outcomes = (0..=u8::MAX).map(Outcome).zip(self.outcomes).filter(|&(_, count)| count > 0);
         let each = |tallies: &[Tally], span| tallies.iter().map(|tally| tally.figures(span, span)).collect();
         Summary {
@@ -260,15 +313,14 @@ impl Statistics {
             offered: self.counts.offered,
             decided: self.counts.decided,
             outcomes: outcomes.map(|(outcome, count)| (outcome.to_string(), count)).collect(),
-            worst_10s_p99_ms: windows
-                .map(|window| Tally::sum(window).figures(offering, deciding).p99_ms)
-                .fold(0.0, f64::max),
-            late_p99_ms: self.lateness.percentile_ms(990, self.counts.offered),
-            late_max_ms: self.lateness.percentile_ms(1000, self.counts.offered),
+            worst_10s_p99_ms: worst_p99_ms(&seconds),
+            late_p99_ms: whole.late_ms(990),
+            late_max_ms: whole.late_ms(1000),
             started_ns: self.start.0,
             duration_s: offering.as_secs_f64(),
             seconds: each(&seconds, Duration::from_secs(1)),
             ticks: each(&self.ticks, TICK),
+            timeline: Timeline(self.ticks),
         }
     }
 }
@@ -333,6 +385,13 @@ mod tests {
         assert_eq!(summary.seconds.len(), 30);
         assert_eq!((summary.seconds[14].max_ms, summary.seconds[15].max_ms), (2.0, 200.0));
         assert_eq!((summary.ticks[151].decided_per_s, summary.ticks[151].answered_per_s), (1000.0, 0.0));
+        let span = |from, to| summary.timeline.span(Duration::from_millis(from)..Duration::from_millis(to));
+        assert_eq!(span(0, 15_000).figures.max_ms, 2.0);
+        assert_eq!(
+            (span(15_150, 15_160).figures.max_ms, span(15_150, 15_160).figures.offered_per_s),
+            (100.0, 1000.0)
+        );
+        assert_eq!(span(40_000, 50_000).figures, Figures::default());
     }
 
     #[test]

@@ -9,6 +9,7 @@ use wire::{AccountId, Class, Kind, Outcome, Request, RequestId, UnixTime};
 
 use crate::accounts::write_profile;
 use crate::clock::Clock;
+use crate::crew::{Crew, Hand};
 use crate::gateways::Gateways;
 use crate::history::{Attempt, Exchange, Phase};
 use crate::plan::Accounts;
@@ -18,10 +19,11 @@ use crate::trace::Arrival;
 /// An account is asked only when all that came this many before it are decided. Resuming an interrupted
 /// opening relies on it.
 pub(crate) const WINDOW: usize = 1 << 17;
-const MOST_BYTES_IN_FLIGHT: usize = 16 << 20;
+const MOST_BYTES_IN_FLIGHT: usize = 32 << 20;
 const FEWEST_IN_FLIGHT: usize = 16;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(2);
-const NAP: Duration = Duration::from_millis(10);
+/// A thread that is held back by another looks again this soon.
+const NAP: Duration = Duration::from_millis(1);
 
 /// What is asked of each account. Every one of these can safely be asked twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,9 +36,11 @@ pub(crate) enum Question {
 /// An account's latest attempt, or `None` once it is decided.
 type Place = Option<Attempt>;
 
-/// The state of one sweep. A request's tag is its account's number in the sweep.
+/// The state of one thread's share of a sweep. A request's tag is its account's number in that share.
 struct Window {
     first: u64,
+    /// No tag from here on may be sent yet.
+    end: u64,
     places: VecDeque<Place>,
     /// Tags to send again.
     failed: VecDeque<u64>,
@@ -52,6 +56,7 @@ impl Window {
     fn new(now: UnixTime) -> Self {
         Self {
             first: 0,
+            end: 0,
             places: VecDeque::new(),
             failed: VecDeque::new(),
             allowed: FEWEST_IN_FLIGHT,
@@ -70,7 +75,7 @@ impl Window {
         if let Some(tag) = self.failed.pop_front() {
             return Some((tag, self.place(tag).expect("a failed attempt keeps its place").arrival.account));
         }
-        let account = (self.places.len() < WINDOW).then(|| accounts.next())??;
+        let account = (self.first + (self.places.len() as u64) < self.end).then(|| accounts.next())??;
         self.places.push_back(None);
         Some((self.first + self.places.len() as u64 - 1, account))
     }
@@ -113,19 +118,34 @@ impl Sweeper<'_> {
         &mut self,
         stage: Stage,
         question: Question,
-        mut accounts: impl ExactSizeIterator<Item = AccountId>,
+        accounts: impl ExactSizeIterator<Item = AccountId>,
+        sink: impl FnMut(&Exchange, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.control.begin(stage, Some(accounts.len() as u64));
+        self.sweep_share(stage, question, Crew::of(1).hand(0), accounts, sink)
+    }
+
+    /// The same, for one hand's share of the accounts. It ends early if another hand fails.
+    pub fn sweep_share(
+        &mut self,
+        stage: Stage,
+        question: Question,
+        hand: Hand<'_>,
+        accounts: impl ExactSizeIterator<Item = AccountId>,
         mut sink: impl FnMut(&Exchange, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        let mut accounts = hand.share_of(accounts);
         let total = accounts.len() as u64;
-        self.control.begin(stage, Some(total));
         let mut window = Window::new(self.clock.now());
-        while window.first < total {
+        while window.first < total && !hand.is_dismissed() {
             let now = self.clock.now();
             self.check(stage, &window, now)?;
             let paused = now < window.paused_until;
             if !paused {
-                self.send(question, &mut window, &mut accounts, now);
+                window.end = hand.slowest() + (WINDOW / hand.crew_size()) as u64;
+                self.send(question, &mut window, &mut accounts, MOST_BYTES_IN_FLIGHT / hand.crew_size(), now);
             }
+            let first_before = window.first;
             let mut result = Ok(());
             self.gateways.turn(if paused { window.paused_until } else { now + NAP }, |now, completion| {
                 if let Some(exchange) = window.handle_answer(now, &completion)
@@ -135,7 +155,8 @@ impl Sweeper<'_> {
                 }
             })?;
             result?;
-            self.control.progress().done = window.first;
+            hand.note_decided(window.first);
+            self.control.progress().done += window.first - first_before;
         }
         Ok(())
     }
@@ -164,6 +185,7 @@ impl Sweeper<'_> {
         question: Question,
         window: &mut Window,
         accounts: &mut impl Iterator<Item = AccountId>,
+        most_bytes: usize,
         now: UnixTime,
     ) {
         /// Neighbours share a gateway, which makes for fewer packets.
@@ -178,7 +200,7 @@ impl Sweeper<'_> {
             Question::ReadProfile => (Kind::READ_PROFILE, 0, Vec::new()),
         };
         let profile_bytes = if question == Question::Read { 0 } else { usize::from(profile_bytes) };
-        let allowed = window.allowed.min(MOST_BYTES_IN_FLIGHT / (Request::HEAD_BYTES + profile_bytes));
+        let allowed = window.allowed.min(most_bytes / (Request::HEAD_BYTES + profile_bytes));
         let id = self.fresh_id(now, window);
         while self.gateways.in_flight() < allowed
             && let Some((tag, account)) = window.next_to_send(accounts)
