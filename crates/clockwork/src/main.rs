@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-use commands::{arbiter, demo, dev, fault, init, inspect, node, recover, request, status};
+use commands::{arbiter, bench, demo, dev, fault, init, inspect, node, recover, request, status};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -41,6 +41,8 @@ enum Command {
     Fault(fault::Args),
     /// Run a cluster of its own under load and faults, and check every answer
     Chaos(chaos::command::Args),
+    /// Measure a cluster of its own under load and a fault, and check the answers
+    Bench(bench::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),
     /// Go on after more has been lost than the cluster can repair by itself
@@ -73,6 +75,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(args) => check::command::run(args),
         Command::Fault(args) => fault::run(&args),
         Command::Chaos(args) => chaos::command::run(args),
+        Command::Bench(args) => bench::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
     }

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod arbiter;
+pub mod bench;
 pub mod demo;
 pub mod dev;
 pub mod fault;

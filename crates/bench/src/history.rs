@@ -1,0 +1,74 @@
+//! Where the history goes, how much of it fits there, and its check.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use check::{HistoryFile, Record, Terms};
+
+use crate::machine::{Machine, free_bytes};
+use crate::setup::Setup;
+
+const MEMORY_FOLDER: &str = "/dev/shm";
+const RECORD_BYTES: u64 = size_of::<Record>() as u64;
+/// About what goes to the hottest accounts, which every history records.
+const HOTTEST_SHARE: f64 = 0.07;
+const LEAST_SHARE: f64 = 0.001;
+
+/// A file with no name, so that not even a crash leaves gigabytes behind.
+pub(crate) struct History {
+    file: File,
+    /// The share of accounts that it records.
+    pub share: f64,
+    /// How much of it should be touched before the load.
+    pub reserve: u64,
+}
+
+impl History {
+    /// In memory, where it takes nothing from the nodes' disk, unless the disk would hold much more of it.
+    pub fn create(setup: &Setup, machine: Machine, disk_folder: &Path) -> anyhow::Result<Self> {
+        let bytes = |overtime| {
+            let requests = setup.requests(overtime);
+            (requests + requests.min(setup.accounts.into())) * RECORD_BYTES
+        };
+        let most = bytes(setup.scenario.overtime());
+        // The check takes as much memory again as the history, after the nodes have ended.
+        let checkable = machine.memory / 10 * 3;
+        let spare_memory = (machine.memory / 10 * 8).saturating_sub(setup.state_bytes());
+        let in_memory = spare_memory.min(free_bytes(Path::new(MEMORY_FOLDER)).unwrap_or(0)).min(checkable);
+        let on_disk = (machine.disk / 2).saturating_sub(setup.state_bytes()).min(checkable);
+
+        let is_in_memory = in_memory >= most.min(on_disk / 2);
+        let (folder, room) =
+            if is_in_memory { (Path::new(MEMORY_FOLDER), in_memory) } else { (disk_folder, on_disk) };
+        let file = tempfile::tempfile_in(folder)
+            .with_context(|| format!("cannot create the history in {}", folder.display()))?;
+        let reserve = (bytes(Duration::ZERO) as f64 * (room as f64 / most as f64).min(1.0)) as u64;
+        let share = share_that_fits(most, room, setup.hot_share);
+        Ok(Self { file, share, reserve: if is_in_memory { reserve } else { 0 } })
+    }
+
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
+    }
+
+    pub fn read(&self) -> anyhow::Result<HistoryFile> {
+        Ok(HistoryFile::open(&self.path())?)
+    }
+
+    pub fn check(&self, setup: &Setup, retry_window: Duration) -> anyhow::Result<check::Report> {
+        let load::Accounts { count, opening_balance, limit, .. } = setup.accounts();
+        let terms = Terms { retry_window, ..Terms::new(count.into(), opening_balance, limit) };
+        Ok(check::check(self.read()?.records(), &terms)?)
+    }
+}
+
+fn share_that_fits(bytes: u64, room: u64, hot_share: f64) -> f64 {
+    if bytes <= room {
+        return 1.0;
+    }
+    let always = hot_share + (1.0 - hot_share) * HOTTEST_SHARE;
+    ((room as f64 / bytes as f64 - always) / (1.0 - always)).max(LEAST_SHARE)
+}

@@ -1,0 +1,31 @@
+//! What this machine has to give.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::{fs, io, thread};
+
+use anyhow::Context;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Machine {
+    pub cores: usize,
+    pub memory: u64,
+    /// Free bytes where the cluster will be.
+    pub disk: u64,
+}
+
+impl Machine {
+    pub fn inspect(folder: &Path) -> anyhow::Result<Self> {
+        let disk = fs::create_dir_all(folder).and_then(|()| free_bytes(folder));
+        Ok(Self {
+            cores: thread::available_parallelism().map_or(1, NonZero::get),
+            memory: node::usable_memory(),
+            disk: disk.with_context(|| format!("cannot use {}; give another --dir", folder.display()))?,
+        })
+    }
+}
+
+pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let system = rustix::fs::statvfs(folder)?;
+    Ok(system.f_bavail * system.f_frsize)
+}

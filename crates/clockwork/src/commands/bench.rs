@@ -1,0 +1,29 @@
+//! `clockwork bench`.
+
+use std::env;
+use std::process::ExitCode;
+
+use crate::output::say;
+use crate::stop::Stop;
+
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    bench: bench::Args,
+    /// Print every figure and the time line as one line of JSON. The summary then goes to standard error
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let stop = Stop::on_signals()?;
+    let report = bench::run(&args.bench, &env::current_exe()?, &|| stop.is_asked())?;
+    if args.json {
+        say!("{}", serde_json::to_string(&report)?);
+        eprintln!("{report}");
+    } else {
+        say!("{report}");
+    }
+    Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,26 @@
+//! A tiny benchmark on real processes.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+#[test]
+fn a_wiped_replica_is_measured_on_its_way_back_and_then_knows_everything_alone() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
+        .args("bench --scenario wipe --json --shards 1 --accounts 5k --profile-bytes 100".split(' '))
+        .args("--gateways 4 --rate 2k --seconds 2 --warm-seconds 0 --set log_bytes=32MiB --dir".split(' '))
+        .arg(folder.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["checked_share"], 1.0);
+    assert_eq!(report["audit"]["accounts"], 5_000);
+    assert_eq!(report["profiles_verified"], 5_000);
+    for figure in ["/check/decided", "/finding/comeback/seconds", "/steps/0/usage/wire_bytes_per_s"] {
+        assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "no {figure} in {report}");
+    }
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0, "it leaves nothing behind");
+}
