@@ -155,7 +155,7 @@ impl Node {
         let epoch = self.epoch();
         let Holding::Copy(copy, role) = &mut self.holding else { return };
         let Role::Open(open) = role else { return };
-        *role = Role::Sealed { hung_links: open.hung_links(&self.cx) };
+        *role = Role::Sealed { hung_links: open.hung_links(&self.cx), since: self.cx.awake };
         copy.seal(epoch);
         self.cx.counters.seals += 1;
         self.cx.tell(Event::Sealed { epoch, reason });

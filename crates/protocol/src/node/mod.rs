@@ -42,6 +42,8 @@ enum Role {
     Sealed {
         /// Members whose heads arrived but whose links were hung.
         hung_links: NodeSet,
+        /// When it sealed.
+        since: Moment,
     },
 }
 

@@ -29,10 +29,13 @@ impl Node {
                         (report.standing, report.throttle) = (Standing::Open, copy.throttle());
                         report.hears = hears - open.hung_links(cx);
                     }
-                    Role::Sealed { hung_links } => {
+                    Role::Sealed { hung_links, since } => {
                         let sealed = Standing::Sealed { held: copy.held() };
                         report.standing = if copy.log.is_synced() { sealed } else { Standing::Sealing };
-                        report.hears = hears - *hung_links;
+                        // Only a new epoch can show that a link works again. If none can do without it, it is tried.
+                        if cx.since(*since) < (cx.limits.hung + cx.limits.settle) * 2 {
+                            report.hears = hears - *hung_links;
+                        }
                     }
                 }
             }

@@ -1,0 +1,50 @@
+//! The slice of the simulator that every change must pass.
+
+mod planted;
+mod release;
+
+use std::num::NonZero;
+
+use clap::ValueEnum;
+use clockwork_sim::{Campaign, Profile, Run, Trace};
+
+fn demand_passes(run: Run) {
+    if let Some(failure) = run.run(Trace::Off).failure {
+        panic!("{failure}\n  replay: {run}");
+    }
+}
+
+#[test]
+fn a_campaign_keeps_every_promise_and_reaches_every_probe() {
+    let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+    let summary = Campaign { seeds: 0..600, profile: None, threads, most_failures: 3 }.run(|_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert_eq!(summary.tally.unreached(), [""; 0], "{summary}");
+}
+
+#[test]
+fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
+    demand_passes(Run { seed: 0, profile: Some(Profile::Large) });
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
+fn the_same_seed_gives_the_same_run_and_another_does_not() {
+    let report = |seed| Run { seed, profile: None }.run(Trace::Off);
+    let reports: Vec<_> = (0..12).map(report).collect();
+    // Another thread has other addresses and other hash keys, which nothing may depend on.
+    let again = std::thread::scope(|scope| scope.spawn(|| (0..12).map(report).collect::<Vec<_>>()).join());
+    assert_eq!(reports, again.unwrap());
+    assert!(reports.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
+
+#[test]
+fn the_seeds_of_past_failures_pass() {
+    let lines = include_str!("past-failures.txt").lines();
+    for line in lines.filter_map(|line| line.split('#').next()).filter(|line| !line.trim().is_empty()) {
+        let mut words = line.split_whitespace();
+        let seed = words.next().and_then(|seed| seed.parse().ok()).expect("a line starts with a seed");
+        let profile = words.next().map(|name| Profile::from_str(name, false).expect("a profile may follow"));
+        demand_passes(Run { seed, profile });
+    }
+}
