@@ -83,6 +83,7 @@ impl Fault {
     pub fn weight(self) -> u32 {
         match self {
             Self::Kill | Self::PowerCut | Self::Pause => 4,
+            Self::Rollback | Self::Rot => 2,
             Self::Isolation | Self::OneWay | Self::PartialCut | Self::CrashInJob | Self::Blackout => 2,
             _ => 1,
         }

@@ -125,6 +125,12 @@ impl Scenario {
     }
 }
 
+impl Weather {
+    pub fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(_, enabled)| enabled == fault)
+    }
+}
+
 impl Profile {
     /// Whether the cluster must be sized for its traffic, because a refusal would spoil the story.
     fn needs_room(self) -> bool {
@@ -168,6 +174,7 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
     let crash_after = dice.pick(&[loss_bound + 1, 10, 20, 50]);
     // An entry may take an eighth of the log, and holds at least one command of each lane.
     let least_log = (8 * KIB * grid.size() as u64).max(if is_roomy { 4 * MIB } else { 64 * KIB });
+    let part_bytes = dice.spread(4 * KIB..=64 * KIB);
     let rate = |dice: &mut Dice| dice.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
@@ -176,11 +183,11 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
         skew_bound_micros: slot.as_micros() as u32 * dice.pick(&[1, 2, 2, 5]),
         lane_bytes: if is_roomy { 64 * MIB } else { dice.spread(64 * KIB..=MIB) },
         log_bytes: dice.spread(least_log..=least_log.max(2 * MIB)).next_multiple_of(4 * KIB),
-        part_bytes: dice.spread(4 * KIB..=64 * KIB) as u32,
+        part_bytes: part_bytes as u32,
         checkpoint_bytes_per_s: rate(dice),
         copy_bytes_per_s: rate(dice),
         copy_streams: dice.random_range(1..=4),
-        scrub_bytes_per_s: dice.spread(64 * KIB..=8 * MIB),
+        scrub_bytes_per_s: part_bytes * dice.spread(30..=500),
     }
 }
 

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use layers::ClockFaults;
-use rand::Rng;
+use layers::{ClockFaults, Faults};
 use wire::{NodeId, NodeSet, Outcome};
 
 use crate::failure::{Step, demand};
@@ -16,8 +15,8 @@ use crate::probe::Probe;
 use crate::scenario::Profile;
 use crate::world::{Death, Purpose, World};
 
-/// How long a cluster may take to do what it can do. A node that kept failing waits out its back-off first.
-const PATIENCE: Duration = Duration::from_secs(90);
+/// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
+const FAILOVER_SLOTS: u32 = 60;
 
 /// Runs the scenario's story. The histories are left for the caller to check.
 pub fn tell(world: &mut World) -> Step {
@@ -55,32 +54,38 @@ fn pass_some_time(world: &mut World) -> Step {
     world.run_for(span)
 }
 
-/// Bursts of K losses on every link throughout. Whatever `crash_after` leaves beyond them goes to skew, and
-/// then to pauses.
+/// Skew close to the bound and bursts of K losses on every link, throughout. Whatever `crash_after` leaves
+/// beyond those losses goes to jitter and to pauses.
 fn calm(world: &mut World) -> Step {
-    warm_up(world)?;
-    demand_all_serve(world)?;
-    world.judge.expect = Expect::Calm;
     let (tuning, slot) = (world.scenario.tuning, world.scenario.slots(1));
     let spare = slot * (tuning.crash_after - tuning.loss_bound - 1);
-    let skew = Duration::from_micros(tuning.skew_bound_micros.into());
-    let longest_pause = spare.saturating_sub(skew + slot);
+    let bound = Duration::from_micros(tuning.skew_bound_micros.into());
+    // Two clocks are then at most 0.8 of the bound apart. The rest is for the steering's own error.
+    let (skew, jitter) = (bound * 7 / 20, (bound / 20).min(spare / 2));
+    world.heal()?;
     for node in world.grid().nodes().iter() {
-        // Half the bound either way, of which the steering's own error takes a share.
-        let most = skew.min(spare).as_micros() as i64 / 4;
-        let skew_micros = world.dice.random_range(-most..=most);
-        let every = world.dice.spread(1..=60) as u32;
-        let duplicates = world.dice.pick(&[0.0, 10.0]);
-        world.change_layers(node, |faults| {
-            faults.clock =
-                ClockFaults { skew_micros, jitter_micros: most as u32 / 4, ..ClockFaults::default() };
-            (faults.network.burst_length, faults.network.burst_every_millis) = (tuning.loss_bound, every);
-            faults.network.duplicate_percent = duplicates;
+        let skew_micros = world.dice.pick(&[-1, 1]) * world.dice.about(skew).as_micros() as i64;
+        let clock =
+            ClockFaults { skew_micros, jitter_micros: jitter.as_micros() as u32, ..ClockFaults::default() };
+        world.change_layers(node, |faults| faults.clock = clock);
+    }
+    demand_all_serve(world)?;
+    pass_some_time(world)?;
+    world.judge.expect = Expect::Calm;
+    world.set_traffic(true);
+    for node in world.grid().nodes().iter() {
+        let (every, duplicates) = (world.dice.spread(1..=60) as u32, world.dice.pick(&[0.0, 10.0]));
+        world.change_layers(node, |Faults { network, .. }| {
+            (network.burst_length, network.burst_every_millis) = (tuning.loss_bound, every);
+            network.duplicate_percent = duplicates;
         });
+    }
+    if world.dice.one_in(5) {
+        world.strike_for_good(Fault::ArbiterDown, NodeId(0))?;
     }
     let end = world.now() + world.scenario.weather.length;
     while world.now() < end {
-        let (node, pause) = (world.any_node(), world.dice.about(longest_pause));
+        let (node, pause) = (world.any_node(), world.dice.about(spare.saturating_sub(jitter * 2 + slot)));
         world.pause(node, pause);
         world.run_for(pause + world.scenario.slots(tuning.crash_after))?;
         pass_some_time(world)?;
@@ -93,7 +98,7 @@ fn calm(world: &mut World) -> Step {
 fn failover(world: &mut World) -> Step {
     warm_up(world)?;
     let grid = world.grid();
-    for _ in 0..grid.replicas - world.scenario.settings.min_copies {
+    for round in 0..grid.replicas - world.scenario.settings.min_copies {
         let first = world.any_node();
         let victims = if world.dice.one_in(3) { world.replica_of(first) } else { NodeSet::only(first) };
         let fault = world.dice.pick(&[
@@ -107,6 +112,14 @@ fn failover(world: &mut World) -> Step {
             Fault::HungDisk,
         ]);
         victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
+        if round == 0 && matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause) && world.dice.one_in(2)
+        {
+            let limit = world.scenario.slots(world.scenario.tuning.crash_after + FAILOVER_SLOTS);
+            world.demand_within("the others go on", limit, |world| {
+                world.serving() - victims == grid.nodes() - victims
+                    && (world.record().member_set() & victims).is_empty()
+            })?;
+        }
         if world.dice.one_in(2) {
             pass_some_time(world)?;
         }
@@ -121,7 +134,7 @@ fn failover(world: &mut World) -> Step {
 /// Evicts `node`, and lets the others answer requests that it never sees.
 fn leave_behind(world: &mut World, node: NodeId) -> Step {
     world.stop(node, Death::PowerCut);
-    world.demand("it is evicted", PATIENCE, |world| !world.record().member_set().contains(node))?;
+    world.demand("it is evicted", |world| !world.record().member_set().contains(node))?;
     pass_some_time(world)
 }
 
@@ -163,7 +176,7 @@ fn accept_loss(world: &mut World) -> Step {
     };
     grid.copies_of(shard).iter().for_each(|copy| world.stop(copy, Death::PowerCut));
     (grid.copies_of(shard) - gone).iter().try_for_each(|copy| world.start(copy))?;
-    world.demand("it is stuck", PATIENCE, |world| world.is_stuck(kept))?;
+    world.demand("it is stuck", |world| world.is_stuck(kept))?;
     pass_some_time(world)?;
 
     let epoch = world.record().epoch;
@@ -172,7 +185,7 @@ fn accept_loss(world: &mut World) -> Step {
         world.judge.expect = Expect::LostAnswers;
     }
     world.accept_loss(epoch, shard);
-    world.demand("the epoch changes", PATIENCE, |world| world.record().epoch > epoch)?;
+    world.demand("the epoch changes", |world| world.record().epoch > epoch)?;
     pass_some_time(world)
 }
 
@@ -200,22 +213,38 @@ fn recover(world: &mut World) -> Step {
     world.heal()?;
     demand_all_serve(world)?;
     world.set_traffic(false);
-    world.demand("every request has its answer", PATIENCE, |world| world.unfinished_errands() == 0)?;
+    world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
     demand_every_shard_decides(world)?;
+    demand_sound_disks(world)?;
     for read in world.workload.audit() {
         world.submit(Duration::ZERO, read, Purpose::Settlement);
     }
-    world.demand("every account is read", PATIENCE, |world| world.unfinished_errands() == 0)?;
+    world.demand("every account is read", |world| world.unfinished_errands() == 0)?;
     demand_every_lane_decides(world)?;
-    world.demand("all copies have applied the same", PATIENCE, |world| {
+    world.demand("all copies have applied the same", |world| {
         world.serving() == world.grid().nodes() && !world.owes_answers() && agree(world, |it| it.applied())
     })?;
     demand!(agree(world, ledger::Ledger::state_digest), Copies, "copies with the same log differ in state");
     Ok(())
 }
 
+/// The scrub must find and repair whatever rot is left. Some runs then put that to the test.
+fn demand_sound_disks(world: &mut World) -> Step {
+    let mut doubtful = world.grid().nodes();
+    world.demand("every disk is sound", |world| {
+        doubtful = doubtful.filter(|node| !world.could_recover(node));
+        doubtful.is_empty()
+    })?;
+    if world.dice.one_in(4) {
+        world.grid().nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
+        world.heal()?;
+        demand_all_serve(world)?;
+    }
+    Ok(())
+}
+
 fn demand_all_serve(world: &mut World) -> Step {
-    world.demand("all nodes serve", PATIENCE, |world| world.serving() == world.grid().nodes())
+    world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
 }
 
 fn demand_every_shard_decides(world: &mut World) -> Step {
@@ -223,13 +252,13 @@ fn demand_every_shard_decides(world: &mut World) -> Step {
         let proof = world.workload.proof(shard, world.gateways_time());
         world.submit(Duration::ZERO, proof, Purpose::Proof);
     }
-    world.demand("every shard decides a new request", PATIENCE, |world| world.unfinished(Purpose::Proof) == 0)
+    world.demand("every shard decides a new request", |world| world.unfinished(Purpose::Proof) == 0)
 }
 
 /// Gateways keep to the nodes that they like, so each node is also asked directly.
 fn demand_every_lane_decides(world: &mut World) -> Step {
     let (mut unproven, mut seen) = (world.grid().nodes(), world.judge.at_nodes.attempts().len());
-    world.demand("every node decides a request", PATIENCE, |world| {
+    world.demand("every node decides a request", |world| {
         if !world.owes_answers() {
             let attempts = world.judge.at_nodes.attempts();
             let decided = attempts[seen..].iter().filter(|attempt| attempt.is_decided());

@@ -67,6 +67,9 @@ impl History {
 
     /// Holds the history to every promise. `place` says where it was recorded.
     pub fn check(&self, place: &str, terms: &check::Terms) -> Step {
+        if self.0.is_empty() {
+            return Ok(());
+        }
         let records: Vec<_> = self.0.iter().map(Attempt::record).collect();
         match check::check(&records, terms) {
             Ok(report) => demand!(report.is_clean(), History, "{place}:\n{report}"),

@@ -39,6 +39,11 @@ impl World {
                 self.crash_those_that_may(nodes, Death::PowerCut)?;
             }
             Fault::Wipe | Fault::Rollback => {
+                // A bad disk is most dangerous in a cold start, where no sibling's memory can overrule it.
+                let siblings = self.member_copies(node).without(node);
+                if self.dice.one_in(2) {
+                    self.crash_those_that_may(siblings, Death::PowerCut)?;
+                }
                 self.crash(node, Death::PowerCut)?;
                 self.harm(node, fault);
             }

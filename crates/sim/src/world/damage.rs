@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use storage::{DiskSnapshot, Done, FileKind, Job, MemoryDisk, Recovery};
 use wire::{NodeId, NodeSet, Slot};
@@ -23,6 +24,9 @@ const SNAPSHOTS_KEPT: usize = 8;
 pub struct Wear {
     /// When it was last harmed, unless it is known to be good again.
     harmed: Option<Duration>,
+    /// Whether it ever was. If not, a node that finds damage is wrong.
+    pub was_ever_harmed: bool,
+    /// Oldest first.
     snapshots: Vec<DiskSnapshot>,
 }
 
@@ -67,7 +71,7 @@ impl World {
     pub fn photograph_disk(&mut self, node: NodeId) {
         let host = &mut self.hosts[node.index()];
         if host.wear.snapshots.len() == SNAPSHOTS_KEPT {
-            host.wear.snapshots.swap_remove(self.dice.spread(1..=SNAPSHOTS_KEPT as u64) as usize - 1);
+            host.wear.snapshots.remove(self.dice.random_range(0..SNAPSHOTS_KEPT));
         }
         host.wear.snapshots.push(host.disk.snapshot());
     }
@@ -82,7 +86,7 @@ impl World {
         ]);
         self.say_of(Trace::Events, node, format_args!("HARMED: {fault:?} ({kind:?})"));
         let host = &mut self.hosts[node.index()];
-        host.wear.harmed = Some(self.now);
+        (host.wear.harmed, host.wear.was_ever_harmed) = (Some(self.now), true);
         match fault {
             Fault::Rot => drop(host.disk.flip_bit(kind)),
             // Nothing but a restart would ever miss the log of a process that has it open.
@@ -105,13 +109,18 @@ impl World {
             (2, Fault::Rollback),
         ]);
         self.say_of(Trace::Events, node, format_args!("RUINED: {fault:?} ({kind:?})"));
+        self.hosts[node.index()].wear.was_ever_harmed = true;
         let host = &self.hosts[node.index()];
         let cut = self.record().last_cut(self.grid().shard_of(node)).slot;
         let is_ruined = match fault {
             Fault::Rot => host.disk.flip_bit(kind),
             Fault::LostFile => host.disk.remove_file(kind),
             Fault::Rollback => {
-                let past = host.wear.snapshots.iter().rfind(|past| self.end_of_log(node, past) < cut);
+                let past = host
+                    .wear
+                    .snapshots
+                    .iter()
+                    .rfind(|past| self.end_of_log(node, past).is_none_or(|end| end < cut));
                 past.map(|past| host.disk.restore(past)).is_some()
             }
             _ => false,
@@ -121,12 +130,18 @@ impl World {
         }
     }
 
-    fn end_of_log(&self, node: NodeId, snapshot: &DiskSnapshot) -> Slot {
+    /// Whether the node could come back from its own disk, if it stopped now.
+    pub fn could_recover(&self, node: NodeId) -> bool {
+        self.end_of_log(node, &self.hosts[node.index()].disk.snapshot()).is_some()
+    }
+
+    /// `None` if the disk is blank or damaged.
+    fn end_of_log(&self, node: NodeId, snapshot: &DiskSnapshot) -> Option<Slot> {
         let disk = MemoryDisk::new(0);
         disk.restore(snapshot);
         match self.open_store(node, disk).and_then(|store| store.run(Job::Recover)) {
-            Ok(Done::Recovered(Recovery::Intact(recovered))) => recovered.log.end().slot,
-            _ => Slot(0),
+            Ok(Done::Recovered(Recovery::Intact(recovered))) => Some(recovered.log.end().slot),
+            _ => None,
         }
     }
 }

@@ -32,6 +32,7 @@ use crate::agenda::Agenda;
 use crate::clock::lead;
 use crate::dice::Dice;
 use crate::failure::{Step, demand};
+use crate::fault::Fault;
 use crate::judge::Judge;
 use crate::probe::{Probe, Tally};
 use crate::scenario::Scenario;
@@ -147,17 +148,23 @@ impl World {
         Ok(())
     }
 
-    /// Runs until `is_reached`, which is asked once a slot. Fails if that takes longer than `limit`.
-    pub fn demand(
+    /// Runs until `is_reached`, and fails if that takes longer than the cluster could ever need.
+    pub fn demand(&mut self, goal: &str, is_reached: impl FnMut(&mut Self) -> bool) -> Step {
+        // A node that kept failing first waits out a back-off of 3,200 slots, and a gateway a deadline.
+        self.demand_within(goal, self.scenario.slots(10_000) + Duration::from_secs(10), is_reached)
+    }
+
+    /// Runs until `is_reached`, and fails if that takes longer than `limit`. It asks less and less often.
+    pub fn demand_within(
         &mut self,
         goal: &str,
         limit: Duration,
         mut is_reached: impl FnMut(&mut Self) -> bool,
     ) -> Step {
-        let end = self.now + limit;
+        let (start, end) = (self.now, self.now + limit);
         while !is_reached(self) {
             demand!(self.now < end, Progress, "waited {limit:?} in vain until {goal}\n{}", self.describe());
-            self.run_for(self.scenario.slots(1))?;
+            self.run_for(self.scenario.slots(1) + (self.now - start) / 16)?;
         }
         self.say(Trace::Events, format_args!("== {goal}"));
         Ok(())
@@ -209,6 +216,10 @@ impl World {
 
     fn patrol(&mut self) -> Step {
         self.after(self.scenario.slots(PATROL_SLOTS), Happening::Patrol);
+        if self.scenario.weather.has(Fault::Rollback) {
+            let node = self.any_node();
+            self.photograph_disk(node);
+        }
         for node in self.serving().iter() {
             let status = self.status(node).expect("it serves");
             self.judge.time.note_reading(self.now, &self.scenario.grid.name(node), status.ledger_time)?;

@@ -120,8 +120,7 @@ impl World {
             Move::Rage => {
                 let gap = self.scenario.weather.gap.mul_f64(self.dice.random_range(0.0..2.0));
                 self.plan(gap, Move::Rage);
-                let [victim, other] = [(); 2].map(|()| self.any_node());
-                self.photograph_disk(other);
+                let victim = self.any_node();
                 let fault = self.dice.weighted(&self.scenario.weather.faults);
                 self.strike(fault, victim);
             }

@@ -144,6 +144,10 @@ impl World {
                 self.hosts[pid.node.index()].wear.note_admitted(started);
             }
             Event::Evicted { .. } => process.is_member = false,
+            Event::Damaged { .. } | Event::Rot { .. } => {
+                let has_cause = self.hosts[pid.node.index()].wear.was_ever_harmed;
+                demand!(has_cause, Alarms, "{:?} was never harmed, but: {event}", pid.node);
+            }
             _ => {}
         }
         self.judge.note_event(pid.node, started, event)?;
