@@ -2,8 +2,8 @@
 //! and settles those whose outcome is unknown.
 
 use std::collections::VecDeque;
-use std::io;
 use std::time::Duration;
+use std::{io, thread};
 
 use crossbeam_channel::TryRecvError;
 use wire::{Class, Kind, Outcome, UnixTime};
@@ -24,6 +24,9 @@ const BATCH: usize = 1024;
 const NAP: Duration = Duration::from_millis(10);
 /// How soon it looks again for arrivals when the feed has none at hand.
 const HUNGRY_NAP: Duration = Duration::from_millis(1);
+/// A busy sender starts a round this often, and rests between. If it woke for each request and each answer
+/// instead, waking it would cost the nodes more than their writes do. The rest counts in every wait.
+const RHYTHM: Duration = Duration::from_micros(200);
 /// A refused settling attempt is repeated after this, so that an outage does not fill the history with them.
 const SETTLING_PAUSE: Duration = Duration::from_millis(100);
 
@@ -113,7 +116,12 @@ impl Sender {
             let next_settling = self.unsettled.front().filter(|_| !gave_up).map(|&(time, _)| time);
             let wake_at =
                 [self.next_send(now), next_settling].into_iter().flatten().fold(now + NAP, Ord::min);
-            self.receive(wake_at)?;
+            if wake_at < now + RHYTHM {
+                self.receive(now)?;
+                thread::sleep(now + RHYTHM - self.clock.now());
+            } else {
+                self.receive(wake_at)?;
+            }
         }
     }
 

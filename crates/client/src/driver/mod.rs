@@ -129,7 +129,10 @@ impl<T> Driver<T> {
         deadline: Moment,
         token: T,
     ) -> Result<(), Completion<T>> {
-        self.stir(index);
+        let seat = &self.seats[index.0];
+        if !seat.gateway.awaits_turn() || seat.timer.is_none_or(|timer| deadline < timer) {
+            self.stir(index);
+        }
         self.seats[index.0].gateway.submit(request, deadline, token)
     }
 

@@ -116,6 +116,12 @@ impl<T> Gateway<T> {
         Err(Completion::new(token, Answer::undecided(refusal), None))
     }
 
+    /// Whether requests are waiting for the gateway's turn. Another `submit` then needs no `advance` before
+    /// that turn, unless its deadline comes sooner.
+    pub fn awaits_turn(&self) -> bool {
+        self.send_at.is_some()
+    }
+
     /// Takes the next bytes that arrived on a connection.
     pub fn handle_bytes(&mut self, now: Moment, connection: ConnectionId, bytes: &[u8]) {
         let node = connection.node;

@@ -30,6 +30,9 @@ pub struct Requests<T> {
     queue: VecDeque<Tag>,
     /// When to look at a place. An entry is not removed when its request ends, but skipped later.
     timers: BinaryHeap<Reverse<(Moment, Tag)>>,
+    /// Nearly every request is answered in time, so a new one gets no timer. This is the earliest deadline of
+    /// those that came since the timers were last made afresh, which is when they are made afresh again.
+    untimed_due: Moment,
     completions: VecDeque<Completion<T>>,
 }
 
@@ -80,6 +83,7 @@ impl<T> Requests<T> {
             live: 0,
             queue: VecDeque::new(),
             timers: BinaryHeap::new(),
+            untimed_due: NEVER,
             completions: VecDeque::new(),
         }
     }
@@ -102,7 +106,7 @@ impl<T> Requests<T> {
     }
 
     pub fn next_deadline(&self) -> Moment {
-        self.timers.peek().map_or(NEVER, |&Reverse((due, _))| due)
+        self.timers.peek().map_or(NEVER, |&Reverse((due, _))| due).min(self.untimed_due)
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
@@ -133,7 +137,10 @@ impl<T> Requests<T> {
             in_doubt: false,
         });
         self.live += 1;
-        self.enqueue(tag);
+        self.untimed_due = self.untimed_due.min(deadline);
+        if !mem::replace(&mut place.is_in_queue, true) {
+            self.queue.push_back(tag);
+        }
     }
 
     /// The next request to send to `node`. From here on it may land.
@@ -214,6 +221,9 @@ impl<T> Requests<T> {
         if now < self.next_deadline() {
             return;
         }
+        if now >= self.untimed_due {
+            self.make_timers_afresh();
+        }
         // Skipping stale timers ahead of their time saves waking up for each.
         while let Some(&Reverse((due, tag))) = self.timers.peek() {
             let place = &self.places[tag.0 as usize];
@@ -268,16 +278,21 @@ impl<T> Requests<T> {
     }
 
     fn set_timer(&mut self, tag: Tag) {
-        // Nearly all timers go stale, as nearly all requests are answered in time. Starting afresh whenever
-        // they outnumber the places bounds the heap, at a constant cost for each request.
-        let tags = if self.timers.len() > 2 * self.places.len() {
-            self.timers.clear();
-            0..self.places.len() as u32
+        // Starting afresh whenever the timers outnumber the places bounds the heap, at a constant cost for each.
+        if self.timers.len() > 2 * self.places.len() {
+            self.make_timers_afresh();
         } else {
-            tag.0..tag.0 + 1
-        };
-        let timers = tags.filter_map(|tag| Some(Reverse((self.places[tag as usize].due()?, Tag(tag)))));
-        self.timers.extend(timers);
+            self.timers.extend(self.timer_of(tag));
+        }
+    }
+
+    fn make_timers_afresh(&mut self) {
+        self.timers = self.tags().filter_map(|tag| self.timer_of(tag)).collect();
+        self.untimed_due = NEVER;
+    }
+
+    fn timer_of(&self, tag: Tag) -> Option<Reverse<(Moment, Tag)>> {
+        Some(Reverse((self.places[tag.0 as usize].due()?, tag)))
     }
 
     fn tags(&self) -> impl Iterator<Item = Tag> + use<T> {
