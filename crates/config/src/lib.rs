@@ -131,8 +131,12 @@ pub struct Mistake(String);
 impl Cluster {
     /// Reads and checks the file. Relative paths in it start from its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = read(path)?;
-        let file = toml::from_str(&text).map_err(|error| invalid(path, file::locate(&error, &text)))?;
+        Self::parse(&read(path)?, path)
+    }
+
+    /// Checks `text`, as the contents of the file at `path`.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let file = toml::from_str(text).map_err(|error| invalid(path, file::locate(&error, text)))?;
         resolve::cluster(&file, &folder_of(path)?).map_err(|mistake| invalid(path, mistake))
     }
 

@@ -37,4 +37,4 @@ pub use progress::{Progress, Stage};
 pub use report::{Report, Wait};
 pub use run::Load;
 pub use statistics::{Counts, Figures, MISSED_MS, Span, Summary, TICK, Timeline};
-pub use trace::Arrival;
+pub use trace::{Arrival, TraceError, TraceReader};

@@ -69,7 +69,8 @@ impl Arrival {
 
 /// Why a trace cannot be read further. Records count from 0.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum TraceError {
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum TraceError {
     #[error("cannot read the trace: {0}")]
     Read(#[from] io::Error),
     #[error("the trace ends {bytes} bytes into record {record}; every record has 48 bytes")]
@@ -87,7 +88,7 @@ pub(crate) enum TraceError {
 }
 
 /// Streams a trace through one fixed buffer.
-pub(crate) struct TraceReader<R> {
+pub struct TraceReader<R> {
     input: R,
     gateways: u32,
     buffer: Vec<u8>,
@@ -99,6 +100,7 @@ pub(crate) struct TraceReader<R> {
 impl<R: Read> TraceReader<R> {
     const RECORDS_PER_READ: usize = 4096;
 
+    /// For a trace whose requests come from this many gateways.
     pub fn new(input: R, gateways: u32) -> Self {
         let buffer = vec![0; Self::RECORDS_PER_READ * Arrival::BYTES];
         Self { input, gateways, buffer, filled: 0, records: 0, last_at_ns: 0 }

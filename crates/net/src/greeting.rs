@@ -44,7 +44,8 @@ pub enum Caller {
     Other,
 }
 
-pub(crate) fn encode(terms: &Terms, caller: Caller) -> Vec<u8> {
+/// The greeting that `caller` sends.
+pub fn encode(terms: &Terms, caller: Caller) -> Vec<u8> {
     let caller = match caller {
         Caller::Node(node) => node.0,
         Caller::Other => NO_NODE,
@@ -54,7 +55,7 @@ pub(crate) fn encode(terms: &Terms, caller: Caller) -> Vec<u8> {
 }
 
 /// Who sent this greeting, if it fits `terms`.
-pub(crate) fn check(terms: &Terms, bytes: &[u8; BYTES]) -> Result<Caller, NetError> {
+pub fn check(terms: &Terms, bytes: &[u8; BYTES]) -> Result<Caller, NetError> {
     let stranger = |_: Malformed| NetError::Stranger;
     let mut reader = Reader::new(bytes);
     if reader.array() != Ok(MAGIC) {

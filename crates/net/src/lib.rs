@@ -7,7 +7,7 @@
 
 mod connection;
 mod error;
-mod greeting;
+pub mod greeting;
 mod link;
 mod server;
 

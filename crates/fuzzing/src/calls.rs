@@ -1,0 +1,47 @@
+//! What arrives on the streams of the arbiter and of operators.
+
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use layers::Faults;
+use net::{Caller, Service, Terms, greeting};
+use node::admin::NodeReport;
+use wire::{ArbiterRequest, Record};
+
+use crate::cluster::{Channel, ID, settings};
+use crate::edit::{Edit, edited};
+use crate::script::{self, Script};
+
+#[derive(Arbitrary, Debug)]
+pub enum Call<'a> {
+    Greeting(Vec<Edit>),
+    ToArbiter(&'a [u8]),
+    FromArbiter(Script),
+    Faults(&'a [u8]),
+    Status(&'a [u8]),
+}
+
+pub fn receive(call: Call<'_>) {
+    match call {
+        Call::Greeting(edits) => {
+            let terms =
+                Terms { cluster: ID, service: Service::Admin, message_bytes: 0, timeout: Duration::ZERO };
+            if let Some(bytes) = edited(&greeting::encode(&terms, Caller::Other), &edits).first_chunk()
+                && let Ok(caller) = greeting::check(&terms, bytes)
+            {
+                assert_eq!(greeting::encode(&terms, caller), bytes, "no part of a greeting is ignored");
+            }
+        }
+        Call::ToArbiter(bytes) => {
+            let stored = Record::genesis(ID, settings(1));
+            if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
+                && let Some(next) = arbiter::decide(&stored, &request)
+            {
+                assert_eq!((next.cluster, next.epoch), (ID, stored.epoch.next()));
+            }
+        }
+        Call::FromArbiter(script) => script::play(script, Channel::Arbiter),
+        Call::Faults(bytes) => _ = postcard::from_bytes::<Faults>(bytes).map(|faults| faults.validate()),
+        Call::Status(bytes) => _ = postcard::from_bytes::<NodeReport>(bytes),
+    }
+}

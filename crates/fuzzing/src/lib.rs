@@ -1,0 +1,49 @@
+//! What the fuzzer does with an input. `cargo xtask fuzz` looks for new inputs, and the tests replay the old.
+//!
+//! Random bytes never get past a checksum, and a decoder that accepts bad values does its harm later, in the
+//! code that believes them. So most inputs are not messages but *edits*: the real code makes an honest message
+//! or file, the input changes it, the checksums are put right, and the real code has to live with the result.
+//! Such inputs are small, and stay useful when a format changes.
+//!
+//! A target fails by panicking, hanging or taking too much memory. A refusal, an alarm or a `Fatal` is a pass:
+//! whoever can forge a member's frames can stop a shard.
+
+mod calls;
+mod cluster;
+mod edit;
+mod files;
+mod folder;
+mod gateway;
+mod ledgers;
+mod script;
+
+use arbitrary::{Arbitrary, Unstructured};
+
+use crate::cluster::Channel;
+
+/// Runs one input.
+pub type Target = fn(&[u8]);
+
+/// Every target, by the name of its corpus.
+pub const TARGETS: [(&str, Target); 9] = [
+    ("to_node", |input| run(input, gateway::to_node)),
+    ("to_gateway", |input| run(input, gateway::to_gateway)),
+    ("frames", |input| run(input, |script| script::play(script, Channel::Frames))),
+    ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
+    ("folder", |input| run(input, |script| script::play(script, Channel::Folder))),
+    ("calls", |input| run(input, calls::receive)),
+    ("entries", |input| run(input, ledgers::entries)),
+    ("checkpoint", |input| run(input, ledgers::checkpoint)),
+    ("files", |input| run(input, files::read)),
+];
+
+/// The target with this name.
+pub fn target(name: &str) -> Option<Target> {
+    TARGETS.iter().find(|(known, _)| *known == name).map(|&(_, target)| target)
+}
+
+fn run<'a, T: Arbitrary<'a>>(input: &'a [u8], body: impl FnOnce(T)) {
+    if let Ok(meaning) = T::arbitrary_take_rest(Unstructured::new(input)) {
+        body(meaning);
+    }
+}
