@@ -13,7 +13,7 @@ use crate::{cargo, finish, root};
 const CORPORA: &str = "crates/fuzzing/corpus";
 /// Holds the fuzzer, and a folder for each target.
 const SCRATCH: &str = "fuzz/target";
-const LIMITS: [&str; 3] = ["-max_len=512", "-len_control=0", "-timeout=20"];
+const OPTIONS: [&str; 4] = ["-use_counters=0", "-max_len=512", "-len_control=0", "-timeout=20"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,9 +51,9 @@ fn build() -> anyhow::Result<PathBuf> {
     fs::copy(root().join("Cargo.lock"), root().join("fuzz/Cargo.lock"))?;
     let host = Command::new("rustc").args(["--print", "host-tuple"]).output()?.stdout;
     let host = String::from_utf8(host)?.trim().to_owned();
-    // Sanitizers need a nightly compiler.
-    let build = ["fuzz", "build", "--sanitizer=none", "--codegen-units=16", "--target", &host];
-    finish(cargo().args(build).arg("--target-dir").arg(root().join(SCRATCH)))?;
+    // Sanitizers need a nightly compiler. Tracing comparisons halves the speed, and edits gain little by it.
+    let build = ["fuzz", "build", "--sanitizer=none", "--no-trace-compares", "--codegen-units=16"];
+    finish(cargo().args(build).args(["--target", &host]).arg("--target-dir").arg(root().join(SCRATCH)))?;
     Ok(root().join(SCRATCH).join(host).join("release/fuzz"))
 }
 
@@ -65,7 +65,7 @@ fn fuzz(fuzzer: &Path, corpus: &Path, args: &Args) -> anyhow::Result<()> {
     let libfuzzer = |log: &Path| -> anyhow::Result<Command> {
         let mut command = Command::new(fuzzer);
         command.env("FUZZ_TARGET", &*name).env("RAYON_NUM_THREADS", "1").env("RUST_BACKTRACE", "1");
-        command.args(LIMITS).arg(format!("-artifact_prefix={}/{name}-", folder.display()));
+        command.args(OPTIONS).arg(format!("-artifact_prefix={}/{name}-", folder.display()));
         command.stderr(File::create(log)?);
         Ok(command)
     };
@@ -79,7 +79,7 @@ fn fuzz(fuzzer: &Path, corpus: &Path, args: &Args) -> anyhow::Result<()> {
         let fewest = folder.join("fewest");
         fs::create_dir_all(&fewest)?;
         let mut merge = libfuzzer(&folder.join("merge.log"))?;
-        finish(merge.args(["-set_cover_merge=1", "-use_counters=0"]).args([&fewest, &inputs]))?;
+        finish(merge.arg("-set_cover_merge=1").args([&fewest, &inputs]))?;
         let packed: Vec<_> = files_in(&fewest)?.iter().map(fs::read).collect::<Result<_, _>>()?;
         fs::write(corpus, postcard::to_stdvec(&packed)?)?;
         fs::remove_dir_all(fewest)?;

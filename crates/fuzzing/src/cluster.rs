@@ -33,6 +33,8 @@ pub struct Ambush {
     pub channel: Channel,
     /// How many messages pass first.
     pub after: u8,
+    /// How many more are edited, each a byte further on. A cluster takes long to start, so it is put to use.
+    pub sweep: u8,
     pub edits: Vec<Edit>,
 }
 
@@ -228,11 +230,16 @@ impl Cluster {
 
     fn edits_for(&mut self, channel: Channel) -> Option<Vec<Edit>> {
         let ambush = self.ambush.as_mut().filter(|ambush| ambush.channel == channel)?;
-        match ambush.after.checked_sub(1) {
-            Some(after) => ambush.after = after,
-            None => return self.ambush.take().map(|ambush| ambush.edits),
+        if ambush.after > 0 {
+            ambush.after -= 1;
+            return None;
         }
-        None
+        if ambush.sweep == 0 {
+            return self.ambush.take().map(|ambush| ambush.edits);
+        }
+        ambush.sweep -= 1;
+        let next = ambush.edits.iter().map(Edit::further_on).collect();
+        Some(std::mem::replace(&mut ambush.edits, next))
     }
 
     fn node(&mut self, node: NodeId) -> Option<&mut Node> {

@@ -40,6 +40,10 @@ enum Change {
 }
 
 impl Edit {
+    pub fn further_on(&self) -> Self {
+        Self { at: self.at.wrapping_add(1), change: self.change.clone() }
+    }
+
     fn apply(&self, bytes: &mut Vec<u8>) {
         let at = usize::from(self.at) % bytes.len().max(1);
         let rest = &bytes[at..];

@@ -58,6 +58,11 @@ impl Checkpoint {
         Self { image: Image::empty(), parts: Vec::new() }
     }
 
+    /// Whether it has a file for each of the image's parts. One that was read or received may not.
+    pub fn is_consistent(&self) -> bool {
+        self.parts.len() == self.image.parts.len()
+    }
+
     /// The length of all its parts.
     pub fn bytes(&self) -> u64 {
         self.parts.iter().fold(0, |sum, part| sum.saturating_add(part.bytes))

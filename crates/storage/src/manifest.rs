@@ -41,7 +41,7 @@ impl Published {
     }
 
     fn is_consistent(&self) -> bool {
-        self.checkpoint.parts.len() == self.checkpoint.image.parts.len() && self.ring.admits(self.replay_from)
+        self.checkpoint.is_consistent() && self.ring.admits(self.replay_from)
     }
 }
 

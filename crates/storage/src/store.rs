@@ -135,7 +135,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn publish(&self, published: Published) -> Result<(), StoreError> {
-        assert_eq!(published.checkpoint.parts.len(), published.checkpoint.image.parts.len());
+        assert!(published.checkpoint.is_consistent());
         self.folder.sync_directory(PARTS)?;
         Manifest { identity: self.identity, published: Some(published) }.write(&self.folder)
     }
