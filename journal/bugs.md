@@ -50,3 +50,9 @@ Every line now goes through one bounded queue that drops lines when full.
 
 The signal also ends the nodes, and the demo then waited out the deadline of a payment that nobody would answer. Found by
 signalling its process group at several moments. It now watches for the signal while it waits.
+
+## A source's checkpoint could stop its joiner
+
+A checkpoint lists its parts twice, by key and by file. A manifest was checked for lists of equal length, but a reply to
+a joiner was not, and failed an assertion after the joiner had cleared its disk. Seen by reading, then found by the
+`transfer` fuzz target. The joiner now refuses such a reply before it touches its disk.

@@ -149,7 +149,7 @@ impl Cluster {
 
     /// Has every node describe itself, as an operator might.
     pub fn survey(&self) {
-        self.processes.iter().flatten().for_each(|process| drop(process.node.status(self.now)));
+        self.processes.iter().flatten().for_each(|process| _ = process.node.status(self.now));
     }
 
     fn turn(&mut self, me: NodeId) {

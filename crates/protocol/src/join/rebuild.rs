@@ -114,7 +114,9 @@ impl Rebuild {
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
         match &mut self.step {
             Step::Asking(Some((awaited, _))) if *awaited == call => match reply {
-                Some(TransferReply::Checkpoint(checkpoint)) if checkpoint.is_consistent() => self.step = Step::Offered(checkpoint),
+                Some(TransferReply::Checkpoint(checkpoint)) if checkpoint.is_consistent() => {
+                    self.step = Step::Offered(checkpoint)
+                }
                 _ => self.start_over(cx),
             },
             Step::Copying(copying) => match (copying.calls.remove(&call), reply) {
