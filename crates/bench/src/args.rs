@@ -68,6 +68,9 @@ pub struct Args {
     /// How many threads the gateways share [default: from the cores and the rate]
     #[arg(long, value_name = "N", help_heading = "Load")]
     pub(crate) threads: Option<NonZero<usize>>,
+    /// Check the answers of at most this share of the accounts, and audit the rest [default: all that fit]
+    #[arg(long, value_name = "F", help_heading = "Load")]
+    pub(crate) history_share: Option<f64>,
     /// Repeat an earlier run's traffic [default: a fresh seed]
     #[arg(long, value_name = "X", help_heading = "Load")]
     pub(crate) seed: Option<u32>,

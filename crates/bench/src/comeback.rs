@@ -53,12 +53,20 @@ impl Activity {
 struct Diary {
     spells: Vec<(Activity, Range<Instant>)>,
     last_report: Option<NodeReport>,
+    /// From when its count of replayed commands was last seen at zero until it last grew. The stage lasts longer,
+    /// for it ends with putting the log and the folder in order.
+    replay: Option<Range<Instant>>,
 }
 
 impl Diary {
     /// An activity is taken to last until the next is seen.
     fn note(&mut self, began: Instant, report: Option<NodeReport>) {
         let (now, activity) = (Instant::now(), report.as_ref().map_or(Activity::Starting, Activity::of));
+        let replayed = |report: &Option<NodeReport>| report.as_ref().map_or(0, |it| it.replayed_commands);
+        if replayed(&report) > replayed(&self.last_report) {
+            let last_look = self.spells.last().map_or(began, |(_, spell)| spell.end);
+            self.replay.get_or_insert(last_look..now).end = now;
+        }
         self.last_report = report;
         let Some((last, spell)) = self.spells.last_mut() else {
             return self.spells.push((activity, began..now));
@@ -74,10 +82,12 @@ impl Diary {
     }
 
     fn seconds_of(&self, activity: Activity) -> f64 {
-        self.spells_of(activity)
-            .map(|spell| (spell.end - spell.start).as_secs_f64())
-            .fold(0.0, |sum, it| sum + it)
+        self.spells_of(activity).map(seconds).sum()
     }
+}
+
+fn seconds(span: &Range<Instant>) -> f64 {
+    (span.end - span.start).as_secs_f64()
 }
 
 /// How a replica came back. Bytes and commands are of all its nodes.
@@ -102,12 +112,10 @@ pub(crate) struct Comeback {
     pub admission: Range<Instant>,
 }
 
-/// What the victims' counters held before a fault that their processes outlive.
-pub(crate) type Before = Vec<NodeReport>;
-
 impl Comeback {
-    /// Returns when every node serves again. The time counts from `began`.
-    pub fn watch(trial: &mut Trial<'_>, began: Instant, before: &Before) -> Result<Self> {
+    /// Returns when every node serves again. The time counts from `began`, and the counters from `before`:
+    /// the reports of processes that outlived the fault.
+    pub fn watch(trial: &mut Trial<'_>, began: Instant, before: &[NodeReport]) -> Result<Self> {
         let (everyone, victims) = (trial.setup.grid.nodes(), trial.setup.victims());
         // A node that has just woken does not know yet that it was left out, but a survivor does.
         let survivor = (everyone - victims).iter().next().expect("another replica is left");
@@ -133,7 +141,7 @@ impl Comeback {
         }
     }
 
-    fn new(span: Range<Instant>, diaries: &[Diary], before: &Before) -> Self {
+    fn new(span: Range<Instant>, diaries: &[Diary], before: &[NodeReport]) -> Self {
         let growth = |counter: fn(&NodeReport) -> u64| {
             let after: u64 = diaries.iter().flat_map(|diary| &diary.last_report).map(counter).sum();
             after - before.iter().map(counter).sum::<u64>()
@@ -144,20 +152,23 @@ impl Comeback {
             spells.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
         };
         let copying = extent(Activity::Joining(Stage::Copying));
-        let copying_s = copying.as_ref().map_or(0.0, |it| (it.end - it.start).as_secs_f64());
+        let copying_s = copying.as_ref().map_or(0.0, seconds);
         let admitted = [Activity::Joining(Stage::Ready), Activity::Member].into_iter().filter_map(extent);
         let (copied_bytes, fetched_bytes) =
             (growth(|it| it.status.counters.copied_bytes), growth(|it| it.status.counters.fetched_bytes));
         let replayed_commands = growth(|it| it.replayed_commands);
         Self {
-            seconds: (span.end - span.start).as_secs_f64(),
+            seconds: seconds(&span),
             stage_seconds: stage_seconds(diaries),
             evictions: growth(|it| it.status.counters.evictions),
             copied_bytes,
             copied_bytes_per_s: ratio(copied_bytes as f64, copying_s),
             fetched_bytes,
             replayed_commands,
-            replayed_per_s: ratio(replayed_commands as f64, all_seconds(Activity::Replaying)),
+            replayed_per_s: ratio(
+                replayed_commands as f64,
+                diaries.iter().flat_map(|diary| &diary.replay).map(seconds).sum(),
+            ),
             fetched_bytes_per_s: ratio(
                 fetched_bytes as f64,
                 all_seconds(Activity::Joining(Stage::CatchingUp)),
@@ -172,18 +183,16 @@ fn serves(report: &NodeReport) -> bool {
     report.is_serving && report.status.state == State::Serving
 }
 
-/// In the order in which they were first seen.
 fn stage_seconds(diaries: &[Diary]) -> Vec<(&'static str, f64)> {
-    let mut spells: Vec<_> = diaries.iter().flat_map(|diary| &diary.spells).collect();
-    spells.sort_by_key(|(_, spell)| spell.start);
-    let mut stages = Vec::new();
-    for &(activity, _) in spells.into_iter().filter(|(activity, _)| *activity != Activity::Member) {
-        if stages.iter().all(|&(name, _)| name != activity.name()) {
-            let longest = diaries.iter().map(|diary| diary.seconds_of(activity)).fold(0.0, f64::max);
-            stages.push((activity.name(), longest));
-        }
-    }
+    let joining = [Stage::Waiting, Stage::Copying, Stage::Loading, Stage::CatchingUp, Stage::Ready];
+    let stages = [Activity::Starting, Activity::LoadingOwn, Activity::Replaying]
+        .into_iter()
+        .chain(joining.map(Activity::Joining));
+    let longest = |activity| diaries.iter().map(|diary| diary.seconds_of(activity)).fold(0.0, f64::max);
     stages
+        .map(|activity| (activity.name(), longest(activity)))
+        .filter(|&(_, seconds)| seconds > 0.0)
+        .collect()
 }
 
 impl fmt::Display for Comeback {

@@ -5,17 +5,18 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use check::{HistoryFile, Record, Terms};
 
+use crate::Args;
 use crate::machine::{Machine, free_bytes};
 use crate::setup::Setup;
+use crate::units::Bytes;
 
 const MEMORY_FOLDER: &str = "/dev/shm";
 const RECORD_BYTES: u64 = size_of::<Record>() as u64;
 /// About what goes to the hottest accounts, which every history records.
 const HOTTEST_SHARE: f64 = 0.07;
-const LEAST_SHARE: f64 = 0.001;
 
 /// A file with no name, so that not even a crash leaves gigabytes behind.
 pub(crate) struct History {
@@ -28,12 +29,12 @@ pub(crate) struct History {
 
 impl History {
     /// In memory, where it takes nothing from the nodes' disk, unless the disk would hold much more of it.
-    pub fn create(setup: &Setup, machine: Machine, disk_folder: &Path) -> anyhow::Result<Self> {
+    pub fn create(args: &Args, setup: &Setup, machine: Machine) -> anyhow::Result<Self> {
         let bytes = |overtime| {
             let requests = setup.requests(overtime);
             (requests + requests.min(setup.accounts.into())) * RECORD_BYTES
         };
-        let most = bytes(setup.scenario.overtime());
+        let most = bytes(setup.likely_overtime());
         // The check takes as much memory again as the history, after the nodes have ended.
         let checkable = machine.memory / 10 * 3;
         let spare_memory = (machine.memory / 10 * 8).saturating_sub(setup.state_bytes());
@@ -42,12 +43,22 @@ impl History {
 
         let is_in_memory = in_memory >= most.min(on_disk / 2);
         let (folder, room) =
-            if is_in_memory { (Path::new(MEMORY_FOLDER), in_memory) } else { (disk_folder, on_disk) };
-        let file = tempfile::tempfile_in(folder)
+            if is_in_memory { (MEMORY_FOLDER.into(), in_memory) } else { (args.parent(), on_disk) };
+        let hottest = setup.hot_share + (1.0 - setup.hot_share) * HOTTEST_SHARE;
+        let fitting = room as f64 / most as f64;
+        ensure!(
+            fitting >= hottest.min(1.0),
+            "the history of the hottest accounts alone would take {}, and there is room for {}; lower --seconds, \
+             --rate or --hot-share",
+            Bytes(hottest * most as f64),
+            Bytes(room as f64)
+        );
+        let share = if fitting >= 1.0 { 1.0 } else { (fitting - hottest) / (1.0 - hottest) };
+        let share = args.history_share.map_or(share, |asked| asked.min(share));
+        let reserve = bytes(Duration::ZERO) as f64 * (hottest + (1.0 - hottest) * share);
+        let file = tempfile::tempfile_in(&folder)
             .with_context(|| format!("cannot create the history in {}", folder.display()))?;
-        let reserve = (bytes(Duration::ZERO) as f64 * (room as f64 / most as f64).min(1.0)) as u64;
-        let share = share_that_fits(most, room, setup.hot_share);
-        Ok(Self { file, share, reserve: if is_in_memory { reserve } else { 0 } })
+        Ok(Self { file, share, reserve: if is_in_memory { reserve as u64 } else { 0 } })
     }
 
     pub fn path(&self) -> PathBuf {
@@ -63,12 +74,4 @@ impl History {
         let terms = Terms { retry_window, ..Terms::new(count.into(), opening_balance, limit) };
         Ok(check::check(self.read()?.records(), &terms)?)
     }
-}
-
-fn share_that_fits(bytes: u64, room: u64, hot_share: f64) -> f64 {
-    if bytes <= room {
-        return 1.0;
-    }
-    let always = hot_share + (1.0 - hot_share) * HOTTEST_SHARE;
-    ((room as f64 / bytes as f64 - always) / (1.0 - always)).max(LEAST_SHARE)
 }

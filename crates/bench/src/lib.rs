@@ -33,8 +33,8 @@ use trial::Trial;
 pub fn run(args: &Args, binary: &Path, is_stopped: &dyn Fn() -> bool) -> anyhow::Result<Report> {
     let machine = Machine::inspect(&args.parent())?;
     let setup = Setup::choose(args, machine)?;
-    let history = History::create(&setup, machine, &args.parent())?;
-    eprintln!("starting: {setup}");
+    let history = History::create(args, &setup, machine)?;
+    eprintln!("defaults are at {:.0}% of the peak, for {machine}\n{setup}", 100.0 * setup.scale);
 
     let mut trial = Trial::new(args, &setup, binary, is_stopped)?;
     let played = trial.start(&history).and_then(|()| scenario::play(&mut trial, &history));

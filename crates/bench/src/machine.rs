@@ -2,9 +2,11 @@
 
 use std::num::NonZero;
 use std::path::Path;
-use std::{fs, io, thread};
+use std::{fmt, fs, io, thread};
 
 use anyhow::Context;
+
+use crate::units::Bytes;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Machine {
@@ -22,6 +24,13 @@ impl Machine {
             memory: node::usable_memory(),
             disk: disk.with_context(|| format!("cannot use {}; give another --dir", folder.display()))?,
         })
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [memory, disk] = [self.memory, self.disk].map(|bytes| Bytes(bytes as f64));
+        write!(f, "{} cores, {memory} of memory and {disk} of free disk", self.cores)
     }
 }
 

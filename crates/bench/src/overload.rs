@@ -14,7 +14,7 @@ use crate::setup::Setup;
 use crate::trial::Run;
 use crate::units::{Seconds, ratio};
 
-/// The waits are normal once this many ticks in a row keep the limit.
+/// The waits are normal once this many ticks in a row keep the limit, or the p99 from before if that was worse.
 const CALM_TICKS: usize = 10;
 
 #[derive(Clone, Debug, Serialize)]
@@ -44,6 +44,7 @@ impl Overload {
     pub fn of(setup: &Setup, run: &Run, history: &[Record]) -> Self {
         let (normal, overload) = (&setup.steps[0], &setup.steps[1]);
         let figures = run.span(run.instants(&overload.measured)).figures;
+        let normal_p99_ms = run.span(run.instants(&normal.measured)).figures.p99_ms.max(P99_LIMIT_MS);
         let unix = |time: Duration| run.load.summary.started_ns + time.as_nanos() as u64;
         let (gateways, mut refusals) =
             tally(history, unix(overload.measured.start)..unix(overload.measured.end), setup);
@@ -61,7 +62,8 @@ impl Overload {
             refusal_max_ms: refusal_ms(100),
             least_of_fair_share,
             most_of_fair_share,
-            normal_after_s: normal_after(run, &setup.steps[2].measured).map(|time| time.as_secs_f64()),
+            normal_after_s: normal_after(run, &setup.steps[2].measured, normal_p99_ms)
+                .map(|time| time.as_secs_f64()),
         }
     }
 }
@@ -94,12 +96,12 @@ fn fairness(mut gateways: Vec<Tally>) -> (f64, f64) {
     shares.fold((1.0, 1.0), |(least, most), share| (share.min(least), share.max(most)))
 }
 
-fn normal_after(run: &Run, after: &Range<Duration>) -> Option<Duration> {
+fn normal_after(run: &Run, after: &Range<Duration>, normal_p99_ms: f64) -> Option<Duration> {
     let index = |time: Duration| time.div_duration_f64(TICK).round() as usize;
     let ticks = &run.load.summary.ticks;
     let ticks = ticks.get(index(after.start)..index(after.end).min(ticks.len()))?;
     let calm =
-        ticks.windows(CALM_TICKS).position(|ticks| ticks.iter().all(|tick| tick.p99_ms <= P99_LIMIT_MS))?;
+        ticks.windows(CALM_TICKS).position(|ticks| ticks.iter().all(|tick| tick.p99_ms <= normal_p99_ms))?;
     Some(TICK * calm as u32)
 }
 

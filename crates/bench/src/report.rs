@@ -69,7 +69,7 @@ impl Report {
             Measured { rate, from_s, to_s, span: run.span(span.clone()), usage: run.usage(span) }
         };
         let steps: Vec<_> = setup.steps.iter().cloned().map(measure).collect();
-        let held = steps.iter().filter(|step| step.span.worst_10s_p99_ms <= P99_LIMIT_MS);
+        let held = steps.iter().filter(|step| step.was_held());
         let level = |sample: &Sample| Level {
             at_s: (sample.at - run.origin).as_secs_f64(),
             memory_bytes: sample.memory_bytes(),
@@ -143,6 +143,12 @@ impl Report {
 }
 
 impl Measured {
+    /// A load that was cut short has good waits in the part that it never sent.
+    fn was_held(&self) -> bool {
+        self.span.worst_10s_p99_ms <= P99_LIMIT_MS
+            && self.span.figures.offered_per_s >= 0.9 * f64::from(self.rate)
+    }
+
     fn describe(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Span { figures, worst_10s_p99_ms, late_p99_ms, late_max_ms } = self.span;
         let Figures { refused, unknown, .. } = figures;

@@ -11,7 +11,7 @@ use load::{Figures, Wait};
 use node::admin;
 use serde::Serialize;
 
-use crate::comeback::{Before, Comeback};
+use crate::comeback::Comeback;
 use crate::history::History;
 use crate::overload::Overload;
 use crate::setup::OVERTIME;
@@ -152,7 +152,7 @@ fn take_away(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
 fn pause(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     trial.sleep_until(trial.instant_at(FAULT_AT))?;
     let victims = trial.setup.victims();
-    let before =
+    let before: Vec<_> =
         victims.iter().map(|node| admin::status(trial.local.cluster(), node)).collect::<Result<_, _>>()?;
     let stopped = Instant::now();
     victims.iter().for_each(|node| trial.local.pause(node));
@@ -193,7 +193,7 @@ fn kill_and_bring_back(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     trial.sleep_until(killed + DOWN_FOR)?;
     let started = Instant::now();
     trial.start_nodes(victims)?;
-    let comeback = Comeback::watch(trial, started, &Before::new())?;
+    let comeback = Comeback::watch(trial, started, &[])?;
 
     let end = trial.instant_at(1.0).max(Instant::now() + BACK_FOR);
     trial.sleep_until(end + AFTER)?;
@@ -243,7 +243,7 @@ fn replay(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     let load = trial.finish_load()?;
     let started = Instant::now();
     trial.start_nodes(victims)?;
-    let comeback = Comeback::watch(trial, started, &Before::new())?;
+    let comeback = Comeback::watch(trial, started, &[])?;
     Ok((trial.finish_after(load), Finding::Replayed { comeback }))
 }
 

@@ -73,7 +73,8 @@ impl Setup {
         let [memory, disk] = [machine.memory, machine.disk].map(|bytes| bytes as f64 / f64::from(replicas));
         let scale = [machine.cores as f64 / PEAK_CORES, memory / PEAK_MEMORY, disk / PEAK_DISK];
         let scale = scale.into_iter().fold(1.0, f64::min);
-        let accounts_that_fit = 0.4 * memory.min(disk) / (ACCOUNT_BYTES + u64::from(profile_bytes)) as f64;
+        let accounts_that_fit =
+            f64::min(0.4 * memory, 0.5 * disk) / (ACCOUNT_BYTES + u64::from(profile_bytes)) as f64;
         let accounts = (PEAK_ACCOUNTS * scale).min(accounts_that_fit);
         Ok(Self {
             scenario,
@@ -130,6 +131,11 @@ impl Setup {
         generated.collect()
     }
 
+    /// What memory is planned for. A replica is seldom away for all the time that it is allowed.
+    pub fn likely_overtime(&self) -> Duration {
+        self.scenario.overtime() / 6
+    }
+
     pub fn requests(&self, overtime: Duration) -> u64 {
         self.traffic(overtime).iter().map(|step| (step.rate * step.duration.as_secs_f64()) as u64).sum()
     }
@@ -138,7 +144,7 @@ impl Setup {
     pub fn state_bytes(&self) -> u64 {
         let fastest = self.steps.iter().map(|step| u64::from(step.rate)).max().unwrap_or_default();
         let in_a_window = fastest * Settings::default().retry_window_millis / 1000;
-        let remembered = self.requests(self.scenario.overtime()).min(in_a_window);
+        let remembered = self.requests(self.likely_overtime()).min(in_a_window);
         let accounts = u64::from(self.accounts) * (ACCOUNT_BYTES + u64::from(self.profile_bytes));
         (accounts + remembered * REMEMBERED_BYTES) * u64::from(self.grid.replicas)
     }
@@ -182,11 +188,7 @@ impl fmt::Display for Setup {
             write!(f, " (one takes {:.0}%)", 100.0 * self.hot_share)?;
         }
         let rates: Vec<_> = self.steps.iter().map(|step| Count(step.rate.into()).to_string()).collect();
-        write!(f, ", {gateways} gateways, {}/s, {seconds} s, seed {seed}", rates.join(", "))?;
-        if self.scale < 1.0 {
-            write!(f, "; defaults at {:.0}% of the peak", 100.0 * self.scale)?;
-        }
-        Ok(())
+        write!(f, ", {gateways} gateways, {}/s, {seconds} s, seed {seed}", rates.join(", "))
     }
 }
 
@@ -212,7 +214,7 @@ mod tests {
         assert_eq!(size("", LARGE), (80_000_000, 2_000, 3_000_000));
         assert_eq!(size("", Machine { cores: 2, ..LARGE }), (5_000_000, 120, 180_000));
         assert_eq!(size("", Machine { memory: 8_000_000_000, ..LARGE }), (8_000_000, 200, 300_000));
-        assert_eq!(size("--profile-bytes 750 --rate 1.5M", LARGE), (15_000_000, 2_000, 1_500_000));
+        assert_eq!(size("--profile-bytes 750 --rate 1.5M", LARGE), (19_000_000, 2_000, 1_500_000));
     }
 
     #[test]
