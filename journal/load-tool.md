@@ -50,13 +50,22 @@ A stand-in log synced 128 KiB about every millisecond while 288 MB/s of history 
 The first row shows how noisy the disk was. Still, the page cache saves the work up and then stalls syncs for a third
 of a second, while direct writes cost them about a millisecond at p99. We write directly.
 
-## Opening accounts on one thread
+## Opening accounts
 
-The closed loop runs on one thread, which keeps its window simple. On two real replicas, with the machine overloaded
+The closed loop first ran on one thread, which kept its window simple. On two real replicas, with the machine overloaded
 (load average 30 to 60), it opened 11.6 million accounts in 8.2 s and 10 million in 8.4 s, and 1.5 million with 700-byte
 profiles in 5.9 s. A run that found 20 million already open took 0.4 s in all. The tool spent about 0.4 µs on each
-opening, with no one hot spot, so it cannot pass some 2.5 million a second there. If the cluster proves faster than that,
-the window has to be shared among threads.
+opening, with no one hot spot, so it cannot pass some 2.5 million a second there. That is 32 s for the peak's accounts.
+
+Now up to eight threads open the accounts, and make the final reads. Each takes every eighth account, and stays within
+an eighth of the window of the slowest, so an interrupted opening resumes as before. Giving each thread a range of its
+own would have been simpler, but leaves eight gaps whose places depend on the number of accounts.
+
+We expected several times the rate, and could not show it. On 2x4 nodes, with a load average of 37 to 63, 16 million
+accounts took 6.7, 7.8, 8.0 and (under `perf`) 17.3 s, and 2.5 million with 700-byte profiles 6.1 s. Each of the tool's
+threads was a fifth busy, so the tool is no longer the limit. The bare accounts waited for nodes that had to share their
+cores; the profiles for logs of 256 MiB that were 83% full and throttled. A window four times as large gave 5.8 and
+14.7 s, which is noise, so it stays as it was. None of this was measured on a quiet machine.
 
 ## Reasoned, not measured
 
