@@ -56,3 +56,8 @@ signalling its process group at several moments. It now watches for the signal w
 A checkpoint lists its parts twice, by key and by file. A manifest was checked for lists of equal length, but a reply to
 a joiner was not, and failed an assertion after the joiner had cleared its disk. Seen by reading, then found by the
 `transfer` fuzz target. The joiner now refuses such a reply before it touches its disk.
+## One ID from the future made a shard refuse nearly everything
+
+An ID may be a minute ahead. It kept its page of the ring, and every later page, until it was a retry window old itself. A chaos
+run found it: one ID 30 s ahead, and the shard refused 90% of its load for 30 s. Such IDs now have pages of their own, and open
+no table by themselves. See [ids-from-the-future.md](ids-from-the-future.md).

@@ -8,9 +8,10 @@ that was loaded from a checkpoint. And nothing may stop the applying thread for 
 
 ## What we built
 
-Memos of 26 to 29 bytes go into a ring of pages, and one hash table for each 16 ms of ID time finds them. Tables are
+Memos of 26 to 29 bytes go into a pool of pages, and one hash table for each 16 ms of ID time finds them. Tables are
 made of 4 KiB segments from one pool, and grow by splitting a segment. The accounts' index is the same code with
-larger segments. The ring has two thirds of `id_memory` and the tables one third.
+larger segments. The pages have two thirds of `id_memory` and the tables one third. At first the pages were one ring,
+as the measurements below call them; [ids-from-the-future.md](ids-from-the-future.md) says why that changed.
 
 ## Options that were only reasoned about
 
@@ -60,8 +61,6 @@ opening accounts, the p99 of a slot was 1 ms against 2 ms.
 
 ## Limits
 
-- A page is forgotten only when its newest ID has left the retry window. A gateway whose clock is a minute fast makes a
-  shard keep 180 s of IDs instead of 120, and refuse as `overloaded` if the budget cannot hold that.
-- A bucket takes a whole segment, so a trickle uses up to 270 KB of the tables' share each second. IDs are then forgotten
-  after hours rather than days, and never within the window.
+- A bucket's first 32 IDs are kept in a tree on the heap. Once those pass an eighth of the tables' share they are forgotten as
+  soon as the window allows, so a trickle is remembered for hours rather than days.
 - The hash is not secret. IDs or account numbers that are made to collide are refused before they can blow up a directory.

@@ -55,7 +55,8 @@ keys! {
         /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
         /// Each node's memory for remembered requests: allow 44 bytes for each that a shard gets in one
-        /// retry window. When it is full, new requests are refused.
+        /// retry window. An ID from a fast clock stays longer by its lead, and may take several times that
+        /// room, but holds up no other. When it is full, new requests are refused.
         id_memory: Size = Size(Settings::default().id_memory),
         /// A request's ID is remembered for at least this long.
         retry_window_millis: u64 = Settings::default().retry_window_millis,

@@ -20,7 +20,7 @@ use wire::{AccountId, Entry, Epoch, Kind, NodeId, Request, RequestId, Settings, 
 
 const COMMANDS_IN_SLOT: u64 = 3_000;
 const START_MILLIS: u64 = 1_800_000_000_000;
-/// Enough to go round the ring of IDs once and a half.
+/// Enough to fill the memory for IDs once and a half.
 const PAYMENT_SLOTS: u64 = 12_000;
 
 /// How long each of many calls took.

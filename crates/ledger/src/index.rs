@@ -26,10 +26,12 @@ pub const SEARCH_LINES: usize = 2;
 /// Even hashes fill all segments together, which then all split together, and the table swings between full
 /// and half empty. Here the low end is twice as dense as the high end, so splits come at a steady rate and
 /// the table stays about 60% full at any size.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyHash(u64);
 
 impl KeyHash {
+    pub const MIN: Self = Self(0);
+
     #[inline]
     pub fn of(key: &[u8]) -> Self {
         let even = xxhash_rust::xxh3::xxh3_64(key);

@@ -149,26 +149,27 @@ impl Ledger {
             match key {
                 PartKey::Accounts(_) => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
-                PartKey::Remembered(page) => remembered.ring.give_up_part(page),
+                PartKey::Remembered(page) => remembered.pages.give_up_part(page),
             }
         }
         accounts.begin_snapshot(part_bytes);
         profiles.begin_snapshot(part_bytes);
-        remembered.ring.begin_snapshot();
+        remembered.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied, self.applied_epoch);
         self.snapshot = Some(Image { applied, applied_epoch, totals: self.totals(), ..Image::empty() });
     }
 
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
-        let State { accounts, profiles, remembered: Remembered { ring, .. }, .. } = &mut self.state;
-        if let Some(part) = accounts.take_part().or_else(|| profiles.take_part()).or_else(|| ring.take_part())
+        let State { accounts, profiles, remembered: Remembered { pages, .. }, .. } = &mut self.state;
+        if let Some(part) =
+            accounts.take_part().or_else(|| profiles.take_part()).or_else(|| pages.take_part())
         {
             return SnapshotStep::Part(part);
         }
-        // Accounts change the most, so they go first unless the ring cannot wait.
-        if (!ring.is_urgent() && (accounts.step_snapshot() || profiles.step_snapshot()))
-            || ring.step_snapshot()
+        // Accounts change the most, so they go first unless a page cannot wait.
+        if (!pages.is_urgent() && (accounts.step_snapshot() || profiles.step_snapshot()))
+            || pages.step_snapshot()
         {
             return SnapshotStep::Working;
         }
@@ -176,7 +177,7 @@ impl Ledger {
         image.digest = image.totals.digest(Sums {
             accounts: accounts.finish_snapshot(&mut image.parts),
             profiles: profiles.finish_snapshot(&mut image.parts),
-            pages: ring.finish_snapshot(&mut image.parts),
+            pages: pages.finish_snapshot(&mut image.parts),
         });
         SnapshotStep::Done(image)
     }
@@ -205,7 +206,7 @@ impl Ledger {
         self.totals().digest(Sums {
             accounts: accounts.sum(),
             profiles: profiles.sum(),
-            pages: remembered.ring.sum(),
+            pages: remembered.pages.sum(),
         })
     }
 

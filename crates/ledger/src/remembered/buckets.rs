@@ -2,18 +2,29 @@
 //!
 //! Almost every request has an ID made just now, so the one or two tables in use stay in the cache, and the
 //! horizon frees a whole table at a time.
+//!
+//! A table takes a segment at least, and a gateway whose clock is fast would open one for every bucket of
+//! the next minute. So a bucket gets its table only when it has enough IDs, and until then they are *strays*
+//! in one shared tree. That depends on how many IDs it has and not on their order, as a loader needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::{AccountId, RequestId};
 
-use crate::index::{Growth, Index, KeyHash, Table, Vacancy, power_of_two_within};
+use crate::index::{Index, KeyHash, Table, Vacancy, power_of_two_within};
 use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
 /// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
 /// bookkeeping, since at a low rate each bucket has just one segment.
 const SEGMENT_OVERHEAD: usize = 160;
+/// What a stray is charged, in a tree whose nodes are half full.
+const STRAY_BYTES: usize = 56;
+/// A bucket may have one stray for this many cells of a segment, so they always cost less than its table.
+const CELLS_PER_STRAY: usize = 16;
+/// Strays are on the heap, and the pool of segments never gives memory back. So beyond this part of the
+/// budget they are forgotten as soon as they may be.
+const STRAYS_PART_OF_BUDGET: usize = 8;
 const LEAST_CELLS: usize = 16;
 const LEAST_SEGMENTS: usize = 8;
 const RECENT: usize = 256;
@@ -45,7 +56,33 @@ pub struct Opening {
     vacancy: Vacancy,
 }
 
+/// A key whose bucket has no table.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Stray {
+    bucket: Bucket,
+    hash: KeyHash,
+    offset: usize,
+}
+
+impl Stray {
+    /// Sorts before all of the bucket's strays, and after those of earlier buckets.
+    fn start_of(bucket: Bucket) -> Self {
+        Self { bucket, hash: KeyHash::MIN, offset: 0 }
+    }
+}
+
+/// What it takes to add a key.
+#[derive(Clone, Copy)]
+pub struct Need {
+    bytes: usize,
+    /// As in [`crate::index::Growth`].
+    pub is_lopsided: bool,
+}
+
 pub struct Buckets {
+    budget: usize,
+    strays: BTreeSet<Stray>,
+    strays_in_bucket: usize,
     index: Index,
     segment_bytes: usize,
     width_bits: u32,
@@ -74,6 +111,9 @@ impl Buckets {
         // Narrow buckets stay in the cache and follow the horizon closely, but each takes a segment at least.
         let buckets_in_window = (segments / 4).clamp(4, 8192);
         Ok(Self {
+            budget,
+            strays: BTreeSet::new(),
+            strays_in_bucket: segment_cells / CELLS_PER_STRAY,
             index: Index::new(segments, segment_cells, offset_limit, memory)?,
             segment_bytes,
             width_bits: (window_millis / buckets_in_window).min(1 << 32).next_power_of_two().ilog2(),
@@ -90,7 +130,7 @@ impl Buckets {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        (self.index.used_segments() * self.segment_bytes) as u64
+        (self.index.used_segments() * self.segment_bytes + self.strays.len() * STRAY_BYTES) as u64
     }
 
     /// Has about this much memory warmed.
@@ -105,7 +145,13 @@ impl Buckets {
 
     /// A millisecond of the oldest bucket.
     pub fn oldest(&self) -> Option<u64> {
-        self.places.first_key_value().map(|(bucket, _)| bucket.0 << self.width_bits)
+        let firsts = [self.places.keys().next().copied(), self.strays.first().map(|stray| stray.bucket)];
+        firsts.into_iter().flatten().min().map(|bucket| bucket.0 << self.width_bits)
+    }
+
+    /// If there are more strays than there should be: a millisecond of the oldest bucket.
+    pub fn surplus(&self) -> Option<u64> {
+        self.oldest().filter(|_| self.strays.len() * STRAY_BYTES > self.budget / STRAYS_PART_OF_BUDGET)
     }
 
     #[inline]
@@ -126,6 +172,13 @@ impl Buckets {
         self.recent_place(bucket).or_else(|| self.places.get(&bucket).copied())
     }
 
+    /// The strays of the key's bucket.
+    #[cold]
+    fn strays_beside(&self, key: &RequestKey) -> impl Iterator<Item = &Stray> {
+        let bucket = self.bucket_of(key.id.millis());
+        self.strays.range(Stray::start_of(bucket)..).take_while(move |stray| stray.bucket == bucket)
+    }
+
     /// Where the search for a key starts, if its bucket is a recent one.
     #[inline]
     pub fn address_of(&self, key: &RequestKey) -> Address {
@@ -137,7 +190,12 @@ impl Buckets {
     /// takes no memory.
     #[inline]
     pub fn visit_candidates(&self, key: &RequestKey, mut visit: impl FnMut(usize)) -> Option<Opening> {
-        let place = self.place_of(key)?;
+        let Some(place) = self.place_of(key) else {
+            self.strays_beside(key)
+                .filter(|stray| stray.hash == key.hash)
+                .for_each(|stray| visit(stray.offset));
+            return None;
+        };
         let visit_all = |offset| {
             visit(offset);
             false
@@ -153,38 +211,56 @@ impl Buckets {
         self.count += 1;
     }
 
-    /// As [`Index::growth`].
+    /// What inserting the key would take. `None` if nothing makes room for it.
     #[inline]
-    pub fn growth(&self, key: &RequestKey) -> Option<Growth> {
-        match self.place_of(key) {
-            Some(place) => self.index.growth(&self.tables[place], key.hash),
-            None => Some(Growth { segments: 1, is_lopsided: false }),
-        }
+    pub fn need(&self, key: &RequestKey) -> Option<Need> {
+        let Some(place) = self.place_of(key) else {
+            let strays = self.strays_beside(key).count();
+            let bytes = if strays < self.strays_in_bucket {
+                STRAY_BYTES
+            } else {
+                self.segment_bytes - strays * STRAY_BYTES
+            };
+            return Some(Need { bytes, is_lopsided: false });
+        };
+        let growth = self.index.growth(&self.tables[place], key.hash)?;
+        Some(Need { bytes: growth.segments * self.segment_bytes, is_lopsided: growth.is_lopsided })
     }
 
     #[inline]
-    pub fn has_room_for(&self, growth: Growth) -> bool {
-        growth.segments <= self.index.free_segments()
+    pub fn has_room_for(&self, need: Need) -> bool {
+        self.used_bytes() as usize + need.bytes <= self.budget
     }
 
-    /// There must be room for the key's [`Self::growth`].
+    /// There must be room for the key's [`Self::need`].
     #[inline]
     pub fn insert(&mut self, key: &RequestKey, offset: usize) {
         let bucket = self.bucket_of(key.id.millis());
-        let place = self.recent_place(bucket).unwrap_or_else(|| self.make_recent(bucket));
-        self.index.insert(&mut self.tables[place], key.hash, offset);
         self.count += 1;
+        let place = match self.place_of(key) {
+            Some(place) => place,
+            None if self.strays_beside(key).count() == self.strays_in_bucket => self.open_table(bucket),
+            None => {
+                self.strays.insert(Stray { bucket, hash: key.hash, offset });
+                return;
+            }
+        };
+        self.recent[bucket.0 as usize % RECENT] = Some((bucket, place));
+        self.index.insert(&mut self.tables[place], key.hash, offset);
     }
 
+    /// Moves the bucket's strays into a new table, and returns its place.
     #[cold]
-    fn make_recent(&mut self, bucket: Bucket) -> usize {
-        let place = *self.places.entry(bucket).or_insert_with(|| {
-            let place = self.vacant.pop().unwrap_or(self.tables.len());
-            self.tables.resize_with(self.tables.len().max(place + 1), Table::default);
-            self.tables[place] = self.index.new_table();
-            place
-        });
-        self.recent[bucket.0 as usize % RECENT] = Some((bucket, place));
+    fn open_table(&mut self, bucket: Bucket) -> usize {
+        let mut table = self.index.new_table();
+        let of_bucket = Stray::start_of(bucket)..Stray::start_of(Bucket(bucket.0 + 1));
+        for stray in self.strays.extract_if(of_bucket, |_| true) {
+            self.index.insert(&mut table, stray.hash, stray.offset);
+        }
+        let place = self.vacant.pop().unwrap_or(self.tables.len());
+        self.tables.resize_with(self.tables.len().max(place + 1), Table::default);
+        self.tables[place] = table;
+        self.places.insert(bucket, place);
         place
     }
 
@@ -199,5 +275,6 @@ impl Buckets {
             self.index.recycle(table);
             self.vacant.push(place);
         }
+        self.count -= self.strays.extract_if(..Stray::start_of(first_kept), |_| true).count() as u64;
     }
 }

@@ -34,7 +34,7 @@ pub struct Memo {
     pub framed: Framed,
 }
 
-/// What a page's memos count from. A page starts with it: `slot u64 | millis u64`.
+/// What a page's memos count from. It is in the page's header: `slot u64 | millis u64`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Origin {
     slot: u64,

@@ -1,17 +1,18 @@
 //! The first answer to every request whose ID is not behind the horizon (Rule 12).
 //!
-//! Memos go into a [ring], and [buckets] by ID time find them again. Each has a fixed share of
+//! Memos go into [pages], and [buckets] by ID time find them again. Each has a fixed share of
 //! `id_memory` and reuses its own memory, so together they stay within it whatever the traffic does.
 //!
 //! When either is full, the horizon moves just far enough to free its oldest page or bucket. It always stops
 //! between two buckets. So every memo in a bucket is at or past the horizon, and its page is still there; and
 //! the buckets are exactly what a loader builds from the pages and the horizon.
 //!
-//! An ID from the future keeps its page, and all later ones, until its own time is a retry window old.
+//! An ID from the future must be kept until its own time is a retry window old. It shares a page only with
+//! others like it, and opens no table by itself, so it does not take the room of the timely ones.
 
 mod buckets;
 mod memo;
-mod ring;
+mod pages;
 
 use wire::planted::Bug;
 use wire::{Kind, Malformed, Outcome, Settings};
@@ -19,16 +20,19 @@ use wire::{Kind, Malformed, Outcome, Settings};
 pub use buckets::RequestKey;
 use buckets::{Buckets, Opening};
 pub use memo::{Framed, Memo};
-use ring::Ring;
+use pages::{Pages, Stream};
 
 use crate::image::Sum;
 use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
-/// How `id_memory` is divided. A payment takes 26 to 29 bytes in the ring and 14 in its bucket.
+/// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
 /// A budget under 4 KiB is taken to be about that.
-const RING_SHARE: usize = 2;
+const PAGES_SHARE: usize = 2;
 const BUCKETS_SHARE: usize = 1;
+/// An ID is early if it is ahead by more than this part of the retry window. One that is not keeps its whole
+/// page that much longer.
+const TIMELY_PART_OF_WINDOW: u64 = 32;
 
 /// What is remembered under one account and ID.
 pub struct Recalled {
@@ -37,15 +41,18 @@ pub struct Recalled {
     opening: Option<Opening>,
 }
 
-/// Where a memo is in the ring.
+/// Where a memo is among the pages.
 #[derive(Clone, Copy)]
 pub struct Offset(usize);
 
 /// Proof that there is room for one memo. It is almost always right where the search for its ID ended.
-pub struct Room(Option<Opening>);
+pub struct Room {
+    stream: Stream,
+    opening: Option<Opening>,
+}
 
 pub struct Remembered {
-    pub ring: Ring,
+    pub pages: Pages,
     buckets: Buckets,
     /// IDs from before this millisecond are too old.
     horizon_millis: u64,
@@ -55,11 +62,11 @@ pub struct Remembered {
 impl Remembered {
     pub fn new(settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
         let budget = settings.id_memory as usize;
-        let for_buckets = (budget / (RING_SHARE + BUCKETS_SHARE) * BUCKETS_SHARE).max(Buckets::LEAST_BYTES);
+        let for_buckets = (budget / (PAGES_SHARE + BUCKETS_SHARE) * BUCKETS_SHARE).max(Buckets::LEAST_BYTES);
         let retry_window_millis = settings.retry_window_millis;
-        let ring = Ring::new(budget.saturating_sub(for_buckets), memory)?;
-        let buckets = Buckets::new(for_buckets, ring.capacity(), retry_window_millis as usize, memory)?;
-        Ok(Self { ring, buckets, horizon_millis: 0, retry_window_millis })
+        let pages = Pages::new(budget.saturating_sub(for_buckets), memory)?;
+        let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
+        Ok(Self { pages, buckets, horizon_millis: 0, retry_window_millis })
     }
 
     pub fn count(&self) -> u64 {
@@ -67,7 +74,7 @@ impl Remembered {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.ring.live_bytes() + self.buckets.used_bytes()
+        self.pages.live_bytes() + self.buckets.used_bytes()
     }
 
     pub fn horizon_millis(&self) -> u64 {
@@ -85,7 +92,7 @@ impl Remembered {
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
         self.check_age(key)?;
         let (mut original, mut reversal) = (None, None);
-        let opening = self.buckets.visit_candidates(key, |offset| match self.ring.read(offset) {
+        let opening = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
             memo if (memo.account, memo.id) != (key.account, key.id) => {}
             memo if memo.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
             _ => original = Some(Offset(offset)),
@@ -95,7 +102,7 @@ impl Remembered {
 
     /// A recalled memo. It stays until its ID is too old.
     pub fn read(&self, offset: Offset) -> Memo {
-        self.ring.read(offset.0)
+        self.pages.read(offset.0)
     }
 
     #[inline]
@@ -111,44 +118,55 @@ impl Remembered {
         recalled: &Recalled,
         now_millis: u64,
     ) -> Result<Room, Outcome> {
-        if recalled.opening.is_some() && self.ring.obstacle().is_none() {
-            return Ok(Room(recalled.opening));
+        let is_early = key.id.millis() > now_millis + self.retry_window_millis / TIMELY_PART_OF_WINDOW;
+        let stream = if is_early { Stream::Early } else { Stream::Timely };
+        if recalled.opening.is_some() && self.pages.obstacle(stream).is_none() {
+            return Ok(Room { stream, opening: recalled.opening });
         }
-        self.forget_until_it_fits(key, now_millis).map(|()| Room(None))
+        self.forget_until_it_fits(key, stream, now_millis).map(|()| Room { stream, opening: None })
     }
 
     #[cold]
-    fn forget_until_it_fits(&mut self, key: &RequestKey, now_millis: u64) -> Result<(), Outcome> {
+    fn forget_until_it_fits(
+        &mut self,
+        key: &RequestKey,
+        stream: Stream,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        if let Some(horizon) = self.buckets.surplus().and_then(|millis| self.horizon_past(millis, now_millis))
+        {
+            self.move_horizon(horizon);
+        }
         loop {
-            let growth =
-                self.buckets.growth(key).filter(|growth| !growth.is_lopsided).ok_or(Outcome::OVERLOADED)?;
-            let obstacle = match self.ring.obstacle() {
-                Some(millis) => millis,
-                None if self.buckets.has_room_for(growth) => return Ok(()),
-                None => self.buckets.oldest().expect("an empty pool has room"),
-            };
-            self.forget_through(obstacle, now_millis)?;
             // The horizon may have passed the very request that moved it.
             self.check_age(key)?;
+            let need = self.buckets.need(key).filter(|need| !need.is_lopsided).ok_or(Outcome::OVERLOADED)?;
+            let obstacle = match self.pages.obstacle(stream) {
+                Some(millis) => millis,
+                None if self.buckets.has_room_for(need) => return Ok(()),
+                None => self.buckets.oldest().expect("an empty pool has room"),
+            };
+            self.move_horizon(self.horizon_past(obstacle, now_millis).ok_or(Outcome::OVERLOADED)?);
         }
     }
 
-    fn forget_through(&mut self, millis: u64, now_millis: u64) -> Result<(), Outcome> {
+    /// The nearest horizon that forgets `millis`, unless it is within the retry window.
+    fn horizon_past(&self, millis: u64, now_millis: u64) -> Option<u64> {
         let horizon = self.buckets.end_of(millis).max(self.horizon_millis);
-        if horizon > now_millis.saturating_sub(self.retry_window_millis) {
-            return Err(Outcome::OVERLOADED);
-        }
+        (horizon <= now_millis.saturating_sub(self.retry_window_millis)).then_some(horizon)
+    }
+
+    fn move_horizon(&mut self, horizon: u64) {
         if !Bug::ForgetWithoutHorizon.is_planted() {
             self.horizon_millis = horizon;
         }
         self.buckets.forget_before(horizon);
-        self.ring.forget_before(horizon);
-        Ok(())
+        self.pages.forget_before(horizon);
     }
 
     #[inline]
-    pub fn remember(&mut self, Room(opening): Room, key: &RequestKey, memo: &Memo) {
-        let offset = self.ring.append(memo);
+    pub fn remember(&mut self, Room { stream, opening }: Room, key: &RequestKey, memo: &Memo) {
+        let offset = self.pages.append(stream, memo);
         match opening {
             Some(opening) => self.buckets.fill(opening, key, offset),
             None => self.buckets.insert(key, offset),
@@ -158,17 +176,17 @@ impl Remembered {
     /// Prepares to load this many pages, taken at this horizon.
     pub fn expect(&mut self, pages: usize, horizon_millis: u64) {
         self.horizon_millis = horizon_millis;
-        let ring_bytes = self.ring.expect(pages);
-        self.buckets.expect(ring_bytes / RING_SHARE * BUCKETS_SHARE);
+        let page_bytes = self.pages.expect(pages);
+        self.buckets.expect(page_bytes / PAGES_SHARE * BUCKETS_SHARE);
     }
 
     /// Adds the next page, and returns its digest.
     pub fn load(&mut self, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
-        self.ring.load(number, bytes, |memo, offset| {
+        self.pages.load(number, bytes, |memo, offset| {
             if memo.id.millis() >= self.horizon_millis {
                 let key = RequestKey::new(memo.account, memo.id);
-                let growth = self.buckets.growth(&key).filter(|&growth| self.buckets.has_room_for(growth));
-                growth.ok_or(Malformed("the checkpoint's IDs do not fit in id_memory"))?;
+                let need = self.buckets.need(&key).filter(|&need| self.buckets.has_room_for(need));
+                need.ok_or(Malformed("the checkpoint's IDs do not fit in id_memory"))?;
                 self.buckets.insert(&key, offset);
             }
             Ok(())

@@ -86,3 +86,37 @@ fn a_payment_takes_under_48_bytes_of_the_budget() {
     }
     assert!(shard.ledger.stats().remembered > settings.id_memory / 48, "{:?}", shard.ledger.stats());
 }
+
+/// Sends 40 payments each millisecond for eight retry windows, to a shard with a tenth more memory than
+/// they need. `early` gives the lead of one more ID in each millisecond. None may be refused or forgotten.
+fn carry_load_beside(early: impl Fn(u64) -> Option<u64>) {
+    let settings = Settings { id_memory: 1 << 20, retry_window_millis: 500, ..Settings::default() };
+    let mut shard = Shard::new(settings);
+    shard.open(1, 0, 0, &[]);
+    let (mut early_asks, mut answers) = (Vec::new(), Vec::new());
+    for millis in 0..4_000 {
+        shard.now_millis += 1;
+        if let Some(lead) = early(millis) {
+            let ask = Ask::new(Kind::CREDIT, 1, RequestId::new(shard.now_millis + lead, 0), 1);
+            answers.push(shard.ask(&ask));
+            early_asks.push(ask);
+        }
+        let asks: Vec<Ask> = (0..40).map(|_| Ask::new(Kind::CREDIT, 1, shard.new_id(), 1)).collect();
+        let replies = shard.apply_frames(&[&asks]);
+        assert!(replies.iter().all(|reply| reply.outcome == Outcome::OK), "refused after {millis} ms");
+    }
+    assert!(answers.iter().all(|reply| reply.outcome == Outcome::OK));
+    shard.snapshot(1 << 20);
+    shard.ledger = shard.load().unwrap();
+    assert!(shard.apply_frames(&[&early_asks]) == answers);
+}
+
+#[test]
+fn one_id_from_the_future_keeps_no_others_from_being_forgotten() {
+    carry_load_beside(|millis| (millis == 100).then_some(30_000));
+}
+
+#[test]
+fn a_gateway_with_a_fast_clock_takes_room_only_for_its_own_ids() {
+    carry_load_beside(|millis| (millis % 8 == 0).then_some(60_000));
+}

@@ -174,7 +174,7 @@ fn draft() -> impl Strategy<Value = Draft> {
     let account =
         (0..40u64).prop_map(|small| small.wrapping_mul(if small % 2 == 0 { 1 } else { u64::MAX / 43 }));
     let amount = prop_oneof![10 => 0..200u64, 1 => any::<u64>(), 1 => Just(i64::MAX as u64)];
-    let age = prop_oneof![400 => Just(0), 100 => -20..120i64, 1 => Just(-60_001)];
+    let age = prop_oneof![400 => Just(0), 100 => -20..120i64, 4 => -60_001..0i64, 1 => Just(-60_001)];
     let new = (kind_and_payload, account, any::<u128>(), amount, age).prop_map(
         |((kind, payload), account, id, amount, age_millis)| Draft::New {
             ask: Ask { kind, account, id: RequestId(id), amount, payload },

@@ -49,7 +49,7 @@ fn a_snapshot_shows_none_of_the_changes_made_while_it_ran() {
 }
 
 #[test]
-fn a_snapshot_that_the_whole_ring_overtakes_still_has_its_ids() {
+fn a_snapshot_whose_pages_are_all_used_again_still_has_its_ids() {
     let mut shard = Shard::new(tiny());
     let id = shard.new_id();
     shard.send(Kind::CREDIT, 1, id, 1);

@@ -52,11 +52,11 @@ fn a_garbled_identity_file_is_written_again() {
 #[test]
 fn a_newer_format_is_refused() {
     let folder = tempfile::tempdir().unwrap();
-    let lines = "Clockwork data folder\nformat 2\n";
+    let lines = "Clockwork data folder\nformat 99\n";
     let text = format!("{lines}checksum {:016x}\n", xxh3_64(lines.as_bytes()));
     std::fs::write(folder.path().join("identity"), text).unwrap();
     let opened = open(FileDisk::open(folder.path()).unwrap(), LOG_BYTES);
-    assert!(matches!(opened.err(), Some(StoreError::UnknownFormat { found: 2, .. })));
+    assert!(matches!(opened.err(), Some(StoreError::UnknownFormat { found: 99, .. })));
 }
 
 #[test]
