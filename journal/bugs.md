@@ -61,3 +61,9 @@ a joiner was not, and failed an assertion after the joiner had cleared its disk.
 An ID may be a minute ahead. It kept its page of the ring, and every later page, until it was a retry window old itself. A chaos
 run found it: one ID 30 s ahead, and the shard refused 90% of its load for 30 s. Such IDs now have pages of their own, and open
 no table by themselves. See [ids-from-the-future.md](ids-from-the-future.md).
+
+## Checkpoints that followed without a gap were never cleared up
+
+Old parts were removed only by a tick that found no checkpoint under way. If the next one always fell due first, the folder
+grew for as long as that lasted. The simulator's bound on disk use found it, with a checkpoint in every second slot. A new
+checkpoint now waits for a tick, which removes the garbage before the first part is written.

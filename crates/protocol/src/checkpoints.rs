@@ -34,6 +34,13 @@ struct Draft {
     image: Option<Image>,
 }
 
+impl Draft {
+    /// Whether it has no file yet, so that none of its own can be taken for garbage.
+    fn is_blank(&self) -> bool {
+        self.written.is_empty() && self.in_flight == 0
+    }
+}
+
 enum Stage {
     Idle,
     Writing(Draft),
@@ -117,6 +124,8 @@ impl Checkpoints {
             self.stage =
                 Stage::Writing(Draft { replay_from, written: BTreeMap::new(), in_flight: 0, image: None });
             self.is_wanted = false;
+            // It waits for a tick, which clears up behind the last one even if they follow without a gap.
+            self.steps_left = 0;
         }
     }
 
@@ -134,10 +143,11 @@ impl Checkpoints {
     ) {
         self.steps_left = STEPS_PER_SLOT;
         self.scrub(cx, log);
-        if !matches!(self.stage, Stage::Idle) {
-            return;
+        match &self.stage {
+            Stage::Idle => self.remove_garbage(cx, pinned),
+            Stage::Writing(draft) if draft.is_blank() => return self.remove_garbage(cx, pinned),
+            _ => return,
         }
-        self.remove_garbage(cx, pinned);
         let fullness = log.share_after(self.replay_from);
         if self.is_wanted
             || (fullness > CHECKPOINT_FROM && self.next_replay_from(ledger, log) > self.replay_from)
