@@ -67,3 +67,15 @@ no table by themselves. See [ids-from-the-future.md](ids-from-the-future.md).
 Old parts were removed only by a tick that found no checkpoint under way. If the next one always fell due first, the folder
 grew for as long as that lasted. The simulator's bound on disk use found it, with a checkpoint in every second slot. A new
 checkpoint now waits for a tick, which removes the garbage before the first part is written.
+
+## An overloaded lane kept every request waiting for seconds
+
+A lane's room was bounded in requests, at a size fit for a failover at the peak. On a machine that managed a fraction of
+that, a full room was seconds of work, so every answer came after its gateway had given up. A random chaos run at
+500,000 requests a second found it. The room now shrinks to a quarter of a second's answers while a queue stands.
+
+## A joiner on a slow machine could be kept out for ever
+
+Two causes, found by a random chaos run on an overloaded host. A joiner threw away its call in flight at each new epoch,
+and epochs changed faster than its calls returned; it now keeps what was committed. And members waited 20 slots for its
+last sync, which took longer; that wait now doubles with each miss.

@@ -12,6 +12,7 @@ use crate::acceptor::{Acceptor, Entrance};
 use crate::handoff::{self, Giver, Origin, Taker};
 use crate::keeper::{Bell, Keeper, Queues};
 use crate::lane::Lane;
+use crate::room::Sizer;
 use crate::turns::Pacer;
 use crate::{DoorConfig, DoorStats, Limits};
 
@@ -52,8 +53,14 @@ pub fn open_with_limits(
     }
     let (acceptor, wake_acceptor) = Acceptor::new(Arc::clone(&lane), listener, entrances)?;
 
-    let mut doors =
-        Doors { lane, keepers: ends, pacer: Pacer::default(), wake_acceptor, threads: Vec::new() };
+    let mut doors = Doors {
+        lane,
+        keepers: ends,
+        pacer: Pacer::default(),
+        sizer: Sizer::new(config.room),
+        wake_acceptor,
+        threads: Vec::new(),
+    };
     for (number, keeper) in keepers.into_iter().enumerate() {
         doors.threads.push(thread::Builder::new().name(format!("door-{number}")).spawn(|| keeper.run())?);
     }
@@ -67,6 +74,7 @@ pub struct Doors {
     lane: Arc<Lane>,
     keepers: Vec<KeeperEnds>,
     pacer: Pacer,
+    sizer: Sizer,
     wake_acceptor: Waker,
     threads: Vec<JoinHandle<()>>,
 }
@@ -93,6 +101,7 @@ impl Doors {
     /// Keeps an answer for the next `flush`.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
+        self.sizer.count_answer();
         self.keepers[usize::from(Origin::from(ticket).keeper)].answers.push(ticket, &answer);
     }
 
@@ -101,6 +110,7 @@ impl Doors {
     /// This is also the core's heartbeat. Unless it is called in every slot, the door falls silent.
     pub fn flush(&mut self, serving: bool) {
         let now = self.lane.now();
+        self.sizer.review(now, &self.lane.room);
         let has_changed = self.lane.beat(now, self.pacer.period(now, self.lane.traffic()), serving);
         for keeper in &mut self.keepers {
             if keeper.answers.flush() || has_changed {

@@ -16,6 +16,8 @@ use crate::peers::Peers;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
 /// The wait before a node is readmitted doubles at most this many times.
 const MAX_DOUBLINGS: u32 = 6;
+/// How many slots sealed members wait for a joiner's last entries, the first time.
+const JOINER_SLOTS: u32 = 20;
 
 /// What a member can see.
 #[derive(Clone, Copy)]
@@ -31,6 +33,8 @@ pub struct Scene<'a> {
 #[derive(Clone, Copy)]
 struct Strikes {
     doublings: u32,
+    /// How many of those times in a row it was ready to join, and was not waited for.
+    admissions_missed: u32,
     last: Moment,
 }
 
@@ -75,8 +79,19 @@ impl Watch {
         for node in ((old.record.member_set() | self.due_joiners(cx, old)) - members).iter() {
             let recent = self.strikes[node.index()].filter(|strikes| cx.since(strikes.last) < FORGIVEN_AFTER);
             let doublings = recent.map_or(0, |strikes| (strikes.doublings + 1).min(MAX_DOUBLINGS));
-            self.strikes[node.index()] = Some(Strikes { doublings, last: cx.awake });
+            let missed_before = recent.map_or(0, |strikes| strikes.admissions_missed);
+            let was_member = old.record.members.contains_key(&node);
+            let admissions_missed = if was_member { 0 } else { (missed_before + 1).min(MAX_DOUBLINGS) };
+            self.strikes[node.index()] = Some(Strikes { doublings, admissions_missed, last: cx.awake });
         }
+    }
+
+    /// How long sealed members wait for these joiners. Each miss doubles it, or a node whose disk takes longer
+    /// than the first wait to sync could never be admitted under load.
+    pub fn patience_for(&self, cx: &Context, joiners: NodeSet) -> Duration {
+        let strikes = joiners.iter().filter_map(|joiner| self.strikes[joiner.index()]);
+        let missed = strikes.map(|strikes| strikes.admissions_missed).max().unwrap_or(0);
+        (cx.limits.slot * (JOINER_SLOTS << missed)).min(cx.limits.hung)
     }
 }
 

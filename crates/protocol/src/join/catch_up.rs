@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Slot};
+use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Point, Slot};
 
 use super::{choose_source, time_left};
 use crate::context::Context;
@@ -33,11 +33,24 @@ struct Fetched {
     lag_bytes: u64,
 }
 
+impl Fetched {
+    /// Keeps only committed entries, and only if they follow a log that has been trimmed to `end`.
+    fn keep_committed(&mut self, end: Point) {
+        let follows = self.entries.front().is_some_and(|first| first.follows(end));
+        self.entries.retain(|entry| follows && entry.point.slot <= self.committed);
+        self.committed = self.entries.back().map_or(Slot(0), |last| last.point.slot);
+    }
+}
+
 pub struct CatchUp {
     source: Option<NodeId>,
     last_source: NodeId,
     /// The call in flight, and when it was made.
     call: Option<(CallId, Moment)>,
+    /// Whether the epoch has changed since that call was made.
+    call_is_stale: bool,
+    /// When the source was last in this node's epoch.
+    source_seen: Moment,
     next_call: Moment,
     fetched: Fetched,
     /// In bytes of the source's log, like the lag.
@@ -56,6 +69,8 @@ impl CatchUp {
             source,
             last_source: cx.me(),
             call: None,
+            call_is_stale: false,
+            source_seen: cx.awake,
             next_call: cx.awake,
             fetched: Fetched::default(),
             fetched_bytes: 0,
@@ -84,11 +99,11 @@ impl CatchUp {
         !copy.has_more_to_apply() || copy.tail_bytes() <= cx.config.tuning.part_bytes as usize / 2
     }
 
-    /// Whatever was fetched or asked for in the last epoch may lie past its cut.
-    pub fn handle_new_epoch(&mut self) {
-        self.call = None;
-        self.fetched.entries.clear();
-        self.fetched.committed = Slot(0);
+    /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
+    /// That much is kept, or a joiner would get nowhere while epochs change faster than its calls return.
+    pub fn handle_new_epoch(&mut self, copy: &ShardCopy) {
+        self.call_is_stale = true;
+        self.fetched.keep_committed(copy.end());
     }
 
     /// Moves fetched entries into the log, and asks one of the `sources` for more.
@@ -98,18 +113,23 @@ impl CatchUp {
         }
         copy.commit(self.fetched.committed);
 
-        let source = choose_source(self.source, self.last_source, sources);
-        if source != self.source || self.call.is_some_and(|(_, made)| cx.since(made) > cx.limits.hung * 2) {
+        // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
+        let is_overdue = self.call.is_some_and(|(_, made)| cx.since(made) > cx.limits.hung * 2);
+        if is_overdue || cx.since(self.source_seen) > cx.limits.settle {
             self.leave_source(cx);
-            self.source = choose_source(None, self.last_source, sources);
+        }
+        self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
+        let source = self.source.filter(|&source| sources.contains(source));
+        if source.is_some() {
+            self.source_seen = cx.awake;
         }
         // One stretch is applied while the next is on its way, and no more are held.
         let is_behind =
             copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.config.tuning.part_bytes as usize;
         let is_free = self.call.is_none() && self.fetched.entries.is_empty() && self.next_call <= cx.awake;
-        if let Some(source) = self.source.filter(|_| is_free && !is_behind) {
+        if let Some(source) = source.filter(|_| is_free && !is_behind) {
             let call = cx.call(source, TransferRequest::Entries { epoch, after: copy.end().slot });
-            self.call = Some((call, cx.awake));
+            (self.call, self.call_is_stale) = (Some((call, cx.awake)), false);
         }
         self.review(cx);
     }
@@ -154,6 +174,7 @@ impl CatchUp {
         };
         match reply {
             Some(TransferReply::Entries(stretch)) => self.handle_stretch(cx, copy, source, stretch),
+            _ if self.call_is_stale => Ok(()),
             Some(TransferReply::Gone) => {
                 self.leave_source(cx);
                 Err(Setback::TooFarBehind(source))
@@ -172,12 +193,16 @@ impl CatchUp {
         source: NodeId,
         Stretch { entries, committed, held, lag_bytes, covered_bytes }: Stretch,
     ) -> Result<(), Setback> {
+        let mut fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
+        if self.call_is_stale {
+            fetched.keep_committed(copy.end());
+        }
+        let mut entries = fetched.entries.iter();
+        let chain = entries.try_fold(copy.end(), |end, entry| entry.follows(end).then_some(entry.point));
         let forked = Setback::Fatal(Fatal::Forked { slot: copy.end().slot });
-        let chain =
-            entries.iter().try_fold(copy.end(), |end, entry| entry.follows(end).then_some(entry.point));
         let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
 
-        let bytes: u64 = entries.iter().map(|entry| entry.body.len() as u64).sum();
+        let bytes: u64 = fetched.entries.iter().map(|entry| entry.body.len() as u64).sum();
         self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
         cx.counters.fetched_bytes += bytes;
         if end.slot >= held.slot {
@@ -186,7 +211,7 @@ impl CatchUp {
             }
             self.next_call = cx.awake + cx.limits.slot / 2;
         }
-        self.fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
+        self.fetched = fetched;
         Ok(())
     }
 

@@ -13,13 +13,11 @@ use crate::join::CatchUp;
 use crate::open::OpenEpoch;
 use crate::peers::Heard;
 use crate::plan::{Plan, View, plan};
-use crate::watch::Scene;
+use crate::watch::{Scene, Watch};
 use crate::{Event, Fatal, Now, Reason, Stuck};
 
 /// Ledger time that is further behind than this jumps instead of slewing.
 const MAX_TIME_LAG: Duration = Duration::from_secs(5);
-/// How many slots sealed members wait for a joiner's last entries.
-const JOINER_SLOTS: u32 = 20;
 
 /// How far the next epoch has come.
 #[derive(Default)]
@@ -136,7 +134,7 @@ impl Node {
                     self.served_shards = served & !self.diverged;
                     (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
                 }
-                (_, Role::Joiner(catch_up)) => catch_up.handle_new_epoch(),
+                (_, Role::Joiner(catch_up)) => catch_up.handle_new_epoch(copy),
                 _ => {
                     cx.counters.evictions += 1;
                     cx.tell(Event::Evicted { epoch, members: names });
@@ -245,7 +243,7 @@ impl Node {
         match planned.zip(self.record.as_ref()) {
             Some((plan, record)) if self.liaison.is_in_touch() => {
                 let waited = cx.since(*succession.possible_since.get_or_insert(cx.awake));
-                if waited >= Self::patience(cx, record, &plan) && self.liaison.is_free() {
+                if waited >= Self::patience(cx, &self.watch, record, &plan) && self.liaison.is_free() {
                     let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
                     cx.tell(Event::Proposed { epoch, members, cold: plan.cold });
                     return self.liaison.ask(cx, ArbiterRequest::Swap(plan.record));
@@ -258,13 +256,16 @@ impl Node {
     }
 
     /// How long to hope for a better plan than this one.
-    fn patience(cx: &Context, old: &Record, plan: &Plan) -> Duration {
+    fn patience(cx: &Context, watch: &Watch, old: &Record, plan: &Plan) -> Duration {
         let (limits, members) = (cx.limits, plan.record.member_set());
         let is_minority = 2 * (members & old.member_set()).len() < old.members.len();
         let unless_empty = |nodes: NodeSet, wait| if nodes.is_empty() { Duration::ZERO } else { wait };
         [
             unless_empty(plan.sealing, limits.hung),
-            unless_empty(plan.fetching, if plan.cold { limits.hung } else { limits.slot * JOINER_SLOTS }),
+            unless_empty(
+                plan.fetching,
+                if plan.cold { limits.hung } else { watch.patience_for(cx, plan.fetching) },
+            ),
             unless_empty(plan.asking, limits.settle),
             // If there is a larger side, it should win the swap.
             if is_minority { limits.settle / 2 } else { Duration::ZERO },
