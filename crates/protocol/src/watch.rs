@@ -3,8 +3,6 @@
 //! Sealing is always safe and always costs a stall, so this is a matter of judgement alone. A node acts at
 //! once on what it sees itself, and on what others tell it only when that has lasted.
 
-use std::time::Duration;
-
 use wire::{Moment, NodeId, NodeSet, Record};
 
 use crate::Reason;
@@ -12,8 +10,8 @@ use crate::context::Context;
 use crate::datagram::{Report, Standing};
 use crate::peers::Peers;
 
-/// A node that has stayed out of trouble this long starts afresh.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
+/// A node that has stayed out of trouble for this many slots starts afresh.
+const FORGIVEN_AFTER: u32 = 10_000;
 /// The wait before a node is readmitted doubles at most this many times.
 const MAX_DOUBLINGS: u32 = 6;
 /// How many slots sealed members wait for a joiner's last entries, the first time.
@@ -66,18 +64,23 @@ impl Watch {
             is_healthy && matches!(report.standing, Standing::Joining { ready: true, .. })
         };
         scene.peers.such_that(cx.others() - members, scene.record.epoch, is_ready).filter(|joiner| {
-            let has_waited =
-                |strikes: Strikes| cx.since(strikes.last) >= cx.limits.slot * (50 << strikes.doublings);
             scene.members(cx, |report| report.hears.contains(joiner)) == members
-                && self.strikes[joiner.index()].is_none_or(has_waited)
+                && self.has_waited(cx, joiner)
         })
+    }
+
+    /// Whether `node` has waited out its back-off.
+    pub fn has_waited(&self, cx: &Context, node: NodeId) -> bool {
+        self.strikes[node.index()]
+            .is_none_or(|strikes| cx.since(strikes.last) >= cx.limits.slot * (50 << strikes.doublings))
     }
 
     /// A node that keeps being evicted, or keeps missing its admission, must wait longer each time.
     pub fn handle_new_epoch(&mut self, cx: &Context, old: Scene<'_>, members: NodeSet) {
         self.uneasy_since = None;
         for node in ((old.record.member_set() | self.due_joiners(cx, old)) - members).iter() {
-            let recent = self.strikes[node.index()].filter(|strikes| cx.since(strikes.last) < FORGIVEN_AFTER);
+            let recent = self.strikes[node.index()]
+                .filter(|strikes| cx.since(strikes.last) < cx.limits.slot * FORGIVEN_AFTER);
             let doublings = recent.map_or(0, |strikes| (strikes.doublings + 1).min(MAX_DOUBLINGS));
             let missed_before = recent.map_or(0, |strikes| strikes.admissions_missed);
             let was_member = old.record.members.contains_key(&node);

@@ -17,8 +17,6 @@ pub struct Campaign {
     pub profile: Option<Profile>,
     /// How many run at once.
     pub threads: NonZero<usize>,
-    /// No further seed is started once this many have failed.
-    pub most_failures: usize,
 }
 
 /// How a campaign went.
@@ -36,20 +34,18 @@ pub struct Summary {
 }
 
 impl Campaign {
-    /// Runs the seeds, and shows `watch` the summary after each.
+    /// Runs the seeds. Before each it shows `goes_on` the summary so far, and stops if that says so.
     #[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
-    pub fn run(&self, watch: impl Fn(&Summary) + Sync) -> Summary {
+    pub fn run(&self, goes_on: impl Fn(&Summary) -> bool + Sync) -> Summary {
         let shared = Mutex::new((self.seeds.clone(), Summary::default()));
         let next_seed = || {
             let (seeds, summary) = &mut *shared.lock().unwrap();
-            seeds.next().filter(|_| summary.failures.len() < self.most_failures)
+            goes_on(summary).then(|| seeds.next()).flatten()
         };
         let work = || {
             for run in std::iter::from_fn(next_seed).map(|seed| Run { seed, profile: self.profile }) {
                 let report = run.run(Trace::Off);
-                let (_, summary) = &mut *shared.lock().unwrap();
-                summary.add(run, report);
-                watch(summary);
+                shared.lock().unwrap().1.add(run, report);
             }
         };
         // The history checker spreads its work over the pool that it is called in. Each thread has a pool to

@@ -44,7 +44,7 @@ pub enum Fault {
     Skew,
     Drift,
     Jitter,
-    /// One machine's wall clock is stepped, by up to hours.
+    /// Wall clocks are stepped, by up to hours.
     WallStep,
 
     SlowDisk,

@@ -62,13 +62,13 @@ fn campaign(args: &Args) -> bool {
         seeds: args.from..args.from.saturating_add(args.seeds),
         profile: args.profile,
         threads: args.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN),
-        most_failures: args.most_failures,
     };
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {msg} failed, {eta} left");
     let bar = ProgressBar::new(args.seeds).with_style(style.expect("the template is well formed"));
     let summary = campaign.run(|summary| {
         bar.set_position(summary.runs);
         bar.set_message(summary.failures.len().to_string());
+        summary.failures.len() < args.most_failures
     });
     bar.finish_and_clear();
     println!("{summary} It took {:.1?}.", bar.elapsed());

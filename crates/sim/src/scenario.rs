@@ -220,7 +220,7 @@ fn machines(dice: &mut Dice, profile: Profile, slot: Duration) -> Machines {
     let is_roomy = profile.needs_room();
     Machines {
         datagram_bytes: dice.pick(&[protocol::Config::MIN_DATAGRAM_BYTES, 1_472, 1_472, 60_000]),
-        receive_buffer_bytes: if is_roomy { 8 * MIB } else { dice.spread(128 * KIB..=4 * MIB) } as usize,
+        receive_buffer_bytes: if is_roomy { 8 * MIB } else { dice.spread(32 * KIB..=4 * MIB) } as usize,
         latency: dice.span(slot / 20, if is_roomy { slot / 4 } else { slot }),
         turn: dice.span(slot / 16, slot / 4),
         disk_job: dice.span(slot / 8, slot * 3),
@@ -233,7 +233,7 @@ fn weather(dice: &mut Dice, grid: Grid, slot: Duration, tuning: &Tuning) -> Weat
     let length = slot * dice.random_range(400..=if grid.size() <= 6 { 2_500 } else { 800 });
     let rarity = dice.random_range(2..=8);
     let mut faults: Vec<_> = Fault::VARIANTS.iter().copied().filter(|_| dice.one_in(rarity)).collect();
-    faults.push(dice.pick(&[Fault::Kill, Fault::PowerCut, Fault::Pause, Fault::Isolation]));
+    faults.push(dice.pick(&[Fault::Kill, Fault::PowerCut, Fault::Pause, Fault::Isolation, Fault::OneWay]));
     Weather {
         length,
         gap: length / dice.spread(4..=48) as u32,

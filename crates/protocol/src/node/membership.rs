@@ -224,7 +224,7 @@ impl Node {
             time,
         };
 
-        let planned = plan(view);
+        let planned = self.plan_with_back_off(view);
         let (cx, succession) = (&mut self.cx, &mut self.succession);
         let since = succession.stuck.map_or(cx.awake, |(_, since)| since);
         succession.stuck = planned.as_ref().err().map(|&stuck| (stuck, since));
@@ -253,6 +253,24 @@ impl Node {
             None => {}
         }
         self.liaison.read(cx, cx.limits.settle);
+    }
+
+    /// An epoch that evicts a member admits no joiner that has yet to wait out its back-off. Otherwise two bad
+    /// nodes would take turns for ever. Any other epoch was sealed by a member that thinks the wait is over.
+    fn plan_with_back_off(&self, view: View<'_>) -> Result<Plan, Stuck> {
+        let planned = plan(view)?;
+        if (view.record.member_set() - planned.record.member_set()).is_empty() {
+            return Ok(planned);
+        }
+        let mut heard = view.heard.to_vec();
+        for node in view.grid.nodes().filter(|node| !self.watch.has_waited(&self.cx, node)).iter() {
+            if let Some(Standing::Joining { ready, .. }) =
+                heard[node.index()].as_mut().map(|it| &mut it.report.standing)
+            {
+                *ready = false;
+            }
+        }
+        plan(View { heard: &heard, ..view })
     }
 
     /// How long to hope for a better plan than this one.

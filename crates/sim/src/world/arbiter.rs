@@ -107,7 +107,8 @@ impl World {
         if self.arbiter.clock.is_none() && members.iter().any(|member| members == self.replica_of(member)) {
             self.judge.time.note_no_witness();
         }
-        self.check_assumption()?;
-        self.judge.note_record(self.now, &old, new)
+        // The assumption held until now, so this record has no excuse, even if it is the one that ends it.
+        self.judge.note_record(self.now, &old, new)?;
+        self.check_assumption()
     }
 }

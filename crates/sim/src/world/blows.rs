@@ -116,7 +116,7 @@ impl World {
         let (slot, bound) = (micros(self.scenario.slots(1)), self.scenario.tuning.loss_bound);
         let (everyone, dice) = (self.scenario.grid.nodes(), &mut self.dice);
         let ways = dice.pick(&[(true, false), (false, true), (true, true)]);
-        let is_stranded = dice.one_in(3);
+        let is_stranded = dice.one_in(2);
         let mut cut = |nodes: NodeSet, (to, from): (bool, bool)| {
             network.cut_arbiter = is_stranded;
             (network.cut_to, network.cut_from) = (nodes.filter(|_| to), nodes.filter(|_| from));
@@ -151,14 +151,20 @@ impl World {
         }
     }
 
-    /// Steps the node's wall clock, or now and then the arbiter's.
+    /// Steps the node's wall clock, the arbiter's, or those of all nodes, as a time server would.
     fn step_wall_clock(&mut self, node: NodeId) {
         let least = self.dice.pick(&[1_000_000, HOUR_NANOS / 1_000]);
         let step = self.dice.signed(least..=10 * HOUR_NANOS);
-        let arbiters = self.arbiter.clock.as_mut().filter(|_| self.dice.one_in(4));
-        let whose = if arbiters.is_some() { "the arbiter's" } else { "its" };
-        arbiters.unwrap_or(&mut self.hosts[node.index()].clock).wall_step = step;
-        self.say_of(Trace::Events, node, format_args!("{whose} wall clock is {} ms ahead", step / 1_000_000));
+        let nodes =
+            self.dice.weighted(&[(3, NodeSet::only(node)), (1, NodeSet::EMPTY), (2, self.grid().nodes())]);
+        nodes.iter().for_each(|node| self.hosts[node.index()].clock.wall_step = step);
+        if let Some(clock) = self.arbiter.clock.as_mut().filter(|_| nodes.is_empty()) {
+            clock.wall_step = step;
+        }
+        self.say(
+            Trace::Events,
+            format_args!("the wall clocks of {nodes:?}, or else the arbiter's, lead by {step} ns"),
+        );
         self.note_wall_clocks();
     }
 

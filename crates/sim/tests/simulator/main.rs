@@ -17,7 +17,10 @@ fn demand_passes(run: Run) {
 #[test]
 fn a_campaign_keeps_every_promise_and_reaches_every_probe() {
     let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    let summary = Campaign { seeds: 0..600, profile: None, threads, most_failures: 3 }.run(|_| ());
+    // The rarest probes take a few hundred seeds on average, and any change to the protocol shuffles them.
+    let summary = Campaign { seeds: 0..3_000, profile: None, threads }.run(|summary| {
+        summary.failures.is_empty() && (summary.runs < 500 || !summary.tally.unreached().is_empty())
+    });
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.tally.unreached(), [""; 0], "{summary}");
 }

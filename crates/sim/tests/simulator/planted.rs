@@ -6,17 +6,13 @@ use clockwork_sim::{Check, Profile, Run, Trace};
 use wire::planted::{Bug, plant};
 
 /// Several times what any bug has needed, so that a change in the draws does not lose it.
-const MOST_SEEDS: u64 = 1_500;
+const MOST_SEEDS: u64 = 600;
 
 fn demand_caught(bug: Bug, profile: Profile, checks: &[Check]) {
     plant(Some(bug));
     let mut runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile) });
     let caught = runs.find_map(|run| {
-        let failure = run.run(Trace::Off).failure;
-        if let Some(f) = &failure {
-            println!("TMP {bug:?} {} {:.90}", run.seed, f.to_string().replace('\n', " "));
-        }
-        Some((run, failure.filter(|failure| checks.contains(&failure.check))?))
+        Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
     });
     plant(None);
     let (run, failure) =
