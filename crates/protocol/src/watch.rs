@@ -3,6 +3,8 @@
 //! Sealing is always safe and always costs a stall, so this is a matter of judgement alone. A node acts at
 //! once on what it sees itself, and on what others tell it only when that has lasted.
 
+use std::time::Duration;
+
 use wire::{Moment, NodeId, NodeSet, Record};
 
 use crate::Reason;
