@@ -34,15 +34,19 @@ stories! {
     /// Kafka, KIP-101 and KIP-279: a replica kept slots that were never committed, through two quick failovers.
     kafka_forked_logs(trial: grid(3, 1)) {
         // Only r2s0 now gets every lane's frames, so it logs slots that the others never hold.
-        trial.cut_from_arbiter("r2s0")?;
+        trial.kill("arbiter");
         trial.cut("r2s0", "r0s0")?;
         trial.cut("r2s0", "r1s0")?;
         trial.let_run(100)?;
+        let shared = trial.status("r0s0")?.held.slot;
+        trial.wait_until("r2s0", "holds more than r0s0", |status| status.held.slot > shared)?;
         trial.kill("r2s0");
+        trial.start("arbiter")?;
         trial.expect_service()?;
         trial.kill("r0s0");
         trial.expect_service()?;
         trial.start("r2s0")?;
+        trial.expect_log("r2s0", "uncommitted entries")?;
         trial.prove_alone("r2s0")
     }
 
