@@ -79,3 +79,9 @@ that, a full room was seconds of work, so every answer came after its gateway ha
 Two causes, found by a random chaos run on an overloaded host. A joiner threw away its call in flight at each new epoch,
 and epochs changed faster than its calls returned; it now keeps what was committed. And members waited 20 slots for its
 last sync, which took longer; that wait now doubles with each miss.
+## The load tool's retries fed on themselves
+
+Found by the random chaos mix (seed 5003, 500,000 requests a second). After a stall the tool retried every unknown at once,
+millions of them, each with a short deadline. They waited past it in the nodes' queues, and were retried again. The cluster
+stayed about 900 slots behind for the rest of the run, and the history reached 52 GB and filled the disk. Each thread now
+settles 8,192 at a time, and waits 2 s longer for each. That a node queues more than it can answer in time is not fixed by this.

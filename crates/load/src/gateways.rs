@@ -79,11 +79,11 @@ impl<T> Gateways<T> {
         }
     }
 
-    /// The request leaves in the next turn, at the earliest.
+    /// The request leaves in the next turn, at the earliest. Its deadline counts from `start`.
     #[inline]
-    pub fn submit(&mut self, now: UnixTime, gateway: usize, request: Request<'_>, token: T) {
+    pub fn submit(&mut self, start: UnixTime, gateway: usize, request: Request<'_>, token: T) {
         self.in_flight += 1;
-        let deadline = self.moment(now) + self.deadline;
+        let deadline = self.moment(start) + self.deadline;
         if let Err(refusal) = self.driver.submit(GatewayIndex(gateway), request, deadline, token) {
             self.turned_away.push(refusal);
         }

@@ -24,6 +24,7 @@ mod recorder;
 mod report;
 mod run;
 mod sender;
+mod settling;
 mod statistics;
 mod sweep;
 mod trace;

@@ -1,18 +1,18 @@
 //! One thread of the open loop: it sends each request when it is due, whatever became of the earlier ones,
 //! and settles those whose outcome is unknown.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 use std::{io, thread};
 
 use crossbeam_channel::TryRecvError;
-use wire::{Class, Kind, Outcome, UnixTime};
+use wire::{Kind, Outcome, UnixTime};
 
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader};
 use crate::gateways::Gateways;
 use crate::history::{Attempt, Exchange, Phase};
 use crate::progress::Control;
+use crate::settling::Settling;
 use crate::trace::Arrival;
 
 /// A sender that has fallen behind still reads its answers after this many requests.
@@ -27,8 +27,8 @@ const HUNGRY_NAP: Duration = Duration::from_millis(1);
 /// A busy sender starts a round this often, and rests between. If it woke for each request and each answer
 /// instead, waking it would cost the nodes more than their writes do. The rest counts in every wait.
 const RHYTHM: Duration = Duration::from_micros(200);
-/// A refused settling attempt is repeated after this, so that an outage does not fill the history with them.
-const SETTLING_PAUSE: Duration = Duration::from_millis(100);
+/// An attempt to settle waits this much longer than the first: giving up only puts it in the queue again.
+const SETTLING_GRACE: Duration = Duration::from_secs(2);
 
 /// The arrivals of one sender's gateways.
 struct Arrivals {
@@ -63,15 +63,12 @@ impl Arrivals {
     }
 }
 
-/// Requests whose outcome is unknown, each with the time of its next attempt, soonest first.
-type Unsettled = VecDeque<(UnixTime, Arrival)>;
-
 pub(crate) struct Sender {
     gateways: Gateways<Attempt>,
     senders: u32,
     clock: Clock,
     arrivals: Arrivals,
-    unsettled: Unsettled,
+    unsettled: Settling,
     ended: Vec<Exchange>,
     recorder: Loader<Exchange>,
 }
@@ -105,15 +102,15 @@ impl Sender {
                 self.settle_due(now);
             }
             let finished =
-                load_is_over && self.gateways.in_flight() == 0 && (gave_up || self.unsettled.is_empty());
+                load_is_over && self.gateways.in_flight() == 0 && (gave_up || self.unsettled.waiting() == 0);
             if finished || self.ended.len() >= BATCH || now - recorded_at >= NAP {
                 self.recorder.send(&mut self.ended).expect("the recorder outlasts the senders");
                 recorded_at = now;
             }
             if finished {
-                return Ok(self.unsettled.len() as u64);
+                return Ok(self.unsettled.waiting() as u64);
             }
-            let next_settling = self.unsettled.front().filter(|_| !gave_up).map(|&(time, _)| time);
+            let next_settling = self.unsettled.next_due().filter(|_| !gave_up);
             let wake_at =
                 [self.next_send(now), next_settling].into_iter().flatten().fold(now + NAP, Ord::min);
             if wake_at < now + RHYTHM {
@@ -126,7 +123,7 @@ impl Sender {
     }
 
     fn room(&self) -> usize {
-        MOST_PENDING - self.gateways.in_flight() - self.unsettled.len()
+        MOST_PENDING - self.gateways.in_flight() - self.unsettled.waiting()
     }
 
     fn next_send(&mut self, now: UnixTime) -> Option<UnixTime> {
@@ -148,8 +145,7 @@ impl Sender {
     }
 
     fn settle_due(&mut self, now: UnixTime) {
-        for _ in 0..SENDS_PER_TURN {
-            let Some((_, arrival)) = self.unsettled.pop_front_if(|(time, _)| *time <= now) else { return };
+        while let Some(arrival) = self.unsettled.poll_due(now) {
             self.send(Attempt { arrival, sent: now, phase: Phase::Settling });
         }
     }
@@ -157,18 +153,14 @@ impl Sender {
     #[inline]
     fn send(&mut self, attempt: Attempt) {
         let gateway = (attempt.arrival.gateway / self.senders) as usize;
-        self.gateways.submit(attempt.sent, gateway, attempt.request(&[]), attempt);
+        let extended = if attempt.phase == Phase::Settling { SETTLING_GRACE } else { Duration::ZERO };
+        self.gateways.submit(attempt.sent + extended, gateway, attempt.request(&[]), attempt);
     }
 
     fn receive(&mut self, wake_at: UnixTime) -> io::Result<()> {
         self.gateways.turn(wake_at, |now, completion| {
             let exchange = completion.token.completed(now, &completion);
-            if exchange.needs_settling() {
-                match exchange.outcome.class() {
-                    Class::Unknown => self.unsettled.push_front((now, exchange.arrival)),
-                    _ => self.unsettled.push_back((now + SETTLING_PAUSE, exchange.arrival)),
-                }
-            }
+            self.unsettled.handle_end(&exchange);
             self.ended.push(exchange);
         })
     }

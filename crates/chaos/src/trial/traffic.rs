@@ -74,6 +74,15 @@ impl Trial {
         self.traffic.load.as_ref().expect("a story runs under load").progress().counts
     }
 
+    /// A storm of retries can fill the machine's disk well within a wait.
+    pub(super) fn expect_modest_history(&self) -> Result<()> {
+        let most =
+            (u64::from(self.setup.rate) * 2 * PATIENCE.as_secs() * size_of::<Record>() as u64).max(1 << 30);
+        let latest = self.traffic.histories.last().and_then(|path| path.metadata().ok());
+        ensure!(latest.is_none_or(|it| it.len() <= most), "the history has grown beyond {most} bytes");
+        Ok(())
+    }
+
     pub(super) fn start_load(&mut self) -> Result<()> {
         let number = self.traffic.histories.len();
         let history = self.folder.join(format!("{number}.history"));

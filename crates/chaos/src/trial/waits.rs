@@ -30,6 +30,7 @@ impl Trial {
         let started = Instant::now();
         loop {
             self.look_for_deaths()?;
+            self.expect_modest_history()?;
             if is_so(self)? {
                 return Ok(());
             }
