@@ -27,7 +27,7 @@ libFuzzer: that needs a second, instrumented build, and a random failure on an u
 
 ## Runs
 
-One core each, 200 s, after the fix. Edges include those of libraries.
+One core each, 200 s, after that fix. Edges include those of libraries.
 
 | Target | Feeds | Inputs | Edges |
 | --- | --- | --- | --- |
@@ -41,7 +41,8 @@ One core each, 200 s, after the fix. Edges include those of libraries.
 | `checkpoint` | Images and parts into `Loader` | 1,196,160 | 2,216 |
 | `files` | Cluster files, histories and traces | 1,582,594 | 6,006 |
 
-What it found is in [bugs.md](bugs.md).
+A later run of 480 s on `frames`, `transfer`, `folder`, `calls` and `checkpoint` found a second bug, in `calls`. Both
+are in [bugs.md](bugs.md). The live targets were still gaining edges at its end.
 
 ## Not covered
 

@@ -196,6 +196,15 @@ pub enum Fatal {
         /// What differs.
         what: String,
     },
+    /// No node can have proposed the record.
+    #[error(
+        "the record of epoch {epoch} has slot or epoch numbers that no cluster reaches; find out what wrote it, \
+         and replace it with `clockwork recover rebuild-record`"
+    )]
+    ImplausibleRecord {
+        /// The record's epoch.
+        epoch: Epoch,
+    },
     /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
     #[error(
         "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \

@@ -53,6 +53,14 @@ impl Record {
         }
     }
 
+    /// Whether its slots come after its cuts, and its counters have room to go on.
+    pub fn is_plausible(&self) -> bool {
+        let mut cuts = self.ended.iter().flat_map(|ended| &ended.cuts);
+        cuts.all(|cut| cut.slot < self.first_slot)
+            && (self.members.is_empty() || self.first_slot > Slot(0))
+            && self.epoch.0.max(self.first_slot.0) < 1 << 62
+    }
+
     /// The members.
     pub fn member_set(&self) -> NodeSet {
         self.members.keys().copied().collect()

@@ -79,6 +79,8 @@ impl Node {
             || record.ended.iter().any(|ended| ended.cuts.len() != shards)
         {
             "other nodes".to_owned()
+        } else if !record.is_plausible() {
+            return Err(Fatal::ImplausibleRecord { epoch: record.epoch });
         } else {
             return Ok(());
         };
