@@ -85,3 +85,27 @@ Found by the random chaos mix (seed 5003, 500,000 requests a second). After a st
 millions of them, each with a short deadline. They waited past it in the nodes' queues, and were retried again. The cluster
 stayed about 900 slots behind for the rest of the run, and the history reached 52 GB and filled the disk. Each thread now
 settles 8,192 at a time, and waits 2 s longer for each. That a node queues more than it can answer in time is not fixed by this.
+## A record's numbers were believed
+
+A record whose first slot was near the largest number overflowed the schedule's arithmetic. Found by the `calls` fuzz
+target. A node now stops with a message on any record whose slots or epoch no cluster could reach.
+
+## A disk that was too old could still pass for good
+
+Beyond the tolerated failures, answers were lost silently where Rule 10 promises a refusal. A lone survivor came back with
+a rolled-back disk, and before it had read the arbiter's record, fetched from a stale sibling under the old one. That
+brought it up to the last cut. Half catching up from a member that then lost its disk did the same. The model found the
+first and confirmed the second. Now no node fetches before it has read the record, nor does a member's disk that is
+short of the cut. This replaces the narrower fix that the simulator had prompted.
+
+## A forgotten cut could drop answered entries
+
+A lone member whose commit mark lagged, and which was named in 32 epochs in a row without ever finishing a write, would
+have trimmed its last entries as too old to judge, and then been short of the cut for good. Found by the model, with a
+record that keeps one cut. A log that contains the last cut is now committed up to it.
+
+## A checkpoint from a later epoch made an honest sibling look forked
+
+With three replicas, a joiner could install the checkpoint of a source that had moved to a new epoch, then fetch from a
+member still in the old one, and stop as `Forked`. Found by the model. A joiner now refuses a checkpoint of an epoch
+that it does not know yet.

@@ -22,6 +22,13 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
+    /// Checks every run of seal, cut, join and cold start, at small bounds.
+    #[command(disable_help_flag = true)]
+    Model {
+        /// Passed on to it.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<String>,
+    },
     /// Fuzzes every decoder with libFuzzer.
     Fuzz(fuzz::Args),
 }
@@ -31,6 +38,9 @@ fn main() -> anyhow::Result<()> {
         Task::Test(args) => test::run(&args),
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
+        }
+        Task::Model { args } => {
+            finish(cargo().args(["run", "--release", "--package", "clockwork-model", "--"]).args(args))
         }
         Task::Fuzz(args) => fuzz::run(&args),
     }

@@ -18,6 +18,7 @@ use wire::{Entry, Epoch, Moment, NodeId, Point, Record, Slot};
 
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
+use crate::trim::{Mark, Trimmed, trim};
 use crate::{Event, Fatal};
 
 /// Entries are applied about this many bytes at a time, so that a backlog never delays a slot boundary.
@@ -128,25 +129,10 @@ impl ShardCopy {
             self.logged_epoch = record.epoch;
         }
         self.is_blocked = false;
-        let shard = cx.shard().index();
-        let cut_of = |epoch| record.ended.iter().find(|ended| ended.epoch == epoch).map(|e| e.cuts[shard]);
-        let (mut keep, mut keep_epoch) = (self.ledger.applied(), self.ledger.applied_epoch());
-        let mut committed = self.committed;
-        let mut kept = 0;
-        for entry in &self.tail {
-            if entry.point.slot > self.committed && entry.epoch != record.epoch {
-                // If its epoch is too old for the record to list, the entry is simply fetched again.
-                if cut_of(entry.epoch).is_none_or(|cut| entry.point.slot > cut.slot) {
-                    break;
-                }
-                committed = entry.point.slot;
-            }
-            (keep, keep_epoch, kept) = (entry.point, entry.epoch, kept + 1);
-        }
-        // What is left must be a beginning of the cluster's log.
-        if cut_of(keep_epoch).is_some_and(|cut| keep != cut && keep.slot >= cut.slot) {
-            return Err(Fatal::Forked { slot: keep.slot });
-        }
+        let applied = Mark { epoch: self.ledger.applied_epoch(), point: self.ledger.applied() };
+        let tail = self.tail.iter().map(|entry| Mark { epoch: entry.epoch, point: entry.point });
+        let Trimmed { keep, committed } = trim(record, cx.shard(), applied, self.committed, tail)?;
+        let kept = self.tail.partition_point(|entry| entry.point.slot <= keep.slot);
         if kept < self.tail.len() {
             cx.tell(Event::Trimmed { keep: keep.slot, entries: self.tail.len() - kept });
             self.tail_bytes -= self.tail.drain(kept..).map(|entry| entry.body.len()).sum::<usize>();

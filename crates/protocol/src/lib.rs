@@ -9,7 +9,7 @@
 //! | To follow | Read |
 //! | --- | --- |
 //! | A request | `lane`, `open`, `link`, `merge`, `copy` |
-//! | A failover | `peers`, `watch`, `node/membership`, [`plan`] |
+//! | A failover | `peers`, `watch`, `node/membership`, [`plan`], [`trim`] |
 //! | A node that comes back | `join`, `checkpoints` |
 //! | Time | `clock`, `peers` |
 
@@ -30,6 +30,7 @@ mod open;
 mod peers;
 pub mod plan;
 mod status;
+pub mod trim;
 mod watch;
 
 pub use event::{Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};

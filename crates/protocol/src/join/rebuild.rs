@@ -76,6 +76,8 @@ impl Rebuild {
                 self.source = choose_source(self.source, self.last_source, sources);
                 *call = self.source.map(|source| (cx.call(source, TransferRequest::Checkpoint), cx.awake));
             }
+            // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
+            Step::Offered(checkpoint) if checkpoint.image.applied_epoch > record.epoch => self.start_over(cx),
             Step::Offered(checkpoint) if cx.jobs_in_flight == 0 => {
                 cx.run(Job::Clear { keep: checkpoint.parts.clone() });
                 self.step = Step::Clearing(checkpoint.clone());

@@ -276,16 +276,25 @@ impl Node {
         self.siblings_such_that(|standing| standing.is_member())
     }
 
-    /// The nodes that a joiner may fetch from. In a cold start those are the last epoch's copies with longer logs
-    /// (Rule 10). Any other could bring a disk that is too old up to the last cut, where it would pass for good.
+    /// The nodes that a joiner may fetch from. In a cold start those are the copies with longer logs (Rule 10).
     fn sources(&self) -> NodeSet {
-        let last = self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set);
         match (&self.holding, self.member_sources()) {
-            (Holding::Copy(copy, _), NodeSet::EMPTY) => last & self.siblings_such_that(|standing| {
+            (Holding::Copy(copy, _), _) if self.may_be_too_old(copy) => NodeSet::EMPTY,
+            (Holding::Copy(copy, _), NodeSet::EMPTY) => self.siblings_such_that(|standing| {
                 matches!(standing, Standing::Joining { held, believable: true, .. } if held.slot > copy.end().slot)
             }),
             (_, members) => members,
         }
+    }
+
+    /// A member's disk that is short of the last cut was rolled back. Brought up to the cut, it would pass for good
+    /// in a cold start (Rule 10), so it waits for the next epoch. Only the arbiter knows which cut is the last.
+    fn may_be_too_old(&self, copy: &ShardCopy) -> bool {
+        self.record.as_ref().filter(|_| self.liaison.has_seen_record()).is_none_or(|record| {
+            record.members.contains_key(&self.cx.me())
+                && copy.checkpoints.born_in() < record.epoch
+                && copy.end().slot < record.last_cut(self.cx.shard()).slot
+        })
     }
 
     fn siblings_such_that(&self, test: impl Fn(Standing) -> bool) -> NodeSet {

@@ -1,0 +1,73 @@
+//! Every record that anyone could propose: the real `plan`, asked about every view that a node could have.
+
+use dashmap::DashMap;
+use protocol::datagram::Report;
+use protocol::plan::{Plan, View, plan};
+use protocol::{Heard, Unfit};
+use wire::{Record, UnixTime};
+
+use crate::model::{Flaw, Protocol};
+use crate::world::{Shared, Word};
+
+/// What has been worked out already. Few states differ in what has been said.
+#[derive(Default)]
+pub struct Proposals {
+    by_words: DashMap<(Shared, Vec<Word>), &'static [Shared]>,
+    records: DashMap<Record, Shared>,
+}
+
+impl Proposals {
+    pub fn share(&self, record: Record) -> Shared {
+        *self.records.entry(record.clone()).or_insert_with(|| Shared(Box::leak(Box::new(record))))
+    }
+}
+
+impl Protocol {
+    /// The records that could follow `record`, once `words` have been said.
+    pub fn proposals(&self, record: Shared, words: Vec<Word>) -> &'static [Shared] {
+        let key = (record, words);
+        if let Some(known) = self.proposals.by_words.get(&key) {
+            return *known;
+        }
+        let mut found = Vec::new();
+        for heard in self.views(&key.1) {
+            // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
+            let (grid, time) = (self.bounds.grid, UnixTime(0));
+            let Ok(plan) = plan(View { grid, record: &record, heard: &heard, loss_accepted: &[], time })
+            else {
+                continue;
+            };
+            let next = self.record_of(plan, &heard);
+            if !found.contains(&next) {
+                found.push(next);
+            }
+        }
+        let found = found.into_iter().map(|next| self.proposals.share(next)).collect::<Vec<_>>();
+        *self.proposals.by_words.entry(key).or_insert_with(|| found.leak())
+    }
+
+    /// Each node is unheard, or was last heard saying any of its words. It is fit or unfit, which stands for
+    /// every reason to leave out a node that was heard.
+    fn views(&self, words: &[Word]) -> Vec<Vec<Option<Heard>>> {
+        let hears = self.bounds.grid.nodes();
+        let healths = [None, Some(Unfit::Clock)].map(|unfit| Report { hears, unfit, ..Report::default() });
+        hears.iter().fold(vec![Vec::new()], |views, node| {
+            let own = words.iter().filter(|word| word.from == node);
+            let choices = own.flat_map(|word| healths.map(|health| Some(word.heard(health)))).chain([None]);
+            choices.flat_map(|choice| views.iter().map(move |view| [view, &[choice][..]].concat())).collect()
+        })
+    }
+
+    fn record_of(&self, Plan { mut record, fetching, .. }: Plan, heard: &[Option<Heard>]) -> Record {
+        if self.has(Flaw::JoinerLowersCut) {
+            for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
+                let ended = record.ended.last_mut().expect("a plan ends an epoch");
+                let cut = &mut ended.cuts[self.bounds.grid.shard_of(node).index()];
+                *cut = heard.report.standing.held().map_or(*cut, |held| held.min(*cut));
+                record.members.insert(node, heard.incarnation);
+            }
+        }
+        record.ended.drain(..record.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
+        record
+    }
+}

@@ -1,0 +1,115 @@
+//! One state of the search.
+
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+
+use protocol::Heard;
+use protocol::datagram::{Report, Standing};
+use wire::{Epoch, Incarnation, NodeId, NodeSet, Record};
+
+use crate::tree::{Log, Tree};
+
+/// The one copy of a record that all states share, so that its address stands for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Shared(pub &'static Record);
+
+impl Deref for Shared {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        self.0
+    }
+}
+
+impl PartialEq for Shared {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self.0, other.0)
+    }
+}
+
+impl Eq for Shared {}
+
+impl Hash for Shared {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        std::ptr::hash(self.0, hasher);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Role {
+    Bare,
+    Joiner,
+    Open,
+    Sealed,
+}
+
+/// A node's state, in its memory or on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Contents {
+    pub record: Shared,
+    pub log: Log,
+    /// The beginning of the log that is known to be committed. It is applied at once.
+    pub committed: Log,
+}
+
+impl Contents {
+    pub fn empty(record: Shared) -> Self {
+        Self { record, log: Log::EMPTY, committed: Log::EMPTY }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub incarnation: Incarnation,
+    pub role: Role,
+    pub memory: Contents,
+    /// An entry or a seal is synced at once. A record, a trim or a commit mark waits for the next write.
+    pub disk: Contents,
+    pub born_in: Epoch,
+    /// The arbiter's epoch when this process began, for as long as it has only its disk's older record.
+    pub has_yet_to_see: Option<Epoch>,
+}
+
+/// What a node has said of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Word {
+    pub from: NodeId,
+    pub incarnation: Incarnation,
+    pub epoch: Epoch,
+    pub standing: Standing,
+}
+
+impl Word {
+    pub fn heard(self, report: Report) -> Heard {
+        let report = Report { standing: self.standing, ..report };
+        Heard { incarnation: self.incarnation, epoch: self.epoch, report }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    /// Every record that the arbiter has held, from epoch 1 on.
+    pub records: Vec<Shared>,
+    pub nodes: Vec<Node>,
+    pub tree: Tree,
+    /// Everything said in the arbiter's epoch, by node. Any of it may be the last that a proposer has heard.
+    pub words: Vec<Word>,
+    pub bad_disks: u8,
+    /// The nodes that have lost or given up a disk during the arbiter's epoch.
+    pub damaged: NodeSet,
+    /// Those of them whose disks show no sign of it.
+    pub rolled_back: NodeSet,
+    /// Whether a node has stopped with `Fatal::Forked`.
+    pub has_forked: bool,
+}
+
+impl World {
+    /// The arbiter's record.
+    pub fn record(&self) -> Shared {
+        *self.records.last().expect("the search begins with a record")
+    }
+
+    pub fn restarts(&self) -> u64 {
+        self.nodes.iter().map(|node| node.incarnation.0).sum()
+    }
+}
