@@ -1,0 +1,150 @@
+//! The envelope of a datagram: `key number u64 | counter u64 | ciphertext | tag`.
+//!
+//! This is the construction of ESP and DTLS: AES-256-GCM, with the counter as the nonce, the two numbers as
+//! associated data, and a sliding window against replay. The one thing that GCM cannot forgive is a nonce used
+//! twice. So a key comes from the exporter of one TLS session, serves one direction, is never stored, and lives
+//! in one [`Sealer`], which cannot be cloned.
+
+mod keyring;
+mod window;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::{Connection, Side};
+use zeroize::Zeroizing;
+
+pub use self::keyring::Keyring;
+use self::window::Window;
+use crate::Peer;
+
+const NUMBER_BYTES: usize = size_of::<u64>();
+const HEADER_BYTES: usize = 2 * NUMBER_BYTES;
+const TAG_BYTES: usize = 16;
+const KEY_BYTES: usize = 32;
+
+/// How much longer a datagram is for being sealed.
+pub const ENVELOPE_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+
+/// At 2^36 blocks an attacker's advantage is 2^-57, the margin that TLS 1.3 keeps. Keys are replaced long before.
+const MAX_SEALED_BYTES: u64 = 1 << 40;
+
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-clockwork-frames-1";
+
+/// One end's keys for the frames between two nodes.
+pub struct FrameKeys {
+    /// For what it sends.
+    pub sealer: Sealer,
+    /// For what it receives.
+    pub opener: Opener,
+}
+
+impl FrameKeys {
+    pub(crate) fn export(tls: &Connection, side: Side, peer: &Peer) -> Self {
+        let [of_client, of_server] = [b"client", b"server"].map(|sender| Key::export(tls, sender, peer));
+        let (own, theirs) = if side == Side::Client { (of_client, of_server) } else { (of_server, of_client) };
+        Self {
+            sealer: Sealer { key: own, counter: 0, sealed_bytes: 0 },
+            opener: Opener { key: theirs, window: Box::default() },
+        }
+    }
+}
+
+struct Key {
+    /// Tells the receiver which key to try. It is no secret.
+    number: u64,
+    cipher: LessSafeKey,
+    peer: Peer,
+}
+
+impl Key {
+    fn export(tls: &Connection, sender: &[u8], peer: &Peer) -> Self {
+        let mut material = Zeroizing::new([0; NUMBER_BYTES + KEY_BYTES]);
+        tls.export_keying_material(&mut *material, EXPORTER_LABEL, Some(sender)).expect("the handshake is over");
+        let (number, key) = material.split_first_chunk().expect("the number comes first");
+        let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"));
+        Self { number: u64::from_le_bytes(*number), cipher, peer: peer.clone() }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Header {
+    key: u64,
+    counter: u64,
+}
+
+impl Header {
+    fn split(envelope: &mut [u8]) -> Option<(Self, &mut [u8])> {
+        let (key, rest) = envelope.split_first_chunk_mut()?;
+        let (counter, body) = rest.split_first_chunk_mut()?;
+        Some((Self { key: u64::from_le_bytes(*key), counter: u64::from_le_bytes(*counter) }, body))
+    }
+
+    fn bytes(self) -> [u8; HEADER_BYTES] {
+        (u128::from(self.counter) << u64::BITS | u128::from(self.key)).to_le_bytes()
+    }
+
+    fn nonce(self) -> Nonce {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..NUMBER_BYTES].copy_from_slice(&self.counter.to_le_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+/// Encrypts one node's datagrams to one other.
+pub struct Sealer {
+    key: Key,
+    counter: u64,
+    sealed_bytes: u64,
+}
+
+impl Sealer {
+    /// Appends `datagram` to `out`, in its envelope. False if the key is used up or the receiver is dismissed.
+    #[must_use]
+    pub fn seal(&mut self, datagram: &[u8], out: &mut Vec<u8>) -> bool {
+        if self.sealed_bytes >= MAX_SEALED_BYTES || self.key.peer.is_dismissed() {
+            return false;
+        }
+        self.counter += 1;
+        self.sealed_bytes += (datagram.len() + ENVELOPE_BYTES) as u64;
+        let header = Header { key: self.key.number, counter: self.counter };
+        out.extend_from_slice(&header.bytes());
+        let start = out.len();
+        out.extend_from_slice(datagram);
+        let tag = self.key.cipher.seal_in_place_separate_tag(header.nonce(), Aad::from(header.bytes()), &mut out[start..]);
+        out.extend_from_slice(tag.expect("GCM takes far more than a datagram").as_ref());
+        true
+    }
+
+    /// How much it has been used.
+    pub fn sealed_bytes(&self) -> u64 {
+        self.sealed_bytes
+    }
+}
+
+/// Decrypts what one [`Sealer`] has sealed, once. It works from within a [`Keyring`].
+pub struct Opener {
+    key: Key,
+    window: Box<Window>,
+}
+
+impl Opener {
+    /// Only a datagram that is authentic moves the window, or a forgery could shut out the real ones.
+    fn open<'a>(&mut self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
+        if self.key.peer.is_dismissed() {
+            return Err(Rejection::UnknownKey);
+        }
+        let opened = self.key.cipher.open_in_place(header.nonce(), Aad::from(header.bytes()), body);
+        let datagram = opened.map_err(|_| Rejection::Forged)?;
+        if self.window.admit(header.counter) { Ok(datagram) } else { Err(Rejection::Replayed) }
+    }
+}
+
+/// Why a datagram is dropped unread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It names no key that is in force: it is a stranger's, or meant for this node's former self.
+    UnknownKey,
+    /// It names a key, but was not sealed with it, or has been altered.
+    Forged,
+    /// It has been delivered before, or is too old to tell.
+    Replayed,
+}

@@ -1,0 +1,31 @@
+//! Who is at the other end of a link, and keeping everyone else out of it. `SECURITY.md` has the threat model.
+//!
+//! ```text
+//! Authority --writes--> certificate folder --read and watched by--> Credentials
+//!                                                                       |
+//!                            Sealer, Opener <--exports keys-- Session (mutual TLS 1.3) --proves--> Peer
+//! ```
+//!
+//! A certificate names an [`Identity`]: a cluster, a [`Role`] and a name. Nothing here owns a socket. All the
+//! cryptography is that of rustls and AWS-LC.
+
+mod authority;
+mod certificate;
+mod credentials;
+mod error;
+mod files;
+mod frames;
+mod identity;
+mod peer;
+mod policy;
+mod session;
+
+pub use authority::{Authority, DEFAULT_LIFETIME, Issued};
+pub use certificate::{Certificate, Serial};
+pub use credentials::Credentials;
+pub use error::{SessionError, TrustError};
+pub use files::Folder;
+pub use frames::{ENVELOPE_BYTES, FrameKeys, Keyring, Opener, Rejection, Sealer};
+pub use identity::{Identity, Role};
+pub use peer::Peer;
+pub use session::Session;

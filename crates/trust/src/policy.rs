@@ -1,0 +1,128 @@
+//! One reading of the files: how this process proves itself, and whom it believes.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{CertificateError as Flaw, ClientConfig, RootCertStore, ServerConfig};
+
+use crate::files::PemFile;
+use crate::{Certificate, Folder, TrustError};
+
+const HAS_TLS13: &str = "the default provider has TLS 1.3";
+
+/// The three files that a process needs.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Sources {
+    holder: PemFile,
+    authorities: PemFile,
+    revoked: PemFile,
+}
+
+impl Sources {
+    /// The holder's file is read first, since a new authority is added before its certificates are issued.
+    pub(crate) fn read(folder: &Folder, holder: &Path) -> Result<Self, TrustError> {
+        Ok(Self {
+            holder: PemFile::read(holder)?,
+            authorities: PemFile::read(&folder.authorities())?,
+            revoked: PemFile::read(&folder.revoked())?,
+        })
+    }
+
+    fn own_key(&self, provider: &CryptoProvider) -> Result<CertifiedKey, TrustError> {
+        let file = &self.holder;
+        let key = file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| file.unusable("it is empty"))?;
+        CertifiedKey::from_der(file.all()?, key, provider).map_err(|error| file.unusable(error))
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>, TrustError> {
+        let mut roots = RootCertStore::empty();
+        for authority in self.authorities.all()? {
+            roots.add(authority).map_err(|error| self.authorities.unusable(error))?;
+        }
+        Ok(Arc::new(roots))
+    }
+
+    fn blame(&self, error: VerifierBuilderError) -> TrustError {
+        match error {
+            VerifierBuilderError::InvalidCrl(_) => self.revoked.unusable(error),
+            _ => self.authorities.unusable(error),
+        }
+    }
+}
+
+pub(crate) struct Policy {
+    pub sources: Sources,
+    /// Counts the readings that this process has taken up.
+    pub edition: u64,
+    pub own: Certificate,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl Policy {
+    /// Sessions are never resumed, so each one checks a whole chain against the current lists. An authority
+    /// with no list has revoked nothing, and a list does not expire: a late one must not stop payments.
+    pub(crate) fn new(sources: Sources, edition: u64) -> Result<Self, TrustError> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let (key, roots, lists) = (sources.own_key(&provider)?, sources.roots()?, sources.revoked.all()?);
+        let own = Certificate::parse(&key.cert[0]).ok_or_else(|| {
+            sources.holder.unusable("its certificate needs one name like NAME.ROLE.CLUSTER.clockwork.internal")
+        })?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(lists.clone())
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(|error| sources.blame(error))?;
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(lists)
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(|error| sources.blame(error))?;
+        check_own(&sources, verify(&*verifier, &key.cert))?;
+
+        let key = Arc::new(SingleCertAndKey::from(key));
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect(HAS_TLS13)
+            .with_webpki_verifier(server_verifier)
+            .with_client_cert_resolver(key.clone());
+        client.resumption = Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .expect(HAS_TLS13)
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(key);
+        server.send_tls13_tickets = 0;
+        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier })
+    }
+
+    /// Whether a handshake with this chain would succeed now.
+    pub(crate) fn accepts(&self, chain: &[CertificateDer<'_>]) -> bool {
+        verify(&*self.verifier, chain).is_ok()
+    }
+}
+
+fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {
+    verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map(drop)
+}
+
+/// Files that do not fit each other are a mistake, and taking them up would end every session. A certificate
+/// that is merely out of date or revoked is for the other end to turn away.
+fn check_own(sources: &Sources, verdict: Result<(), rustls::Error>) -> Result<(), TrustError> {
+    match verdict {
+        Ok(())
+        | Err(rustls::Error::InvalidCertificate(
+            Flaw::ExpiredContext { .. } | Flaw::NotValidYetContext { .. } | Flaw::Revoked,
+        )) => Ok(()),
+        Err(error @ rustls::Error::InvalidCertRevocationList(_)) => Err(sources.revoked.unusable(error)),
+        Err(error) => Err(sources.holder.unusable(format!("authorities.pem does not vouch for it ({error})"))),
+    }
+}
