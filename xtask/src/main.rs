@@ -1,6 +1,7 @@
 //! The project's chores, run as `cargo xtask NAME`.
 
 mod fuzz;
+mod dependencies;
 mod test;
 
 use std::path::Path;
@@ -13,6 +14,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
+    /// Checks the licences and the sources of all dependencies, and that none is banned.
+    Dependencies,
     /// Runs every test, doc tests included.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
@@ -35,6 +38,7 @@ enum Task {
 
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
+        Task::Dependencies => dependencies::run(),
         Task::Test(args) => test::run(&args),
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))

@@ -1,10 +1,11 @@
 //! Calling the built-in arbiter.
 
 use config::{Address, Cluster};
-use net::{Caller, Link};
+use net::Link;
+use trust::{Credentials, Identity, Role};
 use wire::{ArbiterReply, ArbiterRequest, Record};
 
-use crate::message::{self, Call, Reply};
+use crate::message::{Call, Reply, TERMS};
 use crate::{Arbiter, ArbiterError, Report};
 
 pub(crate) struct BuiltIn {
@@ -15,9 +16,10 @@ pub(crate) struct BuiltIn {
 }
 
 impl BuiltIn {
-    pub(crate) fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster, credentials: Credentials) -> Self {
         let address = cluster.arbiter.address.clone();
-        let link = Link::new(address.clone(), message::terms(cluster.id), Caller::Other);
+        let link =
+            Link::new(address.clone(), Identity::named_after(cluster.id, Role::Arbiter), TERMS, credentials);
         Self { address, link, is_failing: false }
     }
 

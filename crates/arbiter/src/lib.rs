@@ -18,6 +18,7 @@ use std::time::Duration;
 use config::{Address, Cluster};
 use net::NetError;
 pub use server::serve;
+use trust::{Credentials, TrustError};
 use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Record};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
@@ -45,8 +46,8 @@ pub struct Report {
 }
 
 /// The arbiter that the cluster file names. Nothing is sent until the first call.
-pub fn connect(cluster: &Cluster) -> Box<dyn Arbiter> {
-    Box::new(client::BuiltIn::new(cluster))
+pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
+    Box::new(client::BuiltIn::new(cluster, credentials))
 }
 
 /// Creates a new cluster's record in the built-in arbiter's folder on this machine, before that runs.
@@ -77,6 +78,9 @@ pub enum ArbiterError {
     /// There is a record already, of this epoch.
     #[error("the arbiter already has a record, of epoch {0}, and it was left as it is")]
     Exists(Epoch),
+    /// Its certificate cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] TrustError),
     /// Its port could not be opened.
     #[error("cannot listen on {0}: {1}; free that port, or change arbiter.address in the cluster file")]
     Listen(Address, io::Error),

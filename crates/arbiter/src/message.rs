@@ -2,22 +2,34 @@
 
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
-use wire::{ArbiterRequest, ClusterId, Record, UnixTime};
+use trust::{Identity, Role};
+use wire::{ArbiterRequest, Grid, Record, UnixTime};
 
 use crate::CALL_TIMEOUT;
 
 /// The record of the largest grid takes under 64 KiB.
 const MESSAGE_BYTES: usize = 256 * 1024;
 
-pub(crate) fn terms(cluster: ClusterId) -> Terms {
-    Terms { cluster, service: Service::Arbiter, message_bytes: MESSAGE_BYTES, timeout: CALL_TIMEOUT }
-}
+pub(crate) const TERMS: Terms =
+    Terms { service: Service::Arbiter, message_bytes: MESSAGE_BYTES, timeout: CALL_TIMEOUT };
 
 /// Each is safe to repeat: the second time it finds its own record, or a later one, and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     Ask(ArbiterRequest),
     Create(Record),
+}
+
+impl Call {
+    /// Only the nodes decide who is a member, and only a person can say that a record is truly lost.
+    pub(crate) fn is_allowed_for(&self, caller: &Identity, grid: Grid) -> bool {
+        let (is_node, is_operator) = (caller.as_node(grid).is_some(), caller.role() == Role::Operator);
+        match self {
+            Self::Ask(ArbiterRequest::Read) => is_node || is_operator,
+            Self::Ask(ArbiterRequest::Swap(_)) => is_node,
+            Self::Create(_) => is_operator,
+        }
+    }
 }
 
 /// The state after any call.

@@ -7,10 +7,12 @@ use std::time::SystemTime;
 use std::{process, thread};
 
 use config::Cluster;
+use net::Server;
+use trust::{Identity, Role};
 use wire::{ClusterId, Grid, Record, UnixTime};
 
 use crate::folder::Folder;
-use crate::message::{self, Call, Reply};
+use crate::message::{Call, Reply, TERMS};
 use crate::{ArbiterError, decide};
 
 /// Every node of the largest grid, as many stale streams of their former selves, and operators.
@@ -20,9 +22,11 @@ const SEATS: usize = 4 * Grid::MAX_NODES;
 /// exit: a sync that failed once cannot be trusted when it is tried again.
 pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
     let config::ArbiterConfig { address, data_dir } = &cluster.arbiter;
+    let credentials = cluster.credentials_of(&Identity::named_after(cluster.id, Role::Arbiter))?;
     let folder = Folder::open(data_dir, cluster.id)?;
     let listener = address.listen_on().and_then(TcpListener::bind);
-    let listener = listener.map_err(|error| ArbiterError::Listen(address.clone(), error))?;
+    let server = listener.and_then(|listener| Server::new(listener, TERMS, credentials, SEATS));
+    let server = server.map_err(|error| ArbiterError::Listen(address.clone(), error))?;
     match folder.record() {
         Some(record) => tracing::info!("the arbiter listens on {address}, in epoch {}", record.epoch),
         None => tracing::error!(
@@ -35,8 +39,7 @@ pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
     let (failures, failure) = mpsc::sync_channel(1);
     let keeper =
         Keeper { cluster: cluster.id, grid: cluster.grid, folder: Mutex::new(Some(folder)), failures };
-    let terms = message::terms(cluster.id);
-    thread::spawn(move || net::serve(listener, terms, SEATS, move |_, call| keeper.handle(call)));
+    thread::spawn(move || server.run(move |session, call| keeper.handle(session.peer().identity(), call)));
     Err(failure.recv().expect("the keeper lives for ever"))
 }
 
@@ -49,7 +52,11 @@ struct Keeper {
 }
 
 impl Keeper {
-    fn handle(&self, call: Call) -> Option<Reply> {
+    fn handle(&self, caller: &Identity, call: Call) -> Option<Reply> {
+        if !call.is_allowed_for(caller, self.grid) {
+            tracing::warn!("hung up on {caller}, whose role does not allow its call");
+            return None;
+        }
         let mut guard = self.folder.lock().expect("nothing panics while it holds the folder");
         let folder = guard.as_mut()?;
         let next = match (&call, folder.record()) {

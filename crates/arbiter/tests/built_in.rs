@@ -5,9 +5,10 @@ use std::net::TcpListener;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use clockwork_arbiter::{ArbiterError, connect, initialize, serve};
+use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
+use trust::Authority;
 use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Grid, Record, Slot};
 
 fn lay_out() -> (TempDir, Cluster) {
@@ -16,13 +17,19 @@ fn lay_out() -> (TempDir, Cluster) {
     let at = |port| Address::new("127.0.0.1", port).unwrap();
     let draft = Draft::new(Grid { replicas: 1, shards: 1 }, &at(free), |_| [1, 2, 3, 4, 5].map(at));
     let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
+    Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
     (folder, cluster)
+}
+
+fn connect_as(name: &str, cluster: &Cluster) -> Box<dyn Arbiter> {
+    let folder = &cluster.certificates.folder;
+    connect(cluster, trust::Credentials::load(folder, &folder.holder(name)).unwrap())
 }
 
 fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
     let served = cluster.clone();
     let server = thread::spawn(move || serve(&served));
-    while connect(cluster).report().is_err() {
+    while connect_as("operator", cluster).report().is_err() {
         assert!(!server.is_finished(), "{:?}", server.join());
         thread::sleep(Duration::from_millis(5));
     }
@@ -36,7 +43,7 @@ fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
 /// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
 fn ask(cluster: &Cluster, request: &ArbiterRequest) -> Option<Record> {
     loop {
-        match connect(cluster).call(request) {
+        match connect_as("r0s0", cluster).call(request) {
             ArbiterReply::Current { record, .. } => return Some(record),
             ArbiterReply::Missing => return None,
             ArbiterReply::Unreachable => {}
@@ -69,7 +76,7 @@ fn only_the_very_next_epoch_of_the_same_cluster_is_stored() {
         assert_eq!(ask(&cluster, &ArbiterRequest::Swap(wrong)), Some(record(&cluster, 0, 0)));
     }
     let stranger = Cluster { id: ClusterId(!cluster.id.0), ..cluster };
-    assert_eq!(connect(&stranger).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
+    assert_eq!(connect_as("r0s0", &stranger).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
 }
 
 #[test]
@@ -77,8 +84,9 @@ fn a_record_comes_only_from_an_explicit_create_which_never_overwrites() {
     let (_folder, cluster) = lay_out();
     start(&cluster);
     assert_eq!(ask(&cluster, &ArbiterRequest::Swap(record(&cluster, 1, 0))), None);
+    assert!(connect_as("r0s0", &cluster).create(&record(&cluster, 6, 0)).is_err(), "only an operator may");
     let create = |record| loop {
-        match connect(&cluster).create(&record) {
+        match connect_as("operator", &cluster).create(&record) {
             Err(ArbiterError::Unreachable(..)) => {}
             outcome => return outcome,
         }
@@ -95,9 +103,9 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let server = start(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
     while !server.is_finished() {
-        let reply = connect(&cluster).call(&ArbiterRequest::Swap(record(&cluster, 1, 0)));
+        let reply = connect_as("r0s0", &cluster).call(&ArbiterRequest::Swap(record(&cluster, 1, 0)));
         assert_eq!(reply, ArbiterReply::Unreachable);
     }
     assert!(matches!(server.join().unwrap(), Err(ArbiterError::Disk(..))));
-    assert_eq!(connect(&cluster).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
+    assert_eq!(connect_as("r0s0", &cluster).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
 }

@@ -8,14 +8,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use clockwork_client::{AccountId, Client, Endpoints, Options, Outcome, Reply, RequestId};
+use clockwork_client::{AccountId, Client, Endpoints, Options, Outcome, Reply, RequestId, Role};
 
 fn main() -> anyhow::Result<()> {
     let file: PathBuf = std::env::args_os().nth(1).context("give the path of a cluster file")?.into();
     let cluster = config::Cluster::load(&file)?;
     let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    // Only an issuer may open accounts. A gateway's certificate would do for the rest.
+    let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
     let client =
-        Client::connect(Endpoints::resolve(cluster.id, cluster.grid, addresses)?, Options::default())?;
+        Client::connect(Endpoints::resolve(credentials, cluster.grid, addresses)?, Options::default())?;
 
     let account = AccountId(rand::random());
     match client.open(account, client.new_id(), 10_000, 0, &[]).wait() {

@@ -42,6 +42,9 @@ pub enum Trouble {
     /// The connection failed or ended.
     #[error("{0}")]
     Broken(String),
+    /// One end does not accept the other's certificate.
+    #[error("{0}")]
+    Untrusted(String),
     /// The node did not greet the gateway, or stopped answering its pings.
     #[error("it does not answer")]
     Silent,
@@ -72,7 +75,8 @@ impl Trouble {
     pub fn is_lasting(&self) -> bool {
         matches!(
             self,
-            Self::Goodbye { reason: Reason::WRONG_VERSION | Reason::WRONG_CLUSTER, .. }
+            Self::Goodbye { reason: Reason::WRONG_VERSION | Reason::WRONG_CLUSTER | Reason::WRONG_ROLE, .. }
+                | Self::Untrusted(_)
                 | Self::WrongNode(_)
                 | Self::Malformed(_)
         )

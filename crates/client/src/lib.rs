@@ -7,11 +7,13 @@
 //! - [`Client`] is a handle to one gateway on a thread of its own. Most programs want this one.
 //!
 //! ```no_run
-//! use clockwork_client::{AccountId, Client, ClusterId, Endpoints, Grid, Options, Reply};
+//! use clockwork_client::{AccountId, Client, Credentials, Endpoints, Folder, Grid, Options, Reply};
 //!
-//! # fn main() -> Result<(), clockwork_client::Error> {
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let folder = Folder("/etc/clockwork/certificates".into());
+//! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch()?;
 //! let grid = Grid { replicas: 2, shards: 1 };
-//! let endpoints = Endpoints::resolve(ClusterId(0x5eed), grid, ["ledger-a:7400", "ledger-b:7400"])?;
+//! let endpoints = Endpoints::resolve(credentials, grid, ["ledger-a:7400", "ledger-b:7400"])?;
 //! let client = Client::connect(endpoints, Options::default())?;
 //!
 //! let (account, id) = (AccountId(42), client.new_id());
@@ -36,4 +38,5 @@ pub use error::{Error, Trouble};
 pub use gateway::{Action, ConnectionId, Gateway, Options};
 pub use handle::{Client, Pending};
 pub use reply::{Completion, Decision, Reply};
+pub use trust::{Credentials, Folder, Role, TrustError};
 pub use wire::{AccountId, ClusterId, Grid, Kind, NodeId, Outcome, Position, Request, RequestId};

@@ -1,22 +1,25 @@
-//! The `--cluster` option, and the nodes that people name.
+//! The `--cluster` and `--identity` options, and the nodes that people name.
 
 use std::path::PathBuf;
 
 use config::{Cluster, ConfigError};
 use wire::NodeSet;
 
-/// Where the cluster file is.
+/// Where the cluster file is, and whom to speak as.
 #[derive(Debug, clap::Args)]
 pub struct ClusterFile {
     /// The cluster file
     #[arg(long = "cluster", value_name = "FILE", env = config::FILE_VARIABLE)]
     #[arg(default_value = config::FILE_NAME, global = true)]
     pub path: PathBuf,
+    /// A file with a certificate and its key [default: the one for this command, in the cluster's folder]
+    #[arg(long, value_name = "FILE", env = config::IDENTITY_VARIABLE, global = true)]
+    identity: Option<PathBuf>,
 }
 
 impl ClusterFile {
     pub fn load(&self) -> Result<Cluster, ConfigError> {
-        Cluster::load(&self.path)
+        Ok(Cluster::load(&self.path)?.speaking_as(self.identity.clone()))
     }
 }
 

@@ -10,7 +10,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-use commands::{arbiter, bench, demo, dev, fault, init, inspect, node, recover, request, status};
+use commands::{
+    arbiter, bench, certificate, demo, dev, fault, init, inspect, node, recover, request, status,
+};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -23,8 +25,10 @@ enum Command {
     Demo,
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(dev::Args),
-    /// Write a cluster file for given hosts, and create the arbiter's record
+    /// Write a cluster file for given hosts, and create the certificates and the arbiter's record
     Init(init::Args),
+    /// Issue, renew and revoke certificates
+    Certificate(certificate::Args),
     /// Run one node
     Node(node::Args),
     /// Run the built-in arbiter
@@ -67,6 +71,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo => demo::run(),
         Command::Dev(args) => dev::run(&args),
         Command::Init(args) => init::run(&args),
+        Command::Certificate(args) => certificate::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Arbiter(args) => arbiter::run(&args),
         Command::Status(args) => status::run(&args),

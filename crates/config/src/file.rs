@@ -92,6 +92,10 @@ keys! {
         copy_streams: u8 = Tuning::default().copy_streams,
         /// How fast files are read again in search of rot.
         scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
+        /// The folder with the certificates. Its files are read again whenever they change.
+        certificates: PathBuf = "certificates".into(),
+        /// The key for one node's frames to another is replaced after this much, or after an hour.
+        frame_key_bytes: Size = Size(16 * bytesize::GIB),
         /// The largest packet between nodes, such as 1500. By default each route's own.
         mtu: Option<usize> = None,
         /// Threads that talk to gateways. By default chosen from the number of cores.

@@ -4,6 +4,7 @@
 //! nobody else repeats them.
 
 mod address;
+mod certificates;
 mod draft;
 mod file;
 mod resolve;
@@ -13,6 +14,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use address::Address;
+pub use certificates::Certificates;
 pub use draft::{Draft, Override};
 pub use resolve::grid;
 pub use size::Size;
@@ -20,6 +22,8 @@ use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
 
 /// The environment variable that names the cluster file when a command is not given one.
 pub const FILE_VARIABLE: &str = "CLOCKWORK_CLUSTER";
+/// The one that names a certificate to use in place of a command's usual one.
+pub const IDENTITY_VARIABLE: &str = "CLOCKWORK_IDENTITY";
 /// What the cluster file is called unless someone says otherwise.
 pub const FILE_NAME: &str = "cluster.toml";
 
@@ -38,6 +42,10 @@ pub struct Cluster {
     pub nodes: Vec<NodeConfig>,
     /// The built-in arbiter.
     pub arbiter: ArbiterConfig,
+    /// Where the certificates are.
+    pub certificates: Certificates,
+    /// How many bytes of frames one key encrypts before it is replaced.
+    pub frame_key_bytes: u64,
     /// The largest packet between nodes. `None`: ask the route.
     pub mtu: Option<usize>,
     /// Threads that talk to gateways. `None`: choose by the number of cores.

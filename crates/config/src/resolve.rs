@@ -6,10 +6,11 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use bytesize::{GIB, KIB, MIB, TIB};
+use trust::Folder;
 use wire::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::File;
-use crate::{ArbiterConfig, Cluster, Mistake, NodeConfig, Size};
+use crate::{ArbiterConfig, Certificates, Cluster, Mistake, NodeConfig, Size};
 
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
@@ -52,6 +53,8 @@ pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
         tuning,
         nodes: grid.nodes().iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()?,
         arbiter: arbiter(file, folder)?,
+        certificates: Certificates { folder: Folder(folder.join(&file.certificates)), chosen: None },
+        frame_key_bytes: size_within("frame_key_bytes", file.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
         door_threads: file.door_threads.map(|count| within("door_threads", count, 1..=64)).transpose()?,
         allow_faults: file.allow_faults,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
+use net::{LobbyLimits, descriptor_limit};
 use wire::{ClusterId, Grid, NodeId};
 
 /// Whose door it is, and how large.
@@ -27,18 +27,21 @@ pub struct DoorConfig {
 pub struct Limits {
     /// The most connections at one time.
     pub connections: usize,
-    /// How long a new connection has to say hello.
+    /// What callers may cost until their handshakes are over.
+    pub lobby: LobbyLimits,
+    /// How long a connection then has to say hello.
     pub hello: Duration,
     /// How long a connection may go without reading any of the answers that wait for it.
     pub reading: Duration,
 }
 
 impl Default for Limits {
-    /// Leaves a quarter of the process's descriptors alone: a node that cannot open its own files stops.
+    /// Leaves an eighth of the process's descriptors alone: a node that cannot open its own files stops.
     fn default() -> Self {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptors = descriptor_limit();
         Self {
-            connections: (descriptors / 4 * 3).min(16_384) as usize,
+            connections: (descriptors / 4 * 3).min(16_384),
+            lobby: LobbyLimits { places: (descriptors / 8).min(4_096), patience: Duration::from_secs(5) },
             hello: Duration::from_secs(5),
             reading: Duration::from_secs(10),
         }

@@ -3,6 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
+use trust::Role;
 use wire::gateway::{Batch, Inbox, Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
 use wire::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
 
@@ -38,6 +39,7 @@ impl Goodbye {
 pub struct Connection {
     keeper: u8,
     seat: usize,
+    role: Role,
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
@@ -53,10 +55,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(keeper: u8, seat: usize, phase: Phase, now: Moment) -> Self {
+    pub fn new(keeper: u8, seat: usize, role: Role, phase: Phase, now: Moment) -> Self {
         Self {
             keeper,
             seat,
+            role,
             phase,
             opened: now,
             is_greeted: false,
@@ -147,7 +150,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Passes on as many requests as are fair, and refuses the rest.
+    /// Passes on as many requests as are fair and allowed, and refuses the rest.
     fn admit<'a>(&mut self, mut requests: Batch<'a, Request<'a>>, lane: &Lane, core: &mut Giver) {
         let counters = &lane.counters;
         counters.messages.add(1);
@@ -155,9 +158,15 @@ impl Connection {
 
         let serving = lane.is_serving();
         let admitted = if serving && !core.is_full() { lane.room.take(self.held, requests.len()) } else { 0 };
-        self.held += admitted;
         for (tag, request) in requests.by_ref().take(admitted) {
-            core.push(Origin { keeper: self.keeper, seat: self.seat, tag }.into(), &request);
+            if self.role.may_request(request.kind) {
+                self.held += 1;
+                core.push(Origin { keeper: self.keeper, seat: self.seat, tag }.into(), &request);
+            } else {
+                lane.room.give_back(1);
+                counters.forbidden.add(1);
+                self.outbox.push(tag, &Answer::undecided(Outcome::FORBIDDEN));
+            }
         }
 
         let (refusal, counter) = match serving {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use mio::Waker;
+use net::Lobby;
+use trust::Credentials;
 use wire::{Answer, Request, Ticket};
 
 use crate::acceptor::{Acceptor, Entrance};
@@ -25,15 +27,17 @@ const QUEUED_ARRIVALS: usize = 256;
 pub fn open(
     listener: TcpListener,
     config: DoorConfig,
+    credentials: Credentials,
     wake: Arc<dyn Fn() + Send + Sync>,
 ) -> io::Result<Doors> {
-    open_with_limits(listener, config, Limits::default(), wake)
+    open_with_limits(listener, config, credentials, Limits::default(), wake)
 }
 
 /// As [`open`], with other limits than the usual.
 pub fn open_with_limits(
     listener: TcpListener,
     config: DoorConfig,
+    credentials: Credentials,
     limits: Limits,
     wake: Arc<dyn Fn() + Send + Sync>,
 ) -> io::Result<Doors> {
@@ -51,7 +55,8 @@ pub fn open_with_limits(
         ends.push(KeeperEnds { requests, answers, bell: keeper.bell() });
         keepers.push(keeper);
     }
-    let (acceptor, wake_acceptor) = Acceptor::new(Arc::clone(&lane), listener, entrances)?;
+    let lobby = Lobby::new(listener, credentials, limits.lobby)?;
+    let (acceptor, wake_acceptor) = (Acceptor::new(Arc::clone(&lane), entrances), lobby.waker()?);
 
     let mut doors = Doors {
         lane,
@@ -64,7 +69,7 @@ pub fn open_with_limits(
     for (number, keeper) in keepers.into_iter().enumerate() {
         doors.threads.push(thread::Builder::new().name(format!("door-{number}")).spawn(|| keeper.run())?);
     }
-    doors.threads.push(thread::Builder::new().name("door-accept".into()).spawn(|| acceptor.run())?);
+    doors.threads.push(thread::Builder::new().name("door-accept".into()).spawn(|| acceptor.run(lobby))?);
     Ok(doors)
 }
 

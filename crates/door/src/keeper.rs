@@ -21,7 +21,7 @@ use wire::gateway::MAX_MESSAGE_BYTES;
 use crate::connection::Connection;
 use crate::handoff::{Giver, Taker};
 use crate::lane::Lane;
-use crate::seats::{End, Seats};
+use crate::seats::Seats;
 use crate::stream::Stream;
 use crate::turns::Phase;
 
@@ -156,7 +156,8 @@ impl Keeper {
         for (mut stream, phase) in self.queues.arrivals.try_iter().take(self.queues.arrivals.len()) {
             self.seats.add(|seat| {
                 stream.register(self.poll.registry(), Token(seat)).ok()?;
-                Some((stream, Connection::new(self.number, seat, phase, now)))
+                let role = stream.peer().identity().role();
+                Some((stream, Connection::new(self.number, seat, role, phase, now)))
             });
         }
     }
@@ -175,10 +176,8 @@ impl Keeper {
     fn read_requests(&mut self) {
         self.seats.visit_stirred(|stream, connection| {
             if stream.is_readable() && connection.takes_input() {
-                let bytes = stream.read(&mut self.buffer).map_err(|_| End::Broken)?;
-                connection
-                    .handle_bytes(bytes, &self.lane, &mut self.queues.requests)
-                    .map_err(End::TurnedAway)?;
+                let core = &mut self.queues.requests;
+                stream.read(&mut self.buffer, |bytes| connection.handle_bytes(bytes, &self.lane, core))?;
             }
             Ok(true)
         });
@@ -191,7 +190,7 @@ impl Keeper {
             if stream.is_writable() {
                 let output = connection.output(now, &self.lane);
                 if !output.is_empty() {
-                    let written = stream.write(output).map_err(|_| End::Broken)?;
+                    let written = stream.write(output)?;
                     connection.handle_written(now, written);
                     writes += 1;
                 }

@@ -35,6 +35,10 @@ pub struct DoorStats {
     pub unavailable: u64,
     /// Connections that the door closed for a fault of theirs, or because there were too many.
     pub turned_away: u64,
+    /// Requests refused because the sender's role does not allow them.
+    pub forbidden: u64,
+    /// Callers that never got through their handshake.
+    pub strangers: u64,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +47,10 @@ pub struct Counter(AtomicU64);
 impl Counter {
     pub fn add(&self, count: usize) {
         self.0.fetch_add(count as u64, Relaxed);
+    }
+
+    pub fn set(&self, count: u64) {
+        self.0.store(count, Relaxed);
     }
 
     pub fn decrement(&self) {
@@ -64,6 +72,8 @@ pub struct Counters {
     pub overloaded: Counter,
     pub unavailable: Counter,
     pub turned_away: Counter,
+    pub forbidden: Counter,
+    pub strangers: Counter,
 }
 
 #[derive(Debug)]
@@ -141,6 +151,8 @@ impl Lane {
             overloaded: counters.overloaded.get(),
             unavailable: counters.unavailable.get(),
             turned_away: counters.turned_away.get(),
+            forbidden: counters.forbidden.get(),
+            strangers: counters.strangers.get(),
         }
     }
 }

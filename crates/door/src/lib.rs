@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! acceptor --> keeper (one for each thread) == handoff ==> Doors (the core's thread)
-//!                |  stream: the socket       <== handoff ==
+//!                |  stream: socket and TLS   <== handoff ==
 //!                |  connection: the messages, with no I/O
 //! ```
 

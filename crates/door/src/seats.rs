@@ -11,13 +11,7 @@ use wire::Answer;
 use crate::connection::{Connection, Goodbye};
 use crate::handoff::Origin;
 use crate::lane::Lane;
-use crate::stream::Stream;
-
-/// Why a connection ends.
-pub enum End {
-    Broken,
-    TurnedAway(Goodbye),
-}
+use crate::stream::{End, Stream};
 
 pub struct Seats {
     lane: Arc<Lane>,
@@ -103,12 +97,14 @@ impl Seats {
         self.stirred = stirred;
     }
 
-    /// Ends each connection that fails `check`.
+    /// Ends each connection that fails `check`, or whose certificate is no longer trusted.
     pub fn sweep(&mut self, check: impl Fn(&Connection) -> Result<(), Goodbye>) {
         for number in 0..self.all.len() {
-            if let Some((_, connection)) = &self.all[number].guest
-                && let Err(goodbye) = check(connection)
-            {
+            let Some((stream, connection)) = &self.all[number].guest else { continue };
+            if stream.peer().is_dismissed() {
+                // It will learn why from its next handshake.
+                self.end(number, End::Broken);
+            } else if let Err(goodbye) = check(connection) {
                 self.end(number, End::TurnedAway(goodbye));
             }
         }

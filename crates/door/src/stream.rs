@@ -1,31 +1,45 @@
 //! The only code of a door that reads or writes a gateway's socket.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
+use trust::{Peer, Session};
+
+use crate::connection::Goodbye;
 
 /// Frees the seat of a gateway whose machine has vanished.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 
-/// A non-blocking connection. It remembers what the poll said, to make no call that would block.
+/// Why a connection ends.
+pub enum End {
+    Broken,
+    TurnedAway(Goodbye),
+}
+
+/// A non-blocking TLS connection. It remembers what the poll said, to make no call that would block.
 #[derive(Debug)]
 pub struct Stream {
     socket: TcpStream,
+    session: Session,
     is_readable: bool,
     is_writable: bool,
     is_ending: bool,
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
+    /// It starts as readable, because the handshake may have left the first message in the session.
+    pub fn new(socket: TcpStream, session: Session) -> io::Result<Self> {
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-        Ok(Self { socket, is_readable: false, is_writable: true, is_ending: false })
+        Ok(Self { socket, session, is_readable: true, is_writable: true, is_ending: false })
+    }
+
+    pub fn peer(&self) -> &Peer {
+        self.session.peer()
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -46,28 +60,33 @@ impl Stream {
         self.is_writable
     }
 
-    /// Reads once, into `buffer`. An error means that the connection is over.
-    pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    /// Reads once, by way of `buffer`, and shows `handle` whatever that completes.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        mut handle: impl FnMut(&[u8]) -> Result<(), Goodbye>,
+    ) -> Result<(), End> {
         let count = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            read => unless_blocked(read)?,
+            Ok(count @ 1..) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            _ => return Err(End::Broken),
         };
         // A short read has emptied the socket, so the call that would only confirm it is saved.
         self.is_readable = count == buffer.len() || (self.is_ending && count > 0);
-        Ok(&buffer[..count])
+        let mut handled = Ok(());
+        let received = self.session.receive(&buffer[..count], |bytes| {
+            if handled.is_ok() {
+                handled = handle(bytes);
+            }
+        });
+        handled.map_err(End::TurnedAway)?;
+        received.map_err(|_| End::Broken)
     }
 
-    /// Writes once, and returns how much the socket took. An error means that the connection is over.
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = unless_blocked(self.socket.write(bytes))?;
+    /// Writes as much as the socket takes, and says how much that was. The rest must be offered again.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<usize, End> {
+        let count = self.session.send(bytes, &mut self.socket).map_err(|_| End::Broken)?;
         self.is_writable = count == bytes.len();
         Ok(count)
-    }
-}
-
-fn unless_blocked(result: io::Result<usize>) -> io::Result<usize> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-        other => other,
     }
 }

@@ -25,6 +25,9 @@ pub struct Args {
     /// The cluster file
     #[arg(long, value_name = "FILE", env = config::FILE_VARIABLE, default_value = config::FILE_NAME)]
     cluster: PathBuf,
+    /// A file with an issuer's certificate and key [default: the one in the cluster's folder]
+    #[arg(long, value_name = "FILE", env = config::IDENTITY_VARIABLE)]
+    identity: Option<PathBuf>,
     /// Use accounts 1 to N, and open those that are missing
     #[arg(long, value_name = "N")]
     accounts: u32,
@@ -148,7 +151,7 @@ fn open_trace(path: &Path) -> anyhow::Result<Box<dyn Read + Send>> {
 
 /// Runs the command. It fails if anything is in the report's `failures`.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let cluster = Cluster::load(&args.cluster)?;
+    let cluster = Cluster::load(&args.cluster)?.speaking_as(args.identity.clone());
     let source = args.source()?;
     let signalled = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {

@@ -47,7 +47,8 @@ impl Load {
         validate(&plan, &steps)?;
         gateways::make_room_for(plan.gateways, cluster.grid.replicas)?;
         let addresses = cluster.nodes.iter().map(|node| &node.gateways);
-        let endpoints = Endpoints::resolve(cluster.id, cluster.grid, addresses)?;
+        let credentials = cluster.credentials_for(client::Role::Issuer)?.watch()?;
+        let endpoints = Endpoints::resolve(credentials, cluster.grid, addresses)?;
         let retry_window = Duration::from_millis(cluster.settings.retry_window_millis);
         let supply = match source {
             Source::Trace(input) => Supply::Trace(TraceReader::new(input, plan.gateways)),

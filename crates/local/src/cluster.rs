@@ -9,6 +9,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use config::{Cluster, Draft, Override};
 use rustix::process::{Pid, Signal, kill_process};
+use trust::Authority;
 use wire::NodeId;
 
 use crate::ports::Ports;
@@ -55,7 +56,9 @@ impl LocalCluster {
         let ports = Ports::reserve(layout.grid)?;
         let draft = ports.draft(layout.grid).with(&layout.overrides);
         // The file comes last, so whoever sees it finds a whole cluster.
-        arbiter::initialize(&draft.check(&path)?)?;
+        let cluster = draft.check(&path)?;
+        arbiter::initialize(&cluster)?;
+        Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         Ok(Self::new(binary, folder, draft.write(&path)?, ports, lock))
     }
 
@@ -155,6 +158,7 @@ impl LocalCluster {
             Process::Arbiter => command.arg("arbiter"),
             Process::Node(_) => command.args(["node", "--name", self.name(process)]),
         };
+        command.env_remove(config::IDENTITY_VARIABLE);
         let path = self.log_file(process);
         let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
         command.arg("--cluster").arg(self.file()).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);

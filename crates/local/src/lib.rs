@@ -25,6 +25,9 @@ pub enum LocalError {
     /// The record could not be created.
     #[error(transparent)]
     Arbiter(#[from] arbiter::ArbiterError),
+    /// The certificates could not be made.
+    #[error(transparent)]
+    Certificates(#[from] trust::TrustError),
     /// A file or a folder could not be used.
     #[error("cannot use {0}: {1}")]
     File(PathBuf, io::Error),

@@ -1,32 +1,42 @@
-//! One greeted stream of messages.
+//! One authenticated, greeted stream of messages.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
+use trust::{Credentials, Identity, Session};
 
-use crate::{Caller, NetError, Terms, greeting};
+use crate::{NetError, Terms, greeting};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+const READ_BYTES: usize = 64 << 10;
 
 /// Probes find a peer whose machine has gone, and keep firewalls from forgetting a quiet stream.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 
-/// A stream whose greeting has been checked. Drop it after any error.
+/// A stream whose certificates and greeting have been checked. Drop it after any error.
 #[derive(Debug)]
 pub struct Connection {
     stream: TimedStream,
+    session: Session,
     terms: Terms,
-    buffer: Vec<u8>,
+    /// What has been decrypted and not yet taken.
+    arrived: Vec<u8>,
+    outgoing: Vec<u8>,
 }
 
 impl Connection {
-    /// Connects and greets.
-    pub fn dial(address: SocketAddr, terms: Terms, caller: Caller) -> Result<Self, NetError> {
-        Self::dial_by(Instant::now() + terms.timeout, address, terms, caller)
+    /// Connects, makes sure that it is `server` who answers, and greets.
+    pub fn dial(
+        address: SocketAddr,
+        server: &Identity,
+        terms: Terms,
+        credentials: &Credentials,
+    ) -> Result<Self, NetError> {
+        Self::dial_by(Instant::now() + terms.timeout, address, server, terms, credentials)
     }
 
     /// Sends `request` and waits for the reply, both within one timeout.
@@ -34,19 +44,21 @@ impl Connection {
         self.call_by(Instant::now() + self.terms.timeout, request)
     }
 
-    /// Sends one message.
-    pub fn send(&mut self, message: &impl Serialize) -> Result<(), NetError> {
+    /// Says who is at the other end, and gives keys that only the two ends have.
+    pub fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    pub(crate) fn send(&mut self, message: &impl Serialize) -> Result<(), NetError> {
         self.stream.deadline = Instant::now() + self.terms.timeout;
         self.write_message(message)
     }
 
     /// Waits for as long as it takes a message to begin, and then gives it one timeout to arrive.
-    pub fn receive<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
-        self.stream.socket.set_read_timeout(None)?;
-        while let Err(error) = self.stream.socket.peek(&mut [0]) {
-            if error.kind() != ErrorKind::Interrupted {
-                return Err(error.into());
-            }
+    pub(crate) fn receive<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
+        if self.arrived.is_empty() {
+            self.stream.socket.set_read_timeout(None)?;
+            uninterrupted(|| self.stream.socket.peek(&mut [0]))?;
         }
         self.stream.deadline = Instant::now() + self.terms.timeout;
         self.read_message()
@@ -55,29 +67,36 @@ impl Connection {
     pub(crate) fn dial_by(
         deadline: Instant,
         address: SocketAddr,
+        server: &Identity,
         terms: Terms,
-        caller: Caller,
+        credentials: &Credentials,
     ) -> Result<Self, NetError> {
         let socket = TcpStream::connect_timeout(&address, time_left(deadline)?)?;
-        Ok(Self::greet(socket, deadline, terms, caller)?.0)
+        Self::greet(socket, Session::connect(credentials, server)?, deadline, terms)
     }
 
-    /// Exchanges greetings, and says who is at the other end.
+    /// Ends the handshake if a lobby has not, and exchanges greetings.
     pub(crate) fn greet(
         socket: TcpStream,
+        mut session: Session,
         deadline: Instant,
         terms: Terms,
-        me: Caller,
-    ) -> Result<(Self, Caller), NetError> {
+    ) -> Result<Self, NetError> {
+        socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         let mut stream = TimedStream { socket, deadline };
-        stream.write_all(&greeting::encode(&terms, me))?;
-        let mut theirs = [0; greeting::BYTES];
-        stream.read_exact(&mut theirs)?;
-        let peer = greeting::check(&terms, &theirs)?;
-        Ok((Self { stream, terms, buffer: Vec::new() }, peer))
+        if !session.shake_hands(&mut stream)? {
+            return Err(NetError::TimedOut);
+        }
+        let mut arrived = Vec::new();
+        session.receive(&[], |bytes| arrived.extend_from_slice(bytes))?;
+        let outgoing = greeting::encode(terms.service, true);
+        let mut connection = Self { stream, session, terms, arrived, outgoing };
+        connection.write_outgoing()?;
+        greeting::check(terms.service, connection.take_array()?)?;
+        Ok(connection)
     }
 
     pub(crate) fn call_by<R: DeserializeOwned>(
@@ -91,21 +110,42 @@ impl Connection {
     }
 
     fn write_message(&mut self, message: &impl Serialize) -> Result<(), NetError> {
-        self.buffer.clear();
-        self.buffer.resize(LENGTH_BYTES, 0);
-        postcard::to_io(message, &mut self.buffer).map_err(NetError::Malformed)?;
-        let length = self.within_limit(self.buffer.len() - LENGTH_BYTES)?;
-        self.buffer[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-        Ok(self.stream.write_all(&self.buffer)?)
+        self.outgoing.clear();
+        self.outgoing.resize(LENGTH_BYTES, 0);
+        postcard::to_io(message, &mut self.outgoing).map_err(NetError::Malformed)?;
+        let length = self.within_limit(self.outgoing.len() - LENGTH_BYTES)?;
+        self.outgoing[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        self.write_outgoing()
+    }
+
+    fn write_outgoing(&mut self) -> Result<(), NetError> {
+        let sent = self.session.send(&self.outgoing, &mut self.stream)?;
+        if sent == self.outgoing.len() { Ok(()) } else { Err(NetError::TimedOut) }
     }
 
     fn read_message<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
-        let mut length = [0; LENGTH_BYTES];
-        self.stream.read_exact(&mut length)?;
-        let length = self.within_limit(u32::from_le_bytes(length) as usize)?;
-        self.buffer.resize(length, 0);
-        self.stream.read_exact(&mut self.buffer)?;
-        postcard::from_bytes(&self.buffer).map_err(NetError::Malformed)
+        let length = u32::from_le_bytes(self.take_array()?);
+        let length = self.within_limit(length as usize)?;
+        self.wait_for(length)?;
+        let message = postcard::from_bytes(&self.arrived[..length]).map_err(NetError::Malformed);
+        self.arrived.drain(..length);
+        message
+    }
+
+    fn take_array<const N: usize>(&mut self) -> Result<[u8; N], NetError> {
+        self.wait_for(N)?;
+        let taken = *self.arrived.first_chunk().expect("that many have arrived");
+        self.arrived.drain(..N);
+        Ok(taken)
+    }
+
+    fn wait_for(&mut self, count: usize) -> Result<(), NetError> {
+        let mut buffer = [0; READ_BYTES];
+        while self.arrived.len() < count {
+            let read @ 1.. = self.stream.read(&mut buffer)? else { return Err(NetError::Closed) };
+            self.session.receive(&buffer[..read], |bytes| self.arrived.extend_from_slice(bytes))?;
+        }
+        Ok(())
     }
 
     fn within_limit(&self, length: usize) -> Result<usize, NetError> {
@@ -125,17 +165,35 @@ fn time_left(deadline: Instant) -> io::Result<Duration> {
     if left.is_zero() { Err(ErrorKind::TimedOut.into()) } else { Ok(left) }
 }
 
+/// A call with a timeout is interrupted whenever the process has been stopped and continued.
+fn uninterrupted(mut call: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
+}
+
 impl Read for TimedStream {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.socket.set_read_timeout(Some(time_left(self.deadline)?))?;
-        self.socket.read(bytes)
+        uninterrupted(|| {
+            self.socket.set_read_timeout(Some(time_left(self.deadline)?))?;
+            self.socket.read(bytes)
+        })
     }
 }
 
 impl Write for TimedStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.socket.set_write_timeout(Some(time_left(self.deadline)?))?;
-        self.socket.write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        uninterrupted(|| {
+            self.socket.set_write_timeout(Some(time_left(self.deadline)?))?;
+            self.socket.write_vectored(pieces)
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use wire::ClusterId;
+use trust::SessionError;
 
 use crate::Service;
 
@@ -24,9 +24,12 @@ pub enum NetError {
     /// The other end speaks another version.
     #[error("the other end speaks version {0} of the protocol; run the same release on both")]
     OtherVersion(u16),
-    /// The other end has another cluster's file.
-    #[error("the other end belongs to cluster {0}; check the cluster file")]
-    OtherCluster(ClusterId),
+    /// One end does not accept the other's certificate.
+    #[error("{0}")]
+    Untrusted(SessionError),
+    /// The certificate is good, but not for this.
+    #[error("the {0} service is not for this certificate's role; use an operator's")]
+    WrongRole(Service),
     /// The other end has another service in mind.
     #[error("the other end speaks for the {0} service; check the address")]
     OtherService(Service),
@@ -36,6 +39,15 @@ pub enum NetError {
     /// A message was not of the expected form.
     #[error("a message is malformed ({0})")]
     Malformed(postcard::Error),
+}
+
+impl From<SessionError> for NetError {
+    fn from(error: SessionError) -> Self {
+        match error {
+            SessionError::Io(error) => error.into(),
+            other => Self::Untrusted(other),
+        }
+    }
 }
 
 impl From<io::Error> for NetError {

@@ -1,28 +1,38 @@
-//! The first bytes on a stream: `magic | version u16 | cluster u64 | service u8 | caller u8`.
+//! The first bytes inside a session: `magic | version u16 | service u8 | welcome u8`.
 //!
 //! Both ends send them without waiting for the other, so that when they do not match, each can say what was
-//! wrong.
+//! wrong. `welcome` is 0 from a server whose service is not for the caller's role.
 
 use std::fmt;
 
-use wire::{ClusterId, Grid, Malformed, NodeId, Reader};
+use trust::Role;
 
-use crate::{NetError, Terms};
+use crate::NetError;
 
-pub(crate) const BYTES: usize = 16;
+pub(crate) const BYTES: usize = 8;
 const MAGIC: [u8; 4] = *b"CWNT";
-const VERSION: u16 = 1;
-const NO_NODE: u8 = u8::MAX;
+const VERSION: u16 = 2;
 
 /// What a port is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
     /// The built-in arbiter.
     Arbiter = 1,
-    /// Nodes that copy checkpoints and slots from each other.
+    /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other.
     Transfer = 2,
     /// A node's status, faults and recovery.
     Admin = 3,
+}
+
+impl Service {
+    /// Who may call it at all.
+    pub(crate) fn is_for(self, role: Role) -> bool {
+        match self {
+            Self::Arbiter => matches!(role, Role::Node | Role::Operator),
+            Self::Transfer => role == Role::Node,
+            Self::Admin => role == Role::Operator,
+        }
+    }
 }
 
 impl fmt::Display for Service {
@@ -35,49 +45,24 @@ impl fmt::Display for Service {
     }
 }
 
-/// Who opened a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Caller {
-    /// This node. Its number is below `Grid::MAX_NODES`, but may be outside the server's grid.
-    Node(NodeId),
-    /// Someone who does not speak as any one node, such as an operator.
-    Other,
+pub(crate) fn encode(service: Service, is_welcome: bool) -> Vec<u8> {
+    [&MAGIC[..], &VERSION.to_le_bytes(), &[service as u8, is_welcome.into()]].concat()
 }
 
-/// The greeting that `caller` sends.
-pub fn encode(terms: &Terms, caller: Caller) -> Vec<u8> {
-    let caller = match caller {
-        Caller::Node(node) => node.0,
-        Caller::Other => NO_NODE,
-    };
-    let (version, cluster) = (VERSION.to_le_bytes(), terms.cluster.0.to_le_bytes());
-    [&MAGIC[..], &version, &cluster, &[terms.service as u8, caller]].concat()
-}
-
-/// Who sent this greeting, if it fits `terms`.
-pub fn check(terms: &Terms, bytes: &[u8; BYTES]) -> Result<Caller, NetError> {
-    let stranger = |_: Malformed| NetError::Stranger;
-    let mut reader = Reader::new(bytes);
-    if reader.array() != Ok(MAGIC) {
-        return Err(NetError::Stranger);
-    }
-    let version = reader.u16().map_err(stranger)?;
-    if version != VERSION {
-        return Err(NetError::OtherVersion(version));
-    }
-    let cluster = ClusterId(reader.u64().map_err(stranger)?);
-    if cluster != terms.cluster {
-        return Err(NetError::OtherCluster(cluster));
-    }
-    let [service, caller] = reader.array().map_err(stranger)?;
-    if service != terms.service as u8 {
+pub(crate) fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError> {
+    let [magic @ .., low, high, service, welcome] = greeting;
+    let version = u16::from_le_bytes([low, high]);
+    if magic != MAGIC {
+        Err(NetError::Stranger)
+    } else if version != VERSION {
+        Err(NetError::OtherVersion(version))
+    } else if service != ours as u8 {
         let known = [Service::Arbiter, Service::Transfer, Service::Admin];
         let meant = known.into_iter().find(|&known| known as u8 == service);
-        return Err(meant.map_or(NetError::Stranger, NetError::OtherService));
-    }
-    match caller {
-        NO_NODE => Ok(Caller::Other),
-        node if usize::from(node) < Grid::MAX_NODES => Ok(Caller::Node(NodeId(node))),
-        _ => Err(NetError::Stranger),
+        Err(meant.map_or(NetError::Stranger, NetError::OtherService))
+    } else if welcome == 0 {
+        Err(NetError::WrongRole(ours))
+    } else {
+        Ok(())
     }
 }

@@ -1,31 +1,30 @@
 //! Calls over TCP between nodes, the arbiter and operators.
 //!
-//! Every stream that is not a gateway's is made here, so that what is true of one is true of all: it opens
-//! with a greeting that names the version, the cluster and the service; a message is `length u32 | postcard`
+//! Every stream that is not a gateway's is made here, so that what is true of one is true of all: it is mutual
+//! TLS; it opens with a greeting that names the version and the service; a message is `length u32 | postcard`
 //! and has a size limit; and every call has a deadline that a slow drip of bytes cannot stretch. All of it
-//! blocks, and none of it belongs on the slot path.
+//! blocks, and none of it belongs on the slot path. Every port, the gateways' too, begins with a [`Lobby`].
 
 mod connection;
 mod error;
 pub mod greeting;
 mod link;
+mod lobby;
 mod server;
 
 use std::time::Duration;
 
 pub use connection::Connection;
 pub use error::NetError;
-pub use greeting::{Caller, Service};
+pub use greeting::Service;
 pub use link::Link;
-pub use server::serve;
-use wire::ClusterId;
+pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
+pub use server::Server;
 
 /// What the two ends of a stream agree on, and how much each puts up with from the other.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
-    /// Streams of other clusters are turned away.
-    pub cluster: ClusterId,
-    /// So are streams that are meant for another service.
+    /// Streams that are meant for another service are turned away.
     pub service: Service,
     /// The longest message, either way.
     pub message_bytes: usize,

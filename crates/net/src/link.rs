@@ -6,22 +6,24 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trust::{Credentials, Identity};
 
-use crate::{Caller, Connection, NetError, Terms};
+use crate::{Connection, NetError, Terms};
 
 /// Calls to one address. A request may arrive twice, so it must be safe to repeat.
 #[derive(Debug)]
 pub struct Link<A> {
     address: A,
+    server: Identity,
     terms: Terms,
-    caller: Caller,
+    credentials: Credentials,
     kept: Option<Connection>,
 }
 
 impl<A: ToSocketAddrs> Link<A> {
     /// Connects at the first call. `address` is resolved again for every new connection.
-    pub fn new(address: A, terms: Terms, caller: Caller) -> Self {
-        Self { address, terms, caller, kept: None }
+    pub fn new(address: A, server: Identity, terms: Terms, credentials: Credentials) -> Self {
+        Self { address, server, terms, credentials, kept: None }
     }
 
     /// Sends `request` and waits for the reply. One timeout covers connecting too.
@@ -29,14 +31,14 @@ impl<A: ToSocketAddrs> Link<A> {
         let deadline = Instant::now() + self.terms.timeout;
         if let Some(kept) = self.kept.take() {
             match self.call_on(kept, deadline, request) {
-                // The server may have restarted since the last call, which says nothing about this one.
-                Err(NetError::Closed | NetError::Io(_)) => {}
+                // The server may have restarted or changed its certificate, which says nothing about this call.
+                Err(NetError::Closed | NetError::Io(_) | NetError::Untrusted(_)) => {}
                 outcome => return outcome,
             }
         }
         let address = self.address.to_socket_addrs()?.next();
         let address = address.ok_or_else(|| io::Error::from(ErrorKind::AddrNotAvailable))?;
-        let fresh = Connection::dial_by(deadline, address, self.terms, self.caller)?;
+        let fresh = Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)?;
         self.call_on(fresh, deadline, request)
     }
 

@@ -1,8 +1,8 @@
 //! Answering calls, with a thread for each stream and a bound on the streams.
 //!
-//! When every seat is taken, the newcomer is let in and somebody else is hung up on: the oldest that has not
-//! greeted, or else the oldest. Refusing the newcomer would let idle sockets lock out the node that needs the
-//! arbiter for a failover, while a caller that is hung up on just dials again.
+//! Only a caller whose certificate has the right role gets a seat. When every seat is taken, the newcomer is let
+//! in and the oldest is hung up on. That is most likely a stream of some process's former self, and a caller
+//! that is hung up on just dials again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,108 +13,121 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trust::{Credentials, Session};
 
-use crate::{Caller, Connection, NetError, Terms};
+use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, descriptor_limit, greeting};
 
-/// Out of descriptors or threads, a retry at once would only spin.
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Answers calls for ever, on at most `seats` streams at once. If `handler` gives `None`, the caller is hung
-/// up on.
-pub fn serve<Request, Reply>(
-    listener: TcpListener,
+/// A port that is ready to be served.
+#[derive(Debug)]
+pub struct Server {
+    lobby: Lobby,
     terms: Terms,
     seats: usize,
-    handler: impl Fn(Caller, Request) -> Option<Reply> + Send + Sync + 'static,
-) -> !
-where
-    Request: DeserializeOwned,
-    Reply: Serialize,
-{
-    let server = Arc::new(Server { terms, handler, room: Room { seats, guests: Mutex::default() } });
-    let mut arrivals = 0;
-    loop {
-        arrivals += 1;
-        if let Err(error) = listener.accept().and_then(|(socket, _)| server.welcome(arrivals, socket)) {
-            tracing::warn!("the {} service could not take a connection: {error}", terms.service);
-            thread::sleep(PAUSE_AFTER_ERROR);
+}
+
+impl Server {
+    /// A server for at most `seats` streams at once.
+    pub fn new(
+        listener: TcpListener,
+        terms: Terms,
+        credentials: Credentials,
+        seats: usize,
+    ) -> io::Result<Self> {
+        let places = (descriptor_limit() / 64).clamp(16, 1_024);
+        let lobby = Lobby::new(listener, credentials, LobbyLimits { places, patience: HANDSHAKE_PATIENCE })?;
+        Ok(Self { lobby, terms, seats })
+    }
+
+    /// Answers calls for ever. If `handler` gives `None`, the caller is hung up on.
+    pub fn run<Request, Reply>(
+        mut self,
+        handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
+    ) -> !
+    where
+        Request: DeserializeOwned,
+        Reply: Serialize,
+    {
+        let service = self.terms.service;
+        let room = Arc::new(Room { terms: self.terms, seats: self.seats, handler, guests: Mutex::default() });
+        let mut arrivals = 0;
+        loop {
+            self.lobby.round(|mut socket, mut session| {
+                arrivals += 1;
+                if !service.is_for(session.peer().identity().role()) {
+                    tracing::debug!("the {service} service is not for {}", session.peer().identity());
+                    _ = session.send(&greeting::encode(service, false), &mut socket);
+                } else if let Err(error) = room.welcome(arrivals, socket.into(), session) {
+                    tracing::warn!("the {service} service could not take a connection: {error}");
+                }
+            });
         }
     }
 }
 
-struct Server<H> {
+struct Room<H> {
     terms: Terms,
+    seats: usize,
     handler: H,
-    room: Room,
+    /// The open streams, in order of arrival.
+    guests: Mutex<BTreeMap<u64, TcpStream>>,
 }
 
-impl<H: Send + Sync + 'static> Server<H> {
-    fn welcome<Request, Reply>(self: &Arc<Self>, arrival: u64, socket: TcpStream) -> io::Result<()>
+impl<H: Send + Sync + 'static> Room<H> {
+    fn welcome<Request, Reply>(
+        self: &Arc<Self>,
+        arrival: u64,
+        socket: TcpStream,
+        session: Session,
+    ) -> io::Result<()>
     where
-        H: Fn(Caller, Request) -> Option<Reply>,
+        H: Fn(&mut Session, Request) -> Option<Reply>,
         Request: DeserializeOwned,
         Reply: Serialize,
     {
-        self.room.enter(arrival, socket.try_clone()?);
-        let server = Arc::clone(self);
+        self.enter(arrival, socket.try_clone()?);
+        let room = Arc::clone(self);
         let started = thread::Builder::new().name(self.terms.service.to_string()).spawn(move || {
-            if let Err(error) = server.converse(arrival, socket) {
-                tracing::debug!("a connection to the {} service ended: {error}", server.terms.service);
+            if let Err(error) = room.converse(socket, session) {
+                tracing::debug!("a connection to the {} service ended: {error}", room.terms.service);
             }
-            server.room.leave(arrival);
+            room.leave(arrival);
         });
-        started.map(drop).inspect_err(|_| self.room.leave(arrival))
+        started.map(drop).inspect_err(|_| self.leave(arrival))
     }
 
-    fn converse<Request, Reply>(&self, arrival: u64, socket: TcpStream) -> Result<(), NetError>
+    fn converse<Request, Reply>(&self, socket: TcpStream, session: Session) -> Result<(), NetError>
     where
-        H: Fn(Caller, Request) -> Option<Reply>,
+        H: Fn(&mut Session, Request) -> Option<Reply>,
         Request: DeserializeOwned,
         Reply: Serialize,
     {
-        let deadline = Instant::now() + self.terms.timeout;
-        let (mut connection, caller) = Connection::greet(socket, deadline, self.terms, Caller::Other)?;
-        self.room.note_greeting(arrival);
-        while let Some(reply) = (self.handler)(caller, connection.receive()?) {
+        let mut connection =
+            Connection::greet(socket, session, Instant::now() + self.terms.timeout, self.terms)?;
+        loop {
+            let request = connection.receive()?;
+            let Some(reply) = (self.handler)(connection.session(), request) else { return Ok(()) };
             connection.send(&reply)?;
         }
-        Ok(())
-    }
-}
-
-/// The open streams, in order of arrival.
-struct Room {
-    seats: usize,
-    guests: Mutex<BTreeMap<u64, Guest>>,
-}
-
-struct Guest {
-    socket: TcpStream,
-    has_greeted: bool,
-}
-
-impl Room {
-    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, Guest>> {
-        self.guests.lock().expect("nothing panics while it holds the guests")
     }
 
     fn enter(&self, arrival: u64, socket: TcpStream) {
         let mut guests = self.guests();
-        if guests.len() >= self.seats {
-            let unwanted = guests.iter().map(|(&arrival, guest)| (guest.has_greeted, arrival)).min();
-            if let Some(guest) = unwanted.and_then(|(_, arrival)| guests.remove(&arrival)) {
-                // This wakes the guest's thread, which ends. It fails only if the stream is already shut.
-                _ = guest.socket.shutdown(Shutdown::Both);
-            }
+        if guests.len() >= self.seats
+            && let Some((_, oldest)) = guests.pop_first()
+        {
+            // This wakes the guest's thread, which ends. It fails only if the stream is already shut.
+            _ = oldest.shutdown(Shutdown::Both);
         }
-        guests.insert(arrival, Guest { socket, has_greeted: false });
-    }
-
-    fn note_greeting(&self, arrival: u64) {
-        self.guests().entry(arrival).and_modify(|guest| guest.has_greeted = true);
+        guests.insert(arrival, socket);
     }
 
     fn leave(&self, arrival: u64) {
         self.guests().remove(&arrival);
+    }
+
+    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, TcpStream>> {
+        self.guests.lock().expect("nothing panics while it holds the guests")
     }
 }

@@ -5,16 +5,12 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use clockwork_net::{Caller, Connection, Link, NetError, Service, Terms, serve};
-use wire::{ClusterId, NodeId};
+use clockwork_net::{Connection, Link, NetError, Server, Service, Terms};
+use trust::fixture::{CLUSTER, Fixture};
+use trust::{Identity, Role};
 
-const TERMS: Terms = Terms {
-    cluster: ClusterId(7),
-    service: Service::Admin,
-    message_bytes: 1024,
-    timeout: Duration::from_secs(30),
-};
-const CALLER: Caller = Caller::Node(NodeId(3));
+const TERMS: Terms =
+    Terms { service: Service::Arbiter, message_bytes: 1024, timeout: Duration::from_secs(30) };
 
 fn listen() -> (TcpListener, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -22,11 +18,33 @@ fn listen() -> (TcpListener, SocketAddr) {
     (listener, address)
 }
 
-fn start_echo(seats: usize) -> SocketAddr {
-    let (listener, address) = listen();
-    let echo = |caller, text: String| (caller == CALLER).then_some(text);
-    thread::spawn(move || serve(listener, TERMS, seats, echo));
-    address
+fn arbiter() -> Identity {
+    Identity::named_after(CLUSTER, Role::Arbiter)
+}
+
+/// A server that repeats what `r0s0` says, and hangs up on anybody else.
+struct Echo {
+    address: SocketAddr,
+    fixture: Fixture,
+}
+
+impl Echo {
+    fn start(seats: usize) -> Self {
+        let ((listener, address), fixture) = (listen(), Fixture::default());
+        let server = Server::new(listener, TERMS, fixture.credentials("arbiter"), seats).unwrap();
+        thread::spawn(|| {
+            server.run(|session, text: String| (session.peer().identity().name() == "r0s0").then_some(text))
+        });
+        Self { address, fixture }
+    }
+
+    fn dial(&self, name: &str, terms: Terms) -> Result<Connection, NetError> {
+        Connection::dial(self.address, &arbiter(), terms, &self.fixture.credentials(name))
+    }
+
+    fn connection(&self) -> Connection {
+        self.dial("r0s0", TERMS).unwrap()
+    }
 }
 
 fn echo(connection: &mut Connection) -> Result<String, NetError> {
@@ -35,28 +53,35 @@ fn echo(connection: &mut Connection) -> Result<String, NetError> {
 
 #[test]
 fn the_handler_learns_who_calls_and_may_hang_up() {
-    let address = start_echo(4);
-    assert_eq!(echo(&mut Connection::dial(address, TERMS, CALLER).unwrap()).unwrap(), "hello");
-    let mut other = Connection::dial(address, TERMS, Caller::Other).unwrap();
-    assert!(matches!(echo(&mut other), Err(NetError::Closed)));
+    let server = Echo::start(4);
+    assert_eq!(echo(&mut server.connection()).unwrap(), "hello");
+    assert!(matches!(echo(&mut server.dial("r1s0", TERMS).unwrap()), Err(NetError::Closed)));
 }
 
 #[test]
 fn a_caller_is_told_that_it_has_reached_another_cluster_or_service() {
-    let address = start_echo(4);
-    let dialled = Connection::dial(address, Terms { cluster: ClusterId(8), ..TERMS }, CALLER);
-    assert!(matches!(dialled, Err(NetError::OtherCluster(ClusterId(7)))));
-    let dialled = Connection::dial(address, Terms { service: Service::Arbiter, ..TERMS }, CALLER);
-    assert!(matches!(dialled, Err(NetError::OtherService(Service::Admin))));
+    let server = Echo::start(4);
+    let dialled =
+        Connection::dial(server.address, &arbiter(), TERMS, &Fixture::default().credentials("r0s0"));
+    assert!(matches!(dialled, Err(NetError::Untrusted(_))));
+    let dialled = server.dial("r0s0", Terms { service: Service::Admin, ..TERMS });
+    assert!(matches!(dialled, Err(NetError::OtherService(Service::Arbiter))));
+}
+
+#[test]
+fn a_caller_with_the_wrong_role_is_told_so_and_takes_no_seat() {
+    let server = Echo::start(1);
+    let mut seated = server.connection();
+    assert!(matches!(server.dial("issuer", TERMS), Err(NetError::WrongRole(Service::Arbiter))));
+    echo(&mut seated).unwrap();
 }
 
 #[test]
 fn a_long_or_malformed_message_ends_only_its_own_stream() {
-    let address = start_echo(4);
-    let mut bystander = Connection::dial(address, TERMS, CALLER).unwrap();
-    let generous = Terms { message_bytes: 1 << 20, ..TERMS };
+    let server = Echo::start(4);
+    let mut bystander = server.connection();
     for message in [vec![b'a'; 2000], vec![0xff; 10]] {
-        let mut offender = Connection::dial(address, generous, CALLER).unwrap();
+        let mut offender = server.dial("r0s0", Terms { message_bytes: 1 << 20, ..TERMS }).unwrap();
         assert!(matches!(offender.call::<String>(&message), Err(NetError::Closed)));
     }
     assert_eq!(echo(&mut bystander).unwrap(), "hello");
@@ -64,21 +89,21 @@ fn a_long_or_malformed_message_ends_only_its_own_stream() {
 
 #[test]
 fn idle_sockets_neither_lock_out_a_caller_nor_displace_one() {
-    let address = start_echo(4);
-    let mut early = Connection::dial(address, TERMS, CALLER).unwrap();
+    let server = Echo::start(2);
+    let mut early = server.connection();
     echo(&mut early).unwrap();
-    let mut idle: Vec<_> = (0..20).map(|_| TcpStream::connect(address).unwrap()).collect();
-    echo(&mut Connection::dial(address, TERMS, CALLER).unwrap()).unwrap();
+    let mut idle: Vec<_> = (0..400).map(|_| TcpStream::connect(server.address).unwrap()).collect();
+    echo(&mut server.connection()).unwrap();
     echo(&mut early).unwrap();
     idle[0].read_to_end(&mut Vec::new()).expect("the oldest idle socket was hung up on");
 }
 
 #[test]
 fn a_link_whose_connection_went_stale_dials_again_within_the_call() {
-    let address = start_echo(1);
-    let mut link = Link::new(address, TERMS, CALLER);
+    let server = Echo::start(1);
+    let mut link = Link::new(server.address, arbiter(), TERMS, server.fixture.credentials("r0s0"));
     assert_eq!(link.call::<String>(&"first").unwrap(), "first");
-    let _takes_the_only_seat = Connection::dial(address, TERMS, CALLER).unwrap();
+    let _takes_the_only_seat = server.connection();
     assert_eq!(link.call::<String>(&"second").unwrap(), "second");
 }
 
@@ -87,10 +112,14 @@ fn a_drip_of_bytes_does_not_stretch_the_deadline() {
     let (listener, address) = listen();
     thread::spawn(move || {
         let (mut socket, _) = listener.accept().unwrap();
-        while socket.write_all(b"x").is_ok() {
+        let head_of_a_long_record = [22, 3, 3, 16, 0];
+        for byte in head_of_a_long_record.into_iter().chain(std::iter::repeat(0)) {
+            socket.write_all(&[byte])?;
             thread::sleep(Duration::from_millis(100));
         }
+        std::io::Result::Ok(())
     });
-    let dialled = Connection::dial(address, Terms { timeout: Duration::from_millis(250), ..TERMS }, CALLER);
+    let terms = Terms { timeout: Duration::from_millis(250), ..TERMS };
+    let dialled = Connection::dial(address, &arbiter(), terms, &Fixture::default().credentials("r0s0"));
     assert!(matches!(dialled, Err(NetError::TimedOut)));
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use config::{Address, Cluster};
 use rustix::net::sockopt;
+use trust::ENVELOPE_BYTES;
 use wire::NodeId;
 
 use crate::NodeError;
-use crate::datagrams::MAX_PAYLOAD;
+use crate::datagrams::MAX_DATAGRAM;
 use crate::inbox::{Inbox, Input};
 use crate::threads::{self, Priority};
 
@@ -45,13 +46,14 @@ impl Addresses {
         Self { me, found: found.collect(), names }
     }
 
-    /// The largest UDP payload for each node: from `mtu` if the operator gave one, or else from the route.
+    /// The largest datagram for each node, before it is sealed: from `mtu` if the operator gave one, or else from the route.
     pub(crate) fn datagram_bytes(&self, mtu: Option<usize>) -> Vec<usize> {
         let largest = |&address: &Option<SocketAddr>| {
             let mtu = mtu.or_else(|| route_mtu(address?).ok()).unwrap_or(ETHERNET_MTU);
             let overhead =
                 if address.is_some_and(|address| address.is_ipv4()) { IPV4_OVERHEAD } else { IPV6_OVERHEAD };
-            mtu.saturating_sub(overhead).clamp(protocol::Config::MIN_DATAGRAM_BYTES, MAX_PAYLOAD)
+            mtu.saturating_sub(overhead + ENVELOPE_BYTES)
+                .clamp(protocol::Config::MIN_DATAGRAM_BYTES, MAX_DATAGRAM)
         };
         self.found.iter().map(largest).collect()
     }
@@ -101,9 +103,9 @@ mod tests {
     fn datagrams_fit_the_operators_mtu_or_the_routes_or_else_ethernets() {
         let found = vec![Some("127.0.0.1:9".parse().unwrap()), None];
         let addresses = Addresses { me: NodeId(0), names: Vec::new(), found };
-        assert_eq!(addresses.datagram_bytes(Some(9_000)), [8_972, 8_952]);
+        assert_eq!(addresses.datagram_bytes(Some(9_000)), [8_940, 8_920]);
         let [loopback, unknown] = addresses.datagram_bytes(None)[..] else { panic!("one for each node") };
-        assert!((1_473..=MAX_PAYLOAD).contains(&loopback));
-        assert_eq!(unknown, 1_452);
+        assert!((1_441..=MAX_DATAGRAM).contains(&loopback));
+        assert_eq!(unknown, 1_420);
     }
 }

@@ -9,13 +9,15 @@ use std::time::{Duration, Instant};
 
 use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
-use net::{Caller, Link, Service, Terms};
-use protocol::{CallId, TransferRequest};
+use net::{Link, Server, Service, Terms};
+use protocol::{CallId, TransferReply, TransferRequest};
+use serde::{Deserialize, Serialize};
+use trust::Credentials;
 use wire::{ArbiterRequest, NodeId, NodeSet};
 
-use crate::NodeError;
 use crate::inbox::{Inbox, Input};
 use crate::threads::{self, Priority};
+use crate::{NodeError, keys};
 
 /// Holds the largest entry or part, and the list of parts of the largest checkpoint.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -27,8 +29,30 @@ const SPARE_STREAMS: usize = 2;
 
 const WAITING_CALLS_PER_SOURCE: usize = 64;
 
-/// Other nodes choose their own number of streams, so this is generous.
-const SEATS: usize = 128;
+/// Other nodes choose their own number of streams, and all may want keys at once, so this is generous.
+const SEATS: usize = 256;
+
+/// How nodes call each other.
+pub const PEER_TERMS: Terms =
+    Terms { service: Service::Transfer, message_bytes: MAX_MESSAGE_BYTES, timeout: CALL_TIMEOUT };
+
+/// What one node asks another on its transfer port.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    /// To send and receive frames under this session's keys.
+    FrameKeys,
+    /// For state or slots, which only a copy of the same shard may have.
+    Transfer(TransferRequest),
+}
+
+/// What it gets back.
+#[derive(Serialize, Deserialize)]
+pub enum PeerReply {
+    /// The keys are in use.
+    Done,
+    /// What the protocol replies.
+    Transfer(TransferReply),
+}
 
 struct Outgoing {
     call: CallId,
@@ -43,12 +67,18 @@ pub(crate) struct Callers {
 }
 
 impl Callers {
-    pub(crate) fn start(cluster: &Cluster, me: NodeId, inbox: &Inbox) -> Result<Self, NodeError> {
+    pub(crate) fn start(
+        cluster: &Cluster,
+        me: NodeId,
+        credentials: &Credentials,
+        inbox: &Inbox,
+    ) -> Result<Self, NodeError> {
         let mut sources = BTreeMap::new();
         for source in other_copies(cluster, me).iter() {
             let (queue, calls) = bounded(WAITING_CALLS_PER_SOURCE);
             for _ in 0..usize::from(cluster.tuning.copy_streams) + SPARE_STREAMS {
-                let link = Link::new(cluster.node(source).transfer.clone(), terms(cluster), Caller::Node(me));
+                let address = cluster.node(source).transfer.clone();
+                let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone());
                 let (calls, inbox) = (calls.clone(), inbox.clone());
                 threads::spawn("transfer-call", Priority::Normal, move || {
                     call_source(source, link, &calls, &inbox)
@@ -56,7 +86,7 @@ impl Callers {
             }
             sources.insert(source, queue);
         }
-        Ok(Self { arbiter: start_arbiter_caller(cluster, inbox.clone())?, sources })
+        Ok(Self { arbiter: start_arbiter_caller(cluster, credentials.clone(), inbox.clone())?, sources })
     }
 
     pub(crate) fn ask_arbiter(&self, request: ArbiterRequest) {
@@ -71,9 +101,13 @@ impl Callers {
     }
 }
 
-fn start_arbiter_caller(cluster: &Cluster, inbox: Inbox) -> Result<Sender<ArbiterRequest>, NodeError> {
+fn start_arbiter_caller(
+    cluster: &Cluster,
+    credentials: Credentials,
+    inbox: Inbox,
+) -> Result<Sender<ArbiterRequest>, NodeError> {
     let (queue, requests) = bounded(1);
-    let mut arbiter = arbiter::connect(cluster);
+    let mut arbiter = arbiter::connect(cluster, credentials);
     threads::spawn("arbiter-call", Priority::Urgent, move || {
         for request in requests {
             inbox.post(Input::Arbiter(arbiter.call(&request)));
@@ -86,40 +120,42 @@ fn call_source(source: NodeId, mut link: Link<config::Address>, calls: &Receiver
     for Outgoing { call, request, asked } in calls {
         // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
         let is_fresh = asked.elapsed() < CALL_TIMEOUT;
-        let reply = is_fresh.then(|| link.call(&request)).and_then(|outcome| {
-            outcome.inspect_err(|error| tracing::debug!("a call to node {} failed: {error}", source.0)).ok()
-        });
+        let reply = match is_fresh.then(|| link.call(&PeerCall::Transfer(request))) {
+            Some(Ok(PeerReply::Transfer(reply))) => Some(reply),
+            Some(Err(error)) => {
+                tracing::debug!("a call to node {} failed: {error}", source.0);
+                None
+            }
+            Some(Ok(PeerReply::Done)) | None => None,
+        };
         inbox.post(Input::Reply(source, call, reply));
     }
 }
 
-/// Takes the other copies' calls to the core thread, and its replies back.
+/// Takes the other nodes' calls to the core thread, and its replies back. Only a copy may fetch a shard.
 pub(crate) fn serve(
     listener: TcpListener,
     cluster: &Cluster,
     me: NodeId,
+    credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let (terms, copies) = (terms(cluster), other_copies(cluster, me));
+    let server = Server::new(listener, PEER_TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    let (grid, copies) = (cluster.grid, other_copies(cluster, me));
     threads::spawn("transfer-accept", Priority::Normal, move || {
-        net::serve(listener, terms, SEATS, move |caller, request| match caller {
-            Caller::Node(from) if copies.contains(from) => {
-                inbox.ask(CALL_TIMEOUT, |responder| Input::Call(from, request, responder))
+        server.run(move |session, call| {
+            let from = session.peer().identity().as_node(grid).filter(|&from| from != me)?;
+            match call {
+                PeerCall::FrameKeys => keys::accept(from, session, &inbox).map(|()| PeerReply::Done),
+                PeerCall::Transfer(request) if copies.contains(from) => inbox
+                    .ask(CALL_TIMEOUT, |responder| Input::Call(from, request, responder))
+                    .map(PeerReply::Transfer),
+                PeerCall::Transfer(_) => None,
             }
-            _ => None,
         })
     })
 }
 
 fn other_copies(cluster: &Cluster, me: NodeId) -> NodeSet {
     cluster.grid.copies_of(cluster.grid.shard_of(me)).without(me)
-}
-
-fn terms(cluster: &Cluster) -> Terms {
-    Terms {
-        cluster: cluster.id,
-        service: Service::Transfer,
-        message_bytes: MAX_MESSAGE_BYTES,
-        timeout: CALL_TIMEOUT,
-    }
 }

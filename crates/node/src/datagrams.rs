@@ -1,4 +1,6 @@
-//! The UDP socket that carries frames. Every datagram that a node sends or receives passes through here.
+//! The UDP socket that carries frames. Every datagram that a node sends or receives passes through here,
+//! and is sealed or opened here. That is below the network layer, so a duplicate that the layer injects is sealed
+//! twice and reaches the protocol, while a replay does not.
 //!
 //! At an MTU of 1,500 a busy frame is dozens of datagrams, and a system call for each would take most of a
 //! slot. So a run of equal datagrams for one peer goes to the kernel in one piece, which it cuts up as late
@@ -7,14 +9,22 @@
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
+use trust::{ENVELOPE_BYTES, Keyring, Opener, Rejection, Sealer};
 use wire::{Malformed, NodeId};
 
+use crate::keys::Signs;
+
 /// The most that one UDP datagram, or one run of them, can hold.
-pub(crate) const MAX_PAYLOAD: usize = 65_507;
+const MAX_PAYLOAD: usize = 65_507;
+
+/// The most that the protocol can put in one.
+pub(crate) const MAX_DATAGRAM: usize = MAX_PAYLOAD - ENVELOPE_BYTES;
 
 /// The kernel joins datagrams into pieces of at most this size.
 const MAX_RECEIVED: usize = 1 << 16;
@@ -32,7 +42,7 @@ pub struct DatagramStats {
     pub sent: u64,
     /// Their bytes.
     pub sent_bytes: u64,
-    /// Datagrams that the kernel refused, or whose peer had no address yet.
+    /// Datagrams that the kernel refused, or whose peer had no address or no key.
     pub unsent: u64,
     /// Datagrams from peers.
     pub received: u64,
@@ -40,14 +50,22 @@ pub struct DatagramStats {
     pub received_bytes: u64,
     /// Those of them that were malformed.
     pub malformed: u64,
-    /// Datagrams from addresses that are no node's.
+    /// Datagrams under no key that this node holds.
     pub from_strangers: u64,
+    /// Datagrams that name a key, but were altered or not sealed with it.
+    pub forged: u64,
+    /// Datagrams that had been delivered before.
+    pub replayed: u64,
+    /// Keys that this node has taken up for sending.
+    pub keys: u64,
 }
 
 #[derive(Default)]
 struct Peer {
     address: Option<SocketAddr>,
-    /// Datagrams that wait for a flush, back to back. All but the last are `stride` bytes long.
+    sealer: Option<Sealer>,
+    signs: Arc<Signs>,
+    /// Sealed datagrams that wait for a flush, back to back. All but the last are `stride` bytes long.
     run: Vec<u8>,
     stride: usize,
 }
@@ -65,6 +83,9 @@ pub(crate) struct Datagrams {
     socket: UdpSocket,
     offload: UdpSocketState,
     peers: Vec<Peer>,
+    keyring: Keyring,
+    /// A key that has sealed this much is worn.
+    key_bytes: u64,
     arrivals: Vec<u8>,
     arrival_notes: [RecvMeta; BATCH_SIZE],
     arrived: usize,
@@ -72,7 +93,7 @@ pub(crate) struct Datagrams {
 }
 
 impl Datagrams {
-    pub(crate) fn new(socket: UdpSocket, nodes: usize) -> io::Result<Self> {
+    pub(crate) fn new(socket: UdpSocket, nodes: usize, key_bytes: u64) -> io::Result<Self> {
         let offload = UdpSocketState::new((&socket).into())?;
         // If the path's MTU turns out smaller than we were told, fragments are better than silence.
         _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::WANT);
@@ -85,6 +106,8 @@ impl Datagrams {
             socket,
             offload,
             peers: (0..nodes).map(|_| Peer::default()).collect(),
+            keyring: Keyring::default(),
+            key_bytes,
             // Not zeros, so that the pages are touched now and not in the first busy slot.
             arrivals: vec![1; BATCH_SIZE * MAX_RECEIVED],
             arrival_notes: [RecvMeta::default(); BATCH_SIZE],
@@ -103,20 +126,40 @@ impl Datagrams {
     }
 
     pub(crate) fn set_address(&mut self, peer: NodeId, address: SocketAddr) {
-        self.peers[peer.index()].address = Some(canonical(address));
+        self.peers[peer.index()].address = Some(address);
+    }
+
+    pub(crate) fn signs(&self, peer: NodeId) -> Arc<Signs> {
+        Arc::clone(&self.peers[peer.index()].signs)
+    }
+
+    pub(crate) fn add_opener(&mut self, peer: NodeId, opener: Opener) {
+        self.keyring.add(peer, opener);
+    }
+
+    pub(crate) fn set_sealer(&mut self, peer: NodeId, sealer: Sealer) {
+        self.peers[peer.index()].sealer = Some(sealer);
+        self.peers[peer.index()].signs.is_worn.store(false, Relaxed);
+        self.stats.keys += 1;
     }
 
     /// Queues a datagram, which leaves at the next flush or sooner.
     pub(crate) fn send(&mut self, to: NodeId, datagram: &[u8]) {
-        assert!(!datagram.is_empty(), "every datagram has a header");
-        if !self.peers[to.index()].run_can_take(datagram.len(), self.offload.max_gso_segments()) {
+        let length = datagram.len() + ENVELOPE_BYTES;
+        if !self.peers[to.index()].run_can_take(length, self.offload.max_gso_segments()) {
             self.flush_peer(to.index());
         }
         let peer = &mut self.peers[to.index()];
         if peer.run.is_empty() {
-            peer.stride = datagram.len();
+            peer.stride = length;
         }
-        peer.run.extend_from_slice(datagram);
+        let is_sealed = peer.sealer.as_mut().is_some_and(|sealer| {
+            if sealer.sealed_bytes() >= self.key_bytes {
+                peer.signs.is_worn.store(true, Relaxed);
+            }
+            sealer.seal(datagram, &mut peer.run)
+        });
+        self.stats.unsent += u64::from(!is_sealed);
     }
 
     pub(crate) fn flush(&mut self) {
@@ -125,7 +168,7 @@ impl Datagrams {
 
     /// A datagram that cannot be sent is one more loss for the protocol to repair.
     fn flush_peer(&mut self, index: usize) {
-        let Peer { address, run, stride } = &mut self.peers[index];
+        let Peer { address, run, stride, .. } = &mut self.peers[index];
         if run.is_empty() {
             return;
         }
@@ -157,20 +200,23 @@ impl Datagrams {
         self.arrived > 0
     }
 
-    /// Hands over each datagram of the batch that came from a peer.
+    /// Hands over each datagram of the batch that a peer sealed, unless it has come before.
     pub(crate) fn deliver(&mut self, mut handle: impl FnMut(NodeId, &[u8]) -> Result<(), Malformed>) {
         let notes = &self.arrival_notes[..std::mem::take(&mut self.arrived)];
-        for (note, room) in notes.iter().zip(self.arrivals.chunks_exact(MAX_RECEIVED)) {
-            let datagrams = room[..note.len].chunks(note.stride.max(1));
-            let source = Some(canonical(note.addr));
-            let Some(index) = self.peers.iter().position(|peer| peer.address == source) else {
-                self.stats.from_strangers += datagrams.len().max(1) as u64;
-                continue;
-            };
-            for datagram in datagrams {
-                self.stats.received += 1;
-                self.stats.received_bytes += datagram.len() as u64;
-                self.stats.malformed += u64::from(handle(NodeId(index as u8), datagram).is_err());
+        for (note, room) in notes.iter().zip(self.arrivals.chunks_exact_mut(MAX_RECEIVED)) {
+            self.stats.from_strangers += u64::from(note.len == 0);
+            for envelope in room[..note.len].chunks_mut(note.stride.max(1)) {
+                match self.keyring.open(envelope) {
+                    Ok((from, datagram)) => {
+                        self.peers[from.index()].signs.is_heard.store(true, Relaxed);
+                        self.stats.received += 1;
+                        self.stats.received_bytes += (datagram.len() + ENVELOPE_BYTES) as u64;
+                        self.stats.malformed += u64::from(handle(from, datagram).is_err());
+                    }
+                    Err(Rejection::UnknownKey) => self.stats.from_strangers += 1,
+                    Err(Rejection::Forged) => self.stats.forged += 1,
+                    Err(Rejection::Replayed) => self.stats.replayed += 1,
+                }
             }
         }
     }
@@ -180,12 +226,6 @@ impl AsFd for Datagrams {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
-}
-
-/// A socket that listens on both IP versions shows IPv4 sources in IPv6 form.
-fn canonical(mut address: SocketAddr) -> SocketAddr {
-    address.set_ip(address.ip().to_canonical());
-    address
 }
 
 #[cfg(test)]
@@ -199,9 +239,12 @@ mod tests {
     const RECEIVER: NodeId = NodeId(1);
 
     fn pair() -> [Datagrams; 2] {
-        let mut ends = [(); 2].map(|()| Datagrams::new(UdpSocket::bind("127.0.0.1:0").unwrap(), 3).unwrap());
+        let mut ends =
+            [(); 2].map(|()| Datagrams::new(UdpSocket::bind("127.0.0.1:0").unwrap(), 3, u64::MAX).unwrap());
         ends[0].set_address(RECEIVER, ends[1].socket.local_addr().unwrap());
-        ends[1].set_address(SENDER, ends[0].socket.local_addr().unwrap());
+        let [sender, receiver] = trust::fixture::Fixture::default().frame_keys();
+        ends[0].set_sealer(RECEIVER, sender.sealer);
+        ends[1].add_opener(SENDER, receiver.opener);
         ends
     }
 
@@ -223,7 +266,7 @@ mod tests {
     #[test]
     fn datagrams_keep_their_bounds_and_order_however_they_fall_into_runs() {
         let [mut sender, mut receiver] = pair();
-        let lengths = [vec![1_472; 50], vec![9, 1_472, 1_472, 700, 700, 701, MAX_PAYLOAD], vec![20; 70]];
+        let lengths = [vec![1_472; 50], vec![9, 1_472, 1_472, 700, 700, 701, MAX_DATAGRAM], vec![20; 70]];
         let sent: Vec<_> =
             lengths.concat().into_iter().zip(1..).map(|(length, fill)| vec![fill; length]).collect();
         sent.iter().for_each(|datagram| sender.send(RECEIVER, datagram));

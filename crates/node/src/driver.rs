@@ -181,6 +181,11 @@ impl Driver {
                 self.node.handle_reply(now, call, reply);
             }
             Input::Address(peer, address) => self.outside.datagrams.set_address(peer, address),
+            Input::Opener(peer, opener, responder) => {
+                self.outside.datagrams.add_opener(peer, *opener);
+                responder.respond(());
+            }
+            Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
             Input::Report(responder) => responder.respond(self.report(now)),
             Input::Record(responder) => responder.respond(self.node.record().cloned()),
             Input::SetFaults(faults, responder) => {

@@ -5,6 +5,7 @@ use std::io;
 use config::Address;
 use protocol::Fatal;
 use storage::StoreError;
+use trust::TrustError;
 
 /// Why a node does not start, or does not go on. The process must end.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +41,9 @@ pub enum NodeError {
         "cannot set up the node's threads and sockets ({0}); raise the limits on processes and open files"
     )]
     Resources(io::Error),
+    /// The node's certificate cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] TrustError),
     /// The data folder is not this node's to use, or its disk failed (Rule 11).
     #[error(transparent)]
     Store(#[from] StoreError),

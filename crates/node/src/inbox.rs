@@ -9,6 +9,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use layers::Faults;
 use protocol::{CallId, TransferReply, TransferRequest};
 use storage::{Done, StoreError};
+use trust::{Opener, Sealer};
 use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
 
 use crate::admin::NodeReport;
@@ -27,6 +28,10 @@ pub(crate) enum Input {
     /// How this node's call to a peer ended.
     Reply(NodeId, CallId, Option<TransferReply>),
     Address(NodeId, SocketAddr),
+    /// One more key that a peer may send frames under.
+    Opener(NodeId, Box<Opener>, Responder<()>),
+    /// The key for frames to a peer from now on.
+    Sealer(NodeId, Box<Sealer>),
     Report(Responder<NodeReport>),
     Record(Responder<Option<Record>>),
     SetFaults(Faults, Responder<()>),

@@ -25,6 +25,7 @@ mod error;
 mod histogram;
 mod http;
 mod inbox;
+mod keys;
 mod machine;
 mod metrics;
 mod monitor;
@@ -33,6 +34,7 @@ mod start;
 mod threads;
 mod time_slice;
 
+pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use machine::usable_memory;
 pub use start::run;

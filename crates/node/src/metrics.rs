@@ -1,6 +1,7 @@
 //! A node's report, written for Prometheus. The metrics keep no state of their own.
 
 use std::fmt;
+use std::time::SystemTime;
 
 use door::DoorStats;
 use prometheus_client::collector::Collector;
@@ -17,9 +18,15 @@ pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0
 
 const STATES: [State; 5] = [State::Joining, State::Serving, State::Sealed, State::Stalled, State::Diverged];
 
-pub(crate) fn render(report: NodeReport) -> String {
+pub(crate) fn render(report: NodeReport, certificate_expires: SystemTime) -> String {
     let mut registry = Registry::with_prefix("clockwork");
     registry.register_collector(Box::new(report));
+    let left = certificate_expires.duration_since(SystemTime::now()).unwrap_or_default().as_secs() as i64;
+    registry.register(
+        "certificate_seconds_left",
+        "Until the node's certificate expires",
+        ConstGauge::new(left),
+    );
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a String takes any text");
     page
@@ -85,18 +92,21 @@ fn lane(page: &mut Page, status: &Status) -> fmt::Result {
 fn doors(page: &mut Page, door: &DoorStats) -> fmt::Result {
     page.gauge("gateway_connections", "Open connections of gateways", door.connections)?;
     page.counter("gateways_turned_away", "Connections closed for a fault, or as too many", door.turned_away)?;
+    page.counter("gateway_strangers", "Callers that failed their handshake", door.strangers)?;
     page.real("gateway_turn_seconds", "The time between a gateway's turns", door.period_micros as f64 / 1e6)?;
     page.counter("gateway_messages", "Batches of requests received", door.messages)?;
     page.counter("gateway_writes", "Writes to gateways' sockets", door.writes)?;
     page.counter("requests", "Requests received, the refused included", door.requests)?;
     page.gauge("requests_in_flight", "Requests that wait for their answers", door.in_flight)?;
-    let refusals = [("overloaded", door.overloaded), ("unavailable", door.unavailable)];
+    let refusals =
+        [("overloaded", door.overloaded), ("unavailable", door.unavailable), ("forbidden", door.forbidden)];
     let refusals = refusals.map(|(outcome, count)| (outcome, ConstCounter::new(count)));
     page.family("door_refusals", "Requests refused before they reached the lane", "outcome", refusals)
 }
 
 fn links(page: &mut Page, NodeReport { status, datagrams, .. }: &NodeReport) -> fmt::Result {
     let counters = &status.counters;
+    page.counter("frame_keys", "Keys taken up for sending frames", datagrams.keys)?;
     page.counter("datagrams_sent", "Datagrams sent", datagrams.sent)?;
     page.counter("datagram_sent_bytes", "Their size", datagrams.sent_bytes)?;
     page.counter("datagrams_received", "Datagrams from peers", datagrams.received)?;
@@ -105,6 +115,8 @@ fn links(page: &mut Page, NodeReport { status, datagrams, .. }: &NodeReport) -> 
         ("unsent", datagrams.unsent),
         ("malformed", datagrams.malformed),
         ("stranger", datagrams.from_strangers),
+        ("forged", datagrams.forged),
+        ("replayed", datagrams.replayed),
     ];
     let dropped = dropped.map(|(reason, count)| (reason, ConstCounter::new(count)));
     page.family("datagrams_dropped", "Datagrams that this node dropped", "reason", dropped)?;

@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 
 use protocol::State;
+use trust::Credentials;
 
 use crate::admin::{CALL_TIMEOUT, NodeReport};
 use crate::http::{self, Response};
@@ -10,20 +11,22 @@ use crate::inbox::{Inbox, Input};
 use crate::threads::{self, Priority};
 use crate::{NodeError, metrics};
 
-pub(crate) fn serve(listener: TcpListener, inbox: Inbox) -> Result<(), NodeError> {
-    threads::spawn("monitor", Priority::Normal, move || http::serve(&listener, |path| get(path, &inbox)))
+pub(crate) fn serve(listener: TcpListener, credentials: Credentials, inbox: Inbox) -> Result<(), NodeError> {
+    threads::spawn("monitor", Priority::Normal, move || {
+        http::serve(&listener, |path| get(path, &credentials, &inbox))
+    })
 }
 
-fn get(path: &str, inbox: &Inbox) -> Response {
-    let page: fn(NodeReport) -> Response = match path {
-        "/metrics" => |report| Response {
+fn get(path: &str, credentials: &Credentials, inbox: &Inbox) -> Response {
+    let page: &dyn Fn(NodeReport) -> Response = match path {
+        "/metrics" => &|report| Response {
             status: Response::OK,
             content_type: metrics::CONTENT_TYPE,
-            body: metrics::render(report),
+            body: metrics::render(report, credentials.certificate().expires),
         },
         // It fails only if the core thread is stuck: a restart cures nothing else, and slows a joiner down.
-        "/health" => |report| state(true, report.status.state),
-        "/ready" => |report| state(report.is_serving, report.status.state),
+        "/health" => &|report| state(true, report.status.state),
+        "/ready" => &|report| state(report.is_serving, report.status.state),
         _ => return Response::text(Response::NOT_FOUND, "try /metrics, /health or /ready"),
     };
     inbox

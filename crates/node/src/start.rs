@@ -8,6 +8,7 @@ use config::Cluster;
 use door::{DoorConfig, Doors};
 use ledger::Memory;
 use storage::{FileDisk, Identity, Store};
+use trust::Credentials;
 use wire::NodeId;
 
 use crate::addresses::Addresses;
@@ -16,6 +17,7 @@ use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, Surroundings};
 use crate::inbox::Inbox;
+use crate::keys::Renewer;
 use crate::machine::{self, Machine};
 use crate::ports::Ports;
 use crate::threads::{self, Priority};
@@ -36,21 +38,26 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let machine = Machine::inspect();
     machine.check_memory(&cluster.settings)?;
     let node = cluster.node(me);
+    let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
     let disk = FileDisk::open(&node.data_dir)?;
     let ports = Ports::open(node)?;
     let disk_faults = disk.faults();
     let store = open_store(disk, cluster, me, machine)?;
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
-    let datagrams = Datagrams::new(ports.frames, cluster.grid.size()).map_err(NodeError::Resources)?;
+    let datagrams = Datagrams::new(ports.frames, cluster.grid.size(), cluster.frame_key_bytes)
+        .map_err(NodeError::Resources)?;
     let addresses = Addresses::look_up(cluster, me);
     let config = protocol_config(cluster, me, &addresses, &datagrams)?;
     addresses.keep_fresh(inbox.clone())?;
-    calls::serve(ports.transfer, cluster, me, inbox.clone())?;
-    admin::service::serve(ports.admin, cluster, disk_faults, inbox.clone())?;
-    monitor::serve(ports.metrics, inbox.clone())?;
+    calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
+    admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, inbox.clone())?;
+    monitor::serve(ports.metrics, credentials.clone(), inbox.clone())?;
     let disk = DiskThreads::start(store, &inbox)?;
-    let callers = Callers::start(cluster, me, &inbox)?;
+    let callers = Callers::start(cluster, me, &credentials, &inbox)?;
+    for peer in cluster.grid.nodes().without(me).iter() {
+        Renewer::start(cluster, peer, credentials.clone(), datagrams.signs(peer), inbox.clone())?;
+    }
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",
         node.name,
@@ -60,7 +67,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
 
     // Threads inherit a priority, so the doors start after this and the others before.
     Priority::Urgent.adopt();
-    let doors = open_doors(ports.gateways, cluster, me, machine, &inbox)?;
+    let doors = open_doors(ports.gateways, cluster, me, credentials, machine, &inbox)?;
     let outside = Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
     driver.set_faults(node.faults.clone());
@@ -105,6 +112,7 @@ fn open_doors(
     listener: TcpListener,
     cluster: &Cluster,
     me: NodeId,
+    credentials: Credentials,
     machine: Machine,
     inbox: &Inbox,
 ) -> Result<Doors, NodeError> {
@@ -117,5 +125,5 @@ fn open_doors(
         slot: cluster.settings.slot(),
     };
     let doorbell = inbox.doorbell();
-    door::open(listener, config, Arc::new(move || doorbell.ring())).map_err(NodeError::Resources)
+    door::open(listener, config, credentials, Arc::new(move || doorbell.ring())).map_err(NodeError::Resources)
 }

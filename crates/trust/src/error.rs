@@ -30,7 +30,9 @@ pub enum TrustError {
     #[error("{0} already holds an authority; use another folder for a new cluster")]
     Exists(PathBuf),
     /// The built-in authority's keys are elsewhere, or there are none.
-    #[error("there is no built-in authority in {0}; run this where its keys are kept, or use your own authority")]
+    #[error(
+        "there is no built-in authority in {0}; run this where its keys are kept, or use your own authority"
+    )]
     NoAuthority(PathBuf),
     /// There is no such role.
     #[error("there is no role `{0}`; choose gateway, issuer, operator, node or arbiter")]
@@ -81,7 +83,9 @@ fn explain(error: &Tls) -> String {
         Tls::AlertReceived(Alert::CertificateExpired) => {
             format!("it says that our certificate has expired; check its clock, or {RENEW}")
         }
-        Tls::AlertReceived(Alert::CertificateRevoked) => format!("it says that our certificate is revoked; {RENEW}"),
+        Tls::AlertReceived(Alert::CertificateRevoked) => {
+            format!("it says that our certificate is revoked; {RENEW}")
+        }
         Tls::AlertReceived(Alert::UnknownCA) => {
             "it does not know our certificate's authority; use a certificate of its cluster".into()
         }
@@ -89,7 +93,9 @@ fn explain(error: &Tls) -> String {
             "its certificate is from an unknown authority; check the address, and authorities.pem".into()
         }
         Tls::InvalidCertificate(Flaw::Revoked) => "its certificate is revoked; renew it".into(),
-        Tls::InvalidCertificate(flaw) => format!("{flaw}; check the address, both clocks and its certificate"),
+        Tls::InvalidCertificate(flaw) => {
+            format!("{flaw}; check the address, both clocks and its certificate")
+        }
         other => format!("TLS failed ({other}); check the address and the certificates"),
     }
 }

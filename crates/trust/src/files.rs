@@ -59,8 +59,9 @@ impl PemFile {
 
     /// Every section of one kind. The parser's own error is left out, because it may quote a line of a key.
     pub(crate) fn all<T: PemObject>(&self) -> Result<Vec<T>, TrustError> {
-        let sections: Vec<_> =
-            T::pem_slice_iter(&self.text).collect::<Result<_, _>>().map_err(|_| self.unusable("its PEM is damaged"))?;
+        let sections: Vec<_> = T::pem_slice_iter(&self.text)
+            .collect::<Result<_, _>>()
+            .map_err(|_| self.unusable("its PEM is damaged"))?;
         // The parser skips whatever it does not know, and would take a list in another format for an empty one.
         if sections.is_empty() && !self.text.trim_ascii().is_empty() {
             return Err(self.unusable("a PEM section is missing"));

@@ -83,7 +83,11 @@ impl Identity {
         let is_label = (1..=MAX_NAME_BYTES).contains(&name.len())
             && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
             && name.trim_matches('-') == name;
-        if is_label { Ok(Self { cluster, role, name: name.into() }) } else { Err(TrustError::BadName(name.into())) }
+        if is_label {
+            Ok(Self { cluster, role, name: name.into() })
+        } else {
+            Err(TrustError::BadName(name.into()))
+        }
     }
 
     /// One node of a cluster.
@@ -142,7 +146,10 @@ mod tests {
     #[test]
     fn an_identity_has_exactly_one_spelling() {
         let identity = Identity::new(ClusterId(0xab), Role::Issuer, "bank-1").unwrap();
-        assert_eq!(Identity::from_dns_name("bank-1.issuer.00000000000000ab.clockwork.internal"), Some(identity));
+        assert_eq!(
+            Identity::from_dns_name("bank-1.issuer.00000000000000ab.clockwork.internal"),
+            Some(identity)
+        );
         for other in [
             "*.issuer.00000000000000ab.clockwork.internal",
             "bank-1.issuer.ab.clockwork.internal",

@@ -14,6 +14,8 @@ mod certificate;
 mod credentials;
 mod error;
 mod files;
+#[cfg(feature = "fixture")]
+pub mod fixture;
 mod frames;
 mod identity;
 mod peer;

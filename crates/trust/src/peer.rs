@@ -47,7 +47,12 @@ pub(crate) struct Roll(Mutex<BTreeMap<Vec<u8>, Weak<Standing>>>);
 
 impl Roll {
     /// Enters a chain that the policy of this `edition` has accepted, which may no longer be the newest.
-    pub(crate) fn enter(&self, certificate: Certificate, chain: &[CertificateDer<'static>], edition: u64) -> Peer {
+    pub(crate) fn enter(
+        &self,
+        certificate: Certificate,
+        chain: &[CertificateDer<'static>],
+        edition: u64,
+    ) -> Peer {
         let mut entries = self.entries();
         let entry = entries.entry(chain.iter().flat_map(|link| link.iter().copied()).collect()).or_default();
         entry.upgrade().map(Peer).filter(|peer| !peer.is_dismissed()).unwrap_or_else(|| {
@@ -64,12 +69,14 @@ impl Roll {
         self.entries().retain(|_, entry| entry.upgrade().map(|standing| present.push(standing)).is_some());
         let now = SystemTime::now();
         for standing in present.iter().filter(|standing| !standing.is_dismissed.load(Relaxed)) {
-            let is_due =
-                standing.accepted_by.swap(policy.edition, Relaxed) != policy.edition || now > standing.certificate.expires;
+            let is_due = standing.accepted_by.swap(policy.edition, Relaxed) != policy.edition
+                || now > standing.certificate.expires;
             if is_due && !policy.accepts(&standing.chain) {
                 standing.is_dismissed.store(true, Relaxed);
                 let Certificate { identity, serial, .. } = &standing.certificate;
-                tracing::warn!("the sessions of {identity} end: its certificate {serial} is no longer trusted");
+                tracing::warn!(
+                    "the sessions of {identity} end: its certificate {serial} is no longer trusted"
+                );
             }
         }
     }

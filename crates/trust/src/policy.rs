@@ -74,7 +74,9 @@ impl Policy {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let (key, roots, lists) = (sources.own_key(&provider)?, sources.roots()?, sources.revoked.all()?);
         let own = Certificate::parse(&key.cert[0]).ok_or_else(|| {
-            sources.holder.unusable("its certificate needs one name like NAME.ROLE.CLUSTER.clockwork.internal")
+            sources
+                .holder
+                .unusable("its certificate needs one name like NAME.ROLE.CLUSTER.clockwork.internal")
         })?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .with_crls(lists.clone())
@@ -123,6 +125,8 @@ fn check_own(sources: &Sources, verdict: Result<(), rustls::Error>) -> Result<()
             Flaw::ExpiredContext { .. } | Flaw::NotValidYetContext { .. } | Flaw::Revoked,
         )) => Ok(()),
         Err(error @ rustls::Error::InvalidCertRevocationList(_)) => Err(sources.revoked.unusable(error)),
-        Err(error) => Err(sources.holder.unusable(format!("authorities.pem does not vouch for it ({error})"))),
+        Err(error) => {
+            Err(sources.holder.unusable(format!("authorities.pem does not vouch for it ({error})")))
+        }
     }
 }

@@ -66,6 +66,8 @@ outcomes! {
     ID_CONFLICT = 67, "id_conflict";
     /// The amount, kind or payload makes no sense, or the ID is over 60 s in the future.
     INVALID = 68, "invalid";
+    /// The role in the sender's certificate does not allow this kind of request.
+    FORBIDDEN = 69, "forbidden";
 }
 
 impl Outcome {

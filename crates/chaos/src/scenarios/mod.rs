@@ -25,6 +25,7 @@ mod operators;
 mod pauses;
 mod random;
 mod rejoining;
+mod security;
 
 /// A story of faults, with the cluster that it is told on.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +67,7 @@ impl Scenario {
             rejoining::STORIES,
             disks::STORIES,
             operators::STORIES,
+            security::STORIES,
             elsewhere::STORIES,
             &[Self::RANDOM],
         ];

@@ -3,9 +3,11 @@
 
 mod disks;
 mod faults;
+mod intruders;
 mod strangers;
 mod traffic;
 mod waits;
+mod wiretap;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -102,6 +104,7 @@ impl Trial {
         self.local.kill_all();
         self.check_histories()?;
         self.expect_no_alarm()?;
+        self.expect_no_secret_in_logs()?;
         self.expect_disks_agree()
     }
 

@@ -4,8 +4,10 @@ use std::io::Write;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use config::Address;
+use net::Connection;
+use node::{PEER_TERMS, PeerCall, PeerReply};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -27,11 +29,27 @@ impl Trial {
         self.send_streams(&cluster.arbiter.address)
     }
 
-    /// Sends such datagrams from the address of a dead node, so that they get as far as the decoder.
+    /// Sends such datagrams from the address of a dead node, bare and then sealed under a key that its
+    /// certificate obtains, so that they get as far as the decoder.
     pub fn send_garbage_as(&mut self, dead: &str, to: &str) -> Result<()> {
-        self.note_fault(format_args!("send garbage to {to} from the address of {dead}"));
-        let frames = |name| self.local.cluster().node(self.node(name)).frames.resolve();
-        self.send_datagrams(&UdpSocket::bind(frames(dead)?)?, frames(to)?)
+        self.note_fault(format_args!("send garbage to {to} in the name of {dead}"));
+        let (cluster, node) = (self.cluster().clone(), self.node(to));
+        let socket = UdpSocket::bind(cluster.node(self.node(dead)).frames.resolve()?)?;
+        let frames = cluster.node(node).frames.resolve()?;
+        self.send_datagrams(&socket, frames)?;
+
+        let credentials = cluster.credentials_of(&cluster.identity_of(self.node(dead)))?;
+        let transfer = cluster.node(node).transfer.resolve()?;
+        let mut connection =
+            Connection::dial(transfer, &cluster.identity_of(node), PEER_TERMS, &credentials)?;
+        connection.call::<PeerReply>(&PeerCall::FrameKeys)?;
+        let mut sealer = connection.session().take_frame_keys().expect("the session is new").sealer;
+        for bytes in self.garbage() {
+            let mut envelope = Vec::new();
+            ensure!(sealer.seal(&bytes, &mut envelope), "a new key seals nothing");
+            socket.send_to(&envelope, frames)?;
+        }
+        self.wait("the garbage reaches the decoder", |trial| Ok(trial.report(to)?.datagrams.malformed > 0))
     }
 
     fn send_datagrams(&self, socket: &UdpSocket, to: SocketAddr) -> Result<()> {

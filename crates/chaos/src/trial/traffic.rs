@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use check::{HistoryFile, Record, Terms};
-use client::{Client, Decision, Endpoints, Pending, Reply};
+use client::{Client, Credentials, Decision, Endpoints, Pending, Reply};
 use load::{Generated, Load, Plan, Source};
 use wire::{AccountId, Kind, Request, RequestId};
 
@@ -67,6 +67,14 @@ impl Trial {
         let retried = self.retry_earlier_requests()?;
         self.note(format_args!("{name} alone gave the same balances, profiles and {retried} first answers"));
         self.start_load()
+    }
+
+    /// A gateway of its own for the holder of `credentials`.
+    pub fn connect(&self, credentials: Credentials) -> Result<Client> {
+        let cluster = self.local.cluster();
+        let endpoints =
+            Endpoints::resolve(credentials, cluster.grid, cluster.nodes.iter().map(|node| &node.gateways))?;
+        Ok(Client::connect(endpoints, client::Options::default())?.with_timeout(ATTEMPT))
     }
 
     /// What has become of the present load's requests.
@@ -173,7 +181,7 @@ impl Trial {
         Ok(sample.len())
     }
 
-    fn witnesses(&self) -> Vec<AccountId> {
+    pub(super) fn witnesses(&self) -> Vec<AccountId> {
         const FIRST: u64 = 0x7717_0000_0000_0000;
         let grid = self.setup.grid;
         let in_shard =
@@ -229,10 +237,7 @@ impl Trial {
         if let Some(client) = &self.traffic.client {
             return Ok(client.clone());
         }
-        let cluster = self.local.cluster();
-        let endpoints =
-            Endpoints::resolve(cluster.id, cluster.grid, cluster.nodes.iter().map(|node| &node.gateways))?;
-        let client = Client::connect(endpoints, client::Options::default())?.with_timeout(ATTEMPT);
+        let client = self.connect(self.local.cluster().credentials_for(client::Role::Issuer)?.watch()?)?;
         Ok(self.traffic.client.insert(client).clone())
     }
 }

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use node::admin::NodeReport;
 use protocol::{Stage, State, Status};
 use wire::{Epoch, NodeId, NodeSet};
 
@@ -127,17 +128,22 @@ impl Trial {
     }
 
     pub fn status(&mut self, name: &str) -> Result<Status> {
-        let (node, mut status) = (self.node(name), None);
+        Ok(self.report(name)?.status)
+    }
+
+    pub fn report(&mut self, name: &str) -> Result<NodeReport> {
+        let (node, mut report) = (self.node(name), None);
         self.wait(&format!("{name} tells its status"), |trial| {
-            status = trial.ask(node);
-            Ok(status.is_some())
+            report = trial.ask_for_report(node);
+            Ok(report.is_some())
         })?;
-        Ok(status.expect("waited for above"))
+        Ok(report.expect("waited for above"))
     }
 
     /// The members in the arbiter's record, if it can be read.
     pub fn members(&self) -> Option<NodeSet> {
-        Some(arbiter::connect(self.local.cluster()).report().ok()?.record?.member_set())
+        let operator = self.local.cluster().credentials_for(trust::Role::Operator).ok()?;
+        Some(arbiter::connect(self.local.cluster(), operator).report().ok()?.record?.member_set())
     }
 
     pub fn is_left_out(&self, name: &str) -> bool {
@@ -172,8 +178,11 @@ impl Trial {
     }
 
     fn ask(&self, node: NodeId) -> Option<Status> {
-        let report = self.is_awake(node).then(|| node::admin::status(self.local.cluster(), node).ok())??;
-        Some(report.status)
+        Some(self.ask_for_report(node)?.status)
+    }
+
+    fn ask_for_report(&self, node: NodeId) -> Option<NodeReport> {
+        self.is_awake(node).then(|| node::admin::status(self.local.cluster(), node).ok())?
     }
 
     fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {

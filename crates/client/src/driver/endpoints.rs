@@ -1,27 +1,29 @@
-//! Where a cluster's nodes listen for gateways.
+//! Where a cluster's nodes listen for gateways, and what to show them.
 
 use std::fmt::Display;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 
+use trust::{Credentials, Identity, Session, SessionError};
 use wire::{ClusterId, Grid, NodeId};
 
 use crate::Error;
 
 /// All that a gateway needs to know about a cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Endpoints {
-    pub(super) cluster: ClusterId,
+    credentials: Credentials,
     pub(super) grid: Grid,
     addresses: Vec<SocketAddr>,
 }
 
 impl Endpoints {
     /// Looks up each node's `host:port` for gateways, given in the order `r0s0`, `r0s1`, ..., `r1s0`, ...
+    /// The certificate says which cluster they belong to.
     ///
     /// Names are looked up here and never again, so that a slow resolver cannot hold up payments.
     pub fn resolve(
-        cluster: ClusterId,
+        credentials: Credentials,
         grid: Grid,
         addresses: impl IntoIterator<Item = impl Display>,
     ) -> Result<Self, Error> {
@@ -32,7 +34,16 @@ impl Endpoints {
         let addresses = grid.nodes().iter().zip(given).map(|(node, address)| {
             look_up(&address).map_err(|cause| Error::Unresolved { node: grid.name(node), address, cause })
         });
-        Ok(Self { cluster, grid, addresses: addresses.collect::<Result<_, _>>()? })
+        Ok(Self { credentials, grid, addresses: addresses.collect::<Result<_, _>>()? })
+    }
+
+    pub(super) fn cluster(&self) -> ClusterId {
+        self.credentials.identity().cluster()
+    }
+
+    /// A session that only `node` itself can take.
+    pub(super) fn session(&self, node: NodeId) -> Result<Session, SessionError> {
+        Session::connect(&self.credentials, &Identity::node(self.cluster(), self.grid, node))
     }
 
     pub(super) fn address(&self, node: NodeId) -> SocketAddr {

@@ -15,6 +15,7 @@ use std::{io, mem};
 
 use mio::{Events, Poll, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use trust::SessionError;
 use wire::gateway::MAX_MESSAGE_BYTES;
 use wire::{Grid, Moment, NodeId, Request, RequestId, UnixTime};
 
@@ -84,7 +85,7 @@ impl<T> Driver<T> {
 
     /// Adds a gateway, which starts to connect in the next `poll`.
     pub fn add_gateway(&mut self, options: Options) -> GatewayIndex {
-        let Endpoints { cluster, grid, .. } = self.endpoints;
+        let (cluster, grid) = (self.endpoints.cluster(), self.endpoints.grid);
         let index = GatewayIndex(self.seats.len());
         self.seats.push(Seat {
             gateway: Gateway::new(cluster, grid, options, rand::random()),
@@ -138,7 +139,7 @@ impl<T> Driver<T> {
 
     /// Polls until every gateway has a node that serves. Call it before the first request.
     ///
-    /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up for another cluster.
+    /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up wrongly.
     pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
         let until = self.now() + limit;
         let nodes = self.endpoints.grid.nodes();
@@ -202,7 +203,7 @@ impl<T> Driver<T> {
             let Some((connection, stream)) = &mut streams[node.index()] else { continue };
             let received = |bytes: &[u8]| gateway.handle_bytes(now, *connection, bytes);
             if let Err(error) = stream.handle_event(event, &mut self.buffer, received) {
-                gateway.handle_closed(now, *connection, &error.to_string());
+                report_end(gateway, now, *connection, &error);
             }
             if !mem::replace(is_stirred, true) {
                 self.stirred.push(index);
@@ -249,9 +250,13 @@ impl<T> Seat<T> {
         while let Some(action) = self.gateway.poll_action() {
             match action {
                 Action::Connect(connection @ ConnectionId { node, .. }) => {
-                    match Stream::connect(endpoints.address(node), registry, token_of(index, node)) {
+                    let (address, token) = (endpoints.address(node), token_of(index, node));
+                    match endpoints
+                        .session(node)
+                        .and_then(|it| Ok(Stream::connect(address, it, registry, token)?))
+                    {
                         Ok(stream) => self.streams[node.index()] = Some((connection, stream)),
-                        Err(error) => self.gateway.handle_closed(now, connection, &error.to_string()),
+                        Err(error) => report_end(&mut self.gateway, now, connection, &error),
                     }
                 }
                 Action::Close(ConnectionId { node, .. }) => {
@@ -267,6 +272,16 @@ impl<T> Seat<T> {
             stream.write(bytes)
         });
         self.gateway.next_deadline()
+    }
+}
+
+fn report_end<T>(gateway: &mut Gateway<T>, now: Moment, connection: ConnectionId, error: &SessionError) {
+    match error {
+        // The node may have a new certificate by now, which the next handshake will show.
+        SessionError::Io(_) | SessionError::Dismissed => {
+            gateway.handle_closed(now, connection, &error.to_string())
+        }
+        _ => gateway.handle_untrusted(now, connection, &error.to_string()),
     }
 }
 

@@ -138,9 +138,12 @@ impl<T> Gateway<T> {
 
     /// Learns that a connection could not be made, or has ended.
     pub fn handle_closed(&mut self, now: Moment, connection: ConnectionId, why: &str) {
-        if self.links[connection.node.index()].connection() == Some(connection) {
-            self.close(now, connection.node, Some(Trouble::Broken(why.to_owned())));
-        }
+        self.handle_end(now, connection, Trouble::Broken(why.to_owned()));
+    }
+
+    /// Learns that a connection has ended because one end does not accept the other's certificate.
+    pub fn handle_untrusted(&mut self, now: Moment, connection: ConnectionId, why: &str) {
+        self.handle_end(now, connection, Trouble::Untrusted(why.to_owned()));
     }
 
     /// Does what is due. Hand over whatever has arrived first, or a node may be blamed for it.
@@ -196,6 +199,12 @@ impl<T> Gateway<T> {
     /// What was wrong with `node` when it was last tried.
     pub fn trouble(&self, node: NodeId) -> Option<Trouble> {
         self.links[node.index()].trouble()
+    }
+
+    fn handle_end(&mut self, now: Moment, connection: ConnectionId, trouble: Trouble) {
+        if self.links[connection.node.index()].connection() == Some(connection) {
+            self.close(now, connection.node, Some(trouble));
+        }
     }
 
     fn watch_links(&mut self, now: Moment) {

@@ -84,7 +84,8 @@ impl<'a> Demo<'a> {
         let mut local = LocalCluster::create(&env::current_exe()?, folder, &Layout::small(GRID))?;
         local.start_all()?;
         local.wait_until_serving(GRID.nodes(), PATIENCE)?;
-        let client = connect(local.cluster())?.with_timeout(PATIENCE);
+        let issuer = local.cluster().credentials_for(client::Role::Issuer)?;
+        let client = connect(local.cluster(), issuer)?.with_timeout(PATIENCE);
         say!("   r0s0 and r1s0 are serving after {} ms.", began.elapsed().as_millis());
         Ok(Self { client, local, history: folder.join("history"), stop })
     }

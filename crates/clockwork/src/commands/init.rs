@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, NodeConfig, Override};
+use trust::{Authority, Role};
 use wire::{Epoch, Record};
 
 use crate::cluster_file::ClusterFile;
@@ -37,6 +38,9 @@ pub struct Args {
     /// Only write the file, so that it can be edited before the record fixes its settings
     #[arg(long)]
     no_record: bool,
+    /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
+    #[arg(long, conflicts_with = "record")]
+    own_authority: bool,
     /// Only create the record, for an existing file, on its running arbiter
     #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_record"])]
     record: bool,
@@ -60,6 +64,10 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
     let draft = args.draft(arbiter_host)?.with(&args.overrides);
     let cluster = draft.check(path)?;
     let has_record = !args.no_record && is_on_this_machine(&cluster.arbiter.address);
+    let certificates = &cluster.certificates.folder;
+    if !args.own_authority {
+        Authority::create(certificates, cluster.id, cluster.grid)?;
+    }
     draft.write(path)?;
     if has_record {
         arbiter::initialize(&cluster).with_context(|| format!("wrote {}, but no record", path.display()))?;
@@ -76,7 +84,13 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
     steps.extend(
         cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
     );
-    say!("Copy the file to every host, and run:\n\n{}", table(["HOST", "COMMAND"], steps));
+    if args.own_authority {
+        say!("Put the certificates in {}.", certificates.0.display());
+    } else {
+        say!("Made the certificates. Keep {} away from the hosts.", certificates.authority().display());
+    }
+    say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
+    say!("Then run:\n\n{}", table(["HOST", "COMMAND"], steps));
     Ok(())
 }
 
@@ -110,7 +124,7 @@ fn is_on_this_machine(address: &Address) -> bool {
 
 /// A new cluster's record, given to one that has run before, would let empty nodes start a second ledger.
 fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
-    let mut arbiter = arbiter::connect(cluster);
+    let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     if let Some(record) = arbiter.report()?.record {
         say!("The arbiter already has a record, of epoch {}. Nothing was changed.", record.epoch);
         return Ok(());

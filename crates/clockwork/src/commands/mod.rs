@@ -2,6 +2,7 @@
 
 pub mod arbiter;
 pub mod bench;
+pub mod certificate;
 pub mod demo;
 pub mod dev;
 pub mod fault;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use anyhow::{Context, ensure};
-use client::{Client, Endpoints, Options, Pending, Reply};
+use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Cluster;
 use serde_json::json;
 use wire::{AccountId, Outcome, Request, RequestId};
@@ -102,6 +102,16 @@ pub struct Retry {
     id: Option<RequestId>,
 }
 
+impl Command {
+    /// The least that its request needs.
+    fn role(&self) -> Role {
+        match self {
+            Self::Authorize(_) | Self::Reverse { .. } | Self::Balance(_) => Role::Gateway,
+            Self::Open { .. } | Self::Credit(_) | Self::Profile { .. } => Role::Issuer,
+        }
+    }
+}
+
 /// Dashes are allowed, so that a UUIDv7 can be pasted.
 fn parse_id(text: &str) -> Result<RequestId, &'static str> {
     let digits = Some(text.replace('-', "")).filter(|digits| digits.len() == 32);
@@ -116,7 +126,8 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     | Command::Reverse { target, .. }
     | Command::Balance(target)
     | Command::Profile { target, .. }) = command;
-    let receipt = match connect(&target.cluster.load()?) {
+    let cluster = &target.cluster.load()?;
+    let receipt = match connect(cluster, cluster.credentials_for(command.role())?) {
         Ok(client) => {
             let client = client.with_timeout(Duration::from_millis(target.deadline_ms.into()));
             let (id, pending) = send(command, &client, AccountId(target.account))?;
@@ -133,9 +144,9 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
 }
 
 /// A gateway of `cluster`.
-pub fn connect(cluster: &Cluster) -> Result<Client, client::Error> {
+pub fn connect(cluster: &Cluster, credentials: Credentials) -> Result<Client, client::Error> {
     let addresses = cluster.nodes.iter().map(|node| &node.gateways);
-    Client::connect(Endpoints::resolve(cluster.id, cluster.grid, addresses)?, Options::default())
+    Client::connect(Endpoints::resolve(credentials, cluster.grid, addresses)?, Options::default())
 }
 
 /// Sends the request, and gives its ID unless it is a read.

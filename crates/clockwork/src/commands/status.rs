@@ -8,6 +8,7 @@ use config::Cluster;
 use node::admin::{self, AdminError, NodeReport};
 use protocol::{Progress, State, Status};
 use serde_json::{Value, json};
+use trust::{Credentials, Role};
 use wire::{Epoch, NodeId};
 
 use crate::cluster_file::{ClusterFile, names};
@@ -25,7 +26,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    let overview = Overview::gather(&cluster);
+    let overview = Overview::gather(&cluster, cluster.credentials_for(Role::Operator)?);
     if args.json {
         say!("{}", overview.to_json());
     } else {
@@ -45,9 +46,9 @@ struct Overview<'a> {
 }
 
 impl<'a> Overview<'a> {
-    fn gather(cluster: &'a Cluster) -> Self {
+    fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
-            let arbiter = scope.spawn(|| arbiter::connect(cluster).report());
+            let arbiter = scope.spawn(|| arbiter::connect(cluster, operator).report());
             let nodes = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
             Self { cluster, arbiter: arbiter.join().expect("asking the arbiter does not panic"), nodes }
         })

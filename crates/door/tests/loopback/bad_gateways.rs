@@ -1,13 +1,15 @@
 //! A gateway that misbehaves hurts only itself.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use clockwork_door::Limits;
+use net::LobbyLimits;
 use wire::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
 use wire::{ClusterId, Kind, Outcome};
 
-use crate::harness::{CLUSTER, Node, Raw, eventually, request};
+use crate::harness::{CLUSTER, LONG, Node, Raw, eventually, request};
 
 fn assert_is_served(gateway: &mut Raw) {
     gateway.send(1, request(Kind::AUTHORIZE, 77)).unwrap();
@@ -50,6 +52,32 @@ fn garbage_ends_its_own_connection_and_reaches_no_core() {
 }
 
 #[test]
+fn a_role_gets_only_its_own_requests_to_the_core() {
+    let node = Node::start(0);
+    assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
+    let mut gateway = Raw::greet_as("gateway", &node);
+    let allowed = [Kind::AUTHORIZE, Kind::READ, Kind::REVERSE];
+    for kind in (0..=u8::MAX).map(Kind) {
+        gateway.send(1, request(kind, 0)).unwrap();
+        let outcome = if allowed.contains(&kind) { Outcome::OK } else { Outcome::FORBIDDEN };
+        assert_eq!(gateway.answers(1), [(outcome, 0)]);
+    }
+    assert!(wire::Requests::new(&node.core().seen).map(|request| request.kind).eq(allowed));
+    assert_eq!(node.stats().in_flight, 0);
+}
+
+#[test]
+fn a_caller_that_never_shakes_hands_is_closed_and_never_had_a_seat() {
+    let lobby = LobbyLimits { places: 8, patience: Duration::from_millis(50) };
+    let node = Node::start_with(0, 100, Limits { lobby, ..Limits::default() });
+    let mut idle = TcpStream::connect(node.address).unwrap();
+    idle.set_read_timeout(Some(LONG)).unwrap();
+    assert_eq!(idle.read(&mut [0]).unwrap(), 0);
+    eventually(|| node.stats().strangers == 1);
+    assert_eq!((node.stats().connections, node.stats().turned_away), (0, 0));
+}
+
+#[test]
 fn a_connection_that_never_says_hello_is_closed() {
     let node = Node::start_with(0, 100, Limits { hello: Duration::from_millis(50), ..Limits::default() });
     assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_SLOW);
@@ -85,8 +113,9 @@ fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
 fn a_gateway_that_reads_late_loses_nothing() {
     let node = Node::start(0);
     let mut late = Raw::greet(&node);
-    let mut writer = Raw(late.0.try_clone().unwrap());
-    let writing = std::thread::spawn(move || writer.send(10_000, request(Kind::READ_PROFILE, 4096)));
+    let (mut socket, requests) =
+        (late.0.sock.try_clone().unwrap(), late.encrypt(10_000, request(Kind::READ_PROFILE, 4096)));
+    let writing = std::thread::spawn(move || socket.write_all(&requests));
     eventually(|| node.stats().requests > 0 && node.stats().in_flight == 0);
     assert_eq!(late.answers(10_000), [(Outcome::OK, 4096); 10_000]);
     writing.join().unwrap().unwrap();

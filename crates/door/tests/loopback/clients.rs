@@ -6,9 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use client::{Client, Decision, Driver, Endpoints, Options, Pending, Reply};
-use wire::{AccountId, ClusterId, Kind, NodeId, Outcome, Request, Requests};
+use trust::fixture::Fixture;
+use wire::{AccountId, Kind, NodeId, Outcome, Request, Requests};
 
-use crate::harness::{CLUSTER, GRID, LONG, Node, endpoints, eventually, request};
+use crate::harness::{GRID, LONG, Node, endpoints, eventually, holder, request};
 
 const ACCOUNT: AccountId = AccountId(1);
 
@@ -116,18 +117,19 @@ fn a_dropped_client_finishes_its_requests_and_then_hangs_up() {
 }
 
 #[test]
-fn a_wrong_cluster_or_address_is_an_error_that_says_so() {
+fn a_wrong_certificate_or_address_is_an_error_that_says_so() {
     let nodes = [Node::start(0), Node::start(1)];
     let (first, second) = (nodes[0].address.to_string(), nodes[1].address.to_string());
-    let error = |cluster, addresses: &[&str]| {
-        let endpoints = Endpoints::resolve(cluster, GRID, addresses);
+    let error = |credentials, addresses: &[&str]| {
+        let endpoints = Endpoints::resolve(credentials, GRID, addresses);
         endpoints.and_then(|it| Client::connect(it, Options::default())).unwrap_err().to_string()
     };
     for (error, expected) in [
-        (error(ClusterId(8), &[&first, &second]), "is part of cluster 0000000000000007"),
-        (error(CLUSTER, &[&second, &first]), "node number 1 answers there"),
-        (error(CLUSTER, &[&first, "no-port"]), "cannot resolve \"no-port\", the address of r1s0"),
-        (error(CLUSTER, &[&first]), "the grid has 2 nodes"),
+        (error(Fixture::default().credentials("gateway"), &[&first, &second]), "unknown authority"),
+        (error(holder("operator"), &[&first, &second]), "may not send requests"),
+        (error(holder("gateway"), &[&second, &first]), "only valid for"),
+        (error(holder("gateway"), &[&first, "no-port"]), "cannot resolve \"no-port\", the address of r1s0"),
+        (error(holder("gateway"), &[&first]), "the grid has 2 nodes"),
     ] {
         assert!(error.contains(expected), "{error}");
     }

@@ -3,21 +3,30 @@
 use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use client::Endpoints;
 use clockwork_door::{DoorConfig, DoorStats, Doors, Limits, open_with_limits};
+use rustls::ClientConnection;
+use trust::Credentials;
+pub use trust::fixture::{CLUSTER, GRID};
+use trust::fixture::{Fixture, Secured, secure_client};
 use wire::gateway::{Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
-use wire::{
-    AccountId, Answer, ClusterId, Grid, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket,
-};
+use wire::{AccountId, Answer, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket};
 
-pub const CLUSTER: ClusterId = ClusterId(7);
-pub const GRID: Grid = Grid { replicas: 2, shards: 1 };
 /// Reached only if something hangs.
 pub const LONG: Duration = Duration::from_secs(60);
+
+/// The credentials of a holder of the one cluster that all these tests share.
+pub fn holder(name: &str) -> Credentials {
+    static HOLDERS: LazyLock<[Credentials; 5]> = LazyLock::new(|| {
+        let fixture = Fixture::default();
+        ["r0s0", "r1s0", "gateway", "issuer", "operator"].map(|name| fixture.credentials(name))
+    });
+    HOLDERS.iter().find(|holder| holder.identity().name() == name).unwrap().clone()
+}
 
 /// Approves everything, with the amount as the balance. A profile that is read is as long as the amount.
 pub struct Core {
@@ -52,6 +61,7 @@ impl Core {
 /// Dropping it closes its port and its connections, as a crash would.
 pub struct Node {
     pub address: SocketAddr,
+    credentials: Credentials,
     core: Arc<Mutex<Core>>,
 }
 
@@ -65,7 +75,9 @@ impl Node {
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
         let config = DoorConfig { cluster: CLUSTER, grid: GRID, me: NodeId(me), threads: 2, room, slot };
-        let mut doors = open_with_limits(listener, config, limits, Arc::new(|| {})).unwrap();
+        let credentials = holder(&GRID.name(NodeId(me)));
+        let mut doors =
+            open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
         doors.flush(true);
         let (held, seen) = Default::default();
         let core = Core { doors, held, seen, is_serving: true, is_answering: true, is_frozen: false };
@@ -78,7 +90,7 @@ impl Node {
                 thread::sleep(slot);
             }
         });
-        Self { address, core }
+        Self { address, credentials, core }
     }
 
     pub fn core(&self) -> MutexGuard<'_, Core> {
@@ -91,7 +103,7 @@ impl Node {
 }
 
 pub fn endpoints(nodes: &[Node; 2]) -> Endpoints {
-    Endpoints::resolve(CLUSTER, GRID, nodes.iter().map(|node| node.address)).unwrap()
+    Endpoints::resolve(holder("issuer"), GRID, nodes.iter().map(|node| node.address)).unwrap()
 }
 
 #[track_caller]
@@ -108,18 +120,26 @@ pub fn request(kind: Kind, amount: u64) -> Request<'static> {
 }
 
 /// A connection with no client behind it.
-pub struct Raw(pub TcpStream);
+pub struct Raw(pub Secured<ClientConnection>);
 
 impl Raw {
     pub fn connect(node: &Node) -> Self {
+        Self::connect_as("issuer", node)
+    }
+
+    pub fn connect_as(name: &str, node: &Node) -> Self {
         let socket = TcpStream::connect(node.address).unwrap();
         socket.set_read_timeout(Some(LONG)).unwrap();
-        Self(socket)
+        Self(secure_client(socket, &holder(name), node.credentials.identity()))
     }
 
     /// Connects to a node that is serving.
     pub fn greet(node: &Node) -> Self {
-        let mut raw = Self::connect(node);
+        Self::greet_as("issuer", node)
+    }
+
+    pub fn greet_as(name: &str, node: &Node) -> Self {
+        let mut raw = Self::connect_as(name, node);
         raw.say(&ToNode::Hello { version: VERSION, cluster: CLUSTER });
         assert!(matches!(ToGateway::decode(&raw.read_message()), Ok(ToGateway::Welcome(_))));
         raw.expect(&ToGateway::Serving(true));
@@ -134,9 +154,18 @@ impl Raw {
 
     /// Sends `count` copies of `request`, tagged from 0.
     pub fn send(&mut self, count: u32, request: Request<'_>) -> std::io::Result<()> {
-        let mut outbox = Outbox::default();
+        let encrypted = self.encrypt(count, request);
+        self.0.sock.write_all(&encrypted)
+    }
+
+    /// What [`Self::send`] would write.
+    pub fn encrypt(&mut self, count: u32, request: Request<'_>) -> Vec<u8> {
+        let (mut outbox, mut encrypted, tls) = (Outbox::default(), Vec::new(), &mut self.0.conn);
         (0..count).for_each(|tag| outbox.push(Tag(tag), &request));
-        self.0.write_all(outbox.unsent())
+        tls.set_buffer_limit(None);
+        tls.writer().write_all(outbox.unsent()).unwrap();
+        while tls.write_tls(&mut encrypted).unwrap() > 0 {}
+        encrypted
     }
 
     #[track_caller]

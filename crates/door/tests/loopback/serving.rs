@@ -40,10 +40,10 @@ fn a_frozen_node_says_nothing_until_it_runs_again() {
     node.core().is_frozen = true;
     thread::sleep(Duration::from_millis(50));
     gateway.say(&ToNode::Ping);
-    gateway.0.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    gateway.0.sock.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
     assert!(gateway.0.read(&mut [0]).is_err());
 
-    gateway.0.set_read_timeout(Some(LONG)).unwrap();
+    gateway.0.sock.set_read_timeout(Some(LONG)).unwrap();
     node.core().is_frozen = false;
     gateway.expect(&ToGateway::Pong);
 }

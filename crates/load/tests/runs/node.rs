@@ -2,13 +2,15 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::SystemTime;
 
 use config::{Address, Cluster, Draft};
 use ledger::{Ledger, Memory};
+use tempfile::TempDir;
+use trust::fixture::secure_server;
+use trust::{Authority, Credentials};
 use wire::gateway::{Inbox, Outbox, Tag, ToGateway, ToNode};
 use wire::{Answer, Entry, Epoch, Grid, Kind, Malformed, NodeId, Outcome, Position, Request, Results};
 use wire::{ShardId, UnixTime};
@@ -31,6 +33,7 @@ struct State {
 pub struct Node {
     pub cluster: Cluster,
     state: Arc<Mutex<State>>,
+    _folder: TempDir,
 }
 
 impl Node {
@@ -42,17 +45,20 @@ impl Node {
         // Only the address for gateways, which is the second, is ever used.
         let draft =
             Draft::new(Grid { replicas: 1, shards: 1 }, &address(9), |_| [2, 1, 3, 4, 5].map(address));
-        let cluster = draft.check(Path::new("cluster.toml")).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
+        Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
+        let credentials = cluster.credentials_of(&cluster.identity_of(NodeId(0))).unwrap();
         let ledger = Ledger::new(ShardId(0), &cluster.settings, &Memory::default()).unwrap();
         let state = Arc::new(Mutex::new(State { ledger, policy: Box::new(|_| Treatment::Answer) }));
         let shared = state.clone();
         thread::spawn(move || {
             for stream in listener.incoming() {
-                let state = shared.clone();
-                thread::spawn(move || serve(stream?, &state));
+                let (state, credentials) = (shared.clone(), credentials.clone());
+                thread::spawn(move || serve(stream?, &credentials, &state));
             }
         });
-        Self { cluster, state }
+        Self { cluster, state, _folder: folder }
     }
 
     pub fn treat(&self, policy: impl FnMut(&Request) -> Treatment + Send + 'static) {
@@ -60,8 +66,9 @@ impl Node {
     }
 }
 
-fn serve(mut stream: TcpStream, state: &Mutex<State>) -> std::io::Result<()> {
-    stream.set_nodelay(true)?;
+fn serve(socket: TcpStream, credentials: &Credentials, state: &Mutex<State>) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    let mut stream = secure_server(socket, credentials);
     let (mut inbox, mut outbox, mut buffer) = (Inbox::default(), Outbox::default(), vec![0; 4096]);
     while let count @ 1.. = stream.read(&mut buffer)? {
         let handle = |message: &[u8]| {

@@ -1,5 +1,5 @@
-//! What an operator can ask of a running node. Each function makes one call, which blocks for at most
-//! [`CALL_TIMEOUT`].
+//! What an operator can ask of a running node. Each function makes one call with the operator's certificate,
+//! which blocks for at most [`CALL_TIMEOUT`].
 
 pub(crate) mod service;
 
@@ -8,10 +8,11 @@ use std::time::Duration;
 use config::{Address, Cluster};
 use door::DoorStats;
 use layers::Faults;
-use net::{Caller, Link, NetError, Service, Terms};
+use net::{Link, NetError, Service, Terms};
 use protocol::Status;
 use serde::{Deserialize, Serialize};
 use storage::DiskFault;
+use trust::{Role, TrustError};
 use wire::{Epoch, NodeId, Record, ShardId};
 
 pub use crate::datagrams::DatagramStats;
@@ -20,7 +21,7 @@ pub use crate::histogram::Histogram;
 /// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, timeout: CALL_TIMEOUT };
 
 /// A running node's account of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +60,9 @@ pub struct Timings {
 /// Why a node did not do what it was asked.
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
+    /// The operator's certificate cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] TrustError),
     /// The call failed.
     #[error("cannot reach {name} at {address}: {cause}; see that `clockwork node` runs there")]
     Unreachable {
@@ -139,18 +143,10 @@ fn call<T>(
     open: impl FnOnce(Reply) -> Option<T>,
 ) -> Result<T, AdminError> {
     let (name, address) = (cluster.node(node).name.clone(), cluster.node(node).admin.clone());
-    match Link::new(&address, terms(cluster), Caller::Other).call(request) {
+    let credentials = cluster.credentials_for(Role::Operator)?;
+    match Link::new(&address, cluster.identity_of(node), TERMS, credentials).call(request) {
         Ok(Reply::Refused(reason)) => Err(AdminError::Refused { name, reason }),
         Ok(reply) => open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger }),
         Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
-    }
-}
-
-fn terms(cluster: &Cluster) -> Terms {
-    Terms {
-        cluster: cluster.id,
-        service: Service::Admin,
-        message_bytes: MAX_MESSAGE_BYTES,
-        timeout: CALL_TIMEOUT,
     }
 }

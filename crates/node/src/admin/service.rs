@@ -3,10 +3,12 @@
 use std::net::TcpListener;
 
 use config::Cluster;
+use net::Server;
 use storage::DiskFaults;
+use trust::{Credentials, Identity};
 use wire::Grid;
 
-use super::{CALL_TIMEOUT, Reply, Request, terms};
+use super::{CALL_TIMEOUT, Reply, Request, TERMS};
 use crate::NodeError;
 use crate::inbox::{Inbox, Input, Responder};
 use crate::threads::{self, Priority};
@@ -23,19 +25,20 @@ struct Desk {
 pub(crate) fn serve(
     listener: TcpListener,
     cluster: &Cluster,
+    credentials: Credentials,
     disk_faults: DiskFaults,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let terms = terms(cluster);
+    let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
     let desk = Desk { grid: cluster.grid, allow_faults: cluster.allow_faults, disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
-        net::serve(listener, terms, SEATS, move |_, request| desk.answer(request))
+        server.run(move |session, request| desk.answer(session.peer().identity(), request))
     })
 }
 
 impl Desk {
     /// `None` if the core thread does not answer.
-    fn answer(&self, request: Request) -> Option<Reply> {
+    fn answer(&self, operator: &Identity, request: Request) -> Option<Reply> {
         if let Err(reason) = self.check(&request) {
             return Some(Reply::Refused(reason));
         }
@@ -43,15 +46,16 @@ impl Desk {
             Request::Status => self.ask(Input::Report).map(|report| Reply::Status(Box::new(report))),
             Request::Record => self.ask(Input::Record).map(Reply::Record),
             Request::SetFaults(faults) => {
-                tracing::warn!("an operator sets the clock and network layers to {faults:?}");
+                tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
                 self.ask(|done| Input::SetFaults(faults, done)).map(|()| Reply::Done)
             }
             Request::SetDiskFault(fault) => {
-                tracing::warn!("an operator sets the disk's fault to {fault:?}");
+                tracing::warn!("{operator} sets the disk's fault to {fault:?}");
                 self.disk_faults.set(fault);
                 Some(Reply::Done)
             }
             Request::AcceptLoss(epoch, shard) => {
+                tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
                 self.ask(|done| Input::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)
             }
         }

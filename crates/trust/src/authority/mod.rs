@@ -108,7 +108,10 @@ impl Authority {
     /// Who has been given certificates in this name.
     pub fn holder(&self, name: &str) -> Result<Identity, TrustError> {
         let mut holders = self.issued.iter().map(|(certificate, _)| &certificate.identity);
-        holders.find(|holder| holder.name() == name).cloned().ok_or_else(|| TrustError::NoSuchName(name.into()))
+        holders
+            .find(|holder| holder.name() == name)
+            .cloned()
+            .ok_or_else(|| TrustError::NoSuchName(name.into()))
     }
 
     /// Every certificate of the keys that have not been retired, oldest first.
@@ -189,7 +192,8 @@ impl Authority {
         let path = self.own_file(ISSUED);
         let file = PemFile::read(&path)?;
         for der in file.all::<CertificateDer>()? {
-            let certificate = Certificate::parse(&der).ok_or_else(|| file.unusable("a certificate is damaged"))?;
+            let certificate =
+                Certificate::parse(&der).ok_or_else(|| file.unusable("a certificate is damaged"))?;
             if certificate.identity.cluster() != self.cluster {
                 return Err(TrustError::OtherCluster(path, certificate.identity.cluster()));
             }
@@ -203,7 +207,8 @@ impl Authority {
         for der in file.all::<CertificateRevocationListDer>()? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
             if self.signers.iter().any(|signer| signer.name == list.issuer().as_raw()) {
-                self.revoked.extend(list.iter_revoked_certificates().map(|it| Serial(it.raw_serial().into())));
+                self.revoked
+                    .extend(list.iter_revoked_certificates().map(|it| Serial(it.raw_serial().into())));
             } else {
                 self.other_lists += &section(REVOCATION_LIST, &der);
             }
@@ -212,7 +217,11 @@ impl Authority {
     }
 
     fn write_signers(&self) -> Result<(), TrustError> {
-        replace(&self.own_file(SIGNERS), &self.signers.iter().map(Signer::encode).collect::<String>(), Readers::Owner)
+        replace(
+            &self.own_file(SIGNERS),
+            &self.signers.iter().map(Signer::encode).collect::<String>(),
+            Readers::Owner,
+        )
     }
 
     fn write_issued(&self) -> Result<(), TrustError> {

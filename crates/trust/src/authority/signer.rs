@@ -39,13 +39,16 @@ impl Signer {
         Ok(Self::new(params.self_signed(&key)?.into(), key)?)
     }
 
-    pub(super) fn decode(certificate: CertificateDer<'static>, key: &PrivateKeyDer<'_>) -> Result<Self, rcgen::Error> {
+    pub(super) fn decode(
+        certificate: CertificateDer<'static>,
+        key: &PrivateKeyDer<'_>,
+    ) -> Result<Self, rcgen::Error> {
         Self::new(certificate, key.try_into()?)
     }
 
     fn new(certificate: CertificateDer<'static>, key: KeyPair) -> Result<Self, rcgen::Error> {
-        let (_, parsed) =
-            x509_parser::parse_x509_certificate(&certificate).map_err(|_| rcgen::Error::CouldNotParseCertificate)?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate)
+            .map_err(|_| rcgen::Error::CouldNotParseCertificate)?;
         let name = parsed.subject().as_raw().into();
         Ok(Self { issuer: Issuer::from_ca_cert_der(&certificate, key)?, name, certificate })
     }

@@ -40,7 +40,8 @@ pub struct FrameKeys {
 impl FrameKeys {
     pub(crate) fn export(tls: &Connection, side: Side, peer: &Peer) -> Self {
         let [of_client, of_server] = [b"client", b"server"].map(|sender| Key::export(tls, sender, peer));
-        let (own, theirs) = if side == Side::Client { (of_client, of_server) } else { (of_server, of_client) };
+        let (own, theirs) =
+            if side == Side::Client { (of_client, of_server) } else { (of_server, of_client) };
         Self {
             sealer: Sealer { key: own, counter: 0, sealed_bytes: 0 },
             opener: Opener { key: theirs, window: Box::default() },
@@ -58,7 +59,8 @@ struct Key {
 impl Key {
     fn export(tls: &Connection, sender: &[u8], peer: &Peer) -> Self {
         let mut material = Zeroizing::new([0; NUMBER_BYTES + KEY_BYTES]);
-        tls.export_keying_material(&mut *material, EXPORTER_LABEL, Some(sender)).expect("the handshake is over");
+        tls.export_keying_material(&mut *material, EXPORTER_LABEL, Some(sender))
+            .expect("the handshake is over");
         let (number, key) = material.split_first_chunk().expect("the number comes first");
         let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"));
         Self { number: u64::from_le_bytes(*number), cipher, peer: peer.clone() }
@@ -109,7 +111,11 @@ impl Sealer {
         out.extend_from_slice(&header.bytes());
         let start = out.len();
         out.extend_from_slice(datagram);
-        let tag = self.key.cipher.seal_in_place_separate_tag(header.nonce(), Aad::from(header.bytes()), &mut out[start..]);
+        let tag = self.key.cipher.seal_in_place_separate_tag(
+            header.nonce(),
+            Aad::from(header.bytes()),
+            &mut out[start..],
+        );
         out.extend_from_slice(tag.expect("GCM takes far more than a datagram").as_ref());
         true
     }

@@ -75,6 +75,8 @@ impl Reason {
     pub const TOO_MANY_CONNECTIONS: Self = Self(4);
     /// The gateway did not say hello, or did not read its answers, in time.
     pub const TOO_SLOW: Self = Self(5);
+    /// The certificate is not a gateway's or an issuer's.
+    pub const WRONG_ROLE: Self = Self(6);
 }
 
 /// What a node says.

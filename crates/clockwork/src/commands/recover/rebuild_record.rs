@@ -12,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use config::Cluster;
 use node::admin;
 use protocol::Stage;
+use trust::Role;
 use wire::{NodeId, NodeSet, Record};
 
 use crate::cluster_file::{ClusterFile, names, select};
@@ -30,7 +31,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
-    let mut arbiter = arbiter::connect(cluster);
+    let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     if let Some(record) = arbiter.report()?.record {
         bail!(
             "the arbiter has a record, of epoch {}; if the nodes have seen a later one, stop the arbiter, move \
