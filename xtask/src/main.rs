@@ -1,7 +1,7 @@
 //! The project's chores, run as `cargo xtask NAME`.
 
-mod fuzz;
 mod dependencies;
+mod fuzz;
 mod test;
 
 use std::path::Path;

@@ -1,10 +1,8 @@
 //! What arrives on the streams of the arbiter and of operators.
 
-use std::time::Duration;
-
 use arbitrary::Arbitrary;
 use layers::Faults;
-use net::{Caller, Service, Terms, greeting};
+use net::{Service, greeting};
 use node::admin::NodeReport;
 use wire::{ArbiterRequest, Record};
 
@@ -24,12 +22,11 @@ pub enum Call<'a> {
 pub fn receive(call: Call<'_>) {
     match call {
         Call::Greeting(edits) => {
-            let terms =
-                Terms { cluster: ID, service: Service::Admin, message_bytes: 0, timeout: Duration::ZERO };
-            if let Some(bytes) = edited(&greeting::encode(&terms, Caller::Other), &edits).first_chunk()
-                && let Ok(caller) = greeting::check(&terms, bytes)
+            let honest = greeting::encode(Service::Admin, true);
+            if let Some(&bytes) = edited(&honest, &edits).first_chunk()
+                && greeting::check(Service::Admin, bytes).is_ok()
             {
-                assert_eq!(greeting::encode(&terms, caller), bytes, "no part of a greeting is ignored");
+                assert_eq!(honest, bytes, "no part of a greeting is ignored");
             }
         }
         Call::ToArbiter(bytes) => {

@@ -11,6 +11,7 @@
 mod calls;
 mod cluster;
 mod edit;
+mod envelope;
 mod files;
 mod folder;
 mod gateway;
@@ -25,9 +26,10 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 10] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
+    ("envelope", |input| run(input, envelope::open)),
     ("frames", |input| run(input, |script| script::play(script, Channel::Frames))),
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
     ("folder", |input| run(input, |script| script::play(script, Channel::Folder))),

@@ -45,11 +45,13 @@ impl fmt::Display for Service {
     }
 }
 
-pub(crate) fn encode(service: Service, is_welcome: bool) -> Vec<u8> {
+/// The greeting of one end.
+pub fn encode(service: Service, is_welcome: bool) -> Vec<u8> {
     [&MAGIC[..], &VERSION.to_le_bytes(), &[service as u8, is_welcome.into()]].concat()
 }
 
-pub(crate) fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError> {
+/// Whether the other end has the same service in mind, and will talk.
+pub fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError> {
     let [magic @ .., low, high, service, welcome] = greeting;
     let version = u16::from_le_bytes([low, high]);
     if magic != MAGIC {
@@ -60,7 +62,7 @@ pub(crate) fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError
         let known = [Service::Arbiter, Service::Transfer, Service::Admin];
         let meant = known.into_iter().find(|&known| known as u8 == service);
         Err(meant.map_or(NetError::Stranger, NetError::OtherService))
-    } else if welcome == 0 {
+    } else if welcome != 1 {
         Err(NetError::WrongRole(ours))
     } else {
         Ok(())
