@@ -109,3 +109,52 @@ record that keeps one cut. A log that contains the last cut is now committed up 
 With three replicas, a joiner could install the checkpoint of a source that had moved to a new epoch, then fetch from a
 member still in the old one, and stop as `Forked`. Found by the model. A joiner now refuses a checkpoint of an epoch
 that it does not know yet.
+
+## A damaged folder could rebuild itself empty, and pass for the truth
+
+A node whose log was gone took the record from its manifest. If that was still epoch 0, it cleared its folder, installed
+an empty ledger "born" before every epoch, and a cold start believed it: answers were lost. The simulator's disaster
+story found it. A node with no log now does nothing until it has read the arbiter's record.
+
+## Disks that were too old could catch up to the cut and be believed
+
+Both members of the last epoch were rolled back behind its cut, fetched up to the cut from an evicted copy, and then
+passed Rule 10. The disaster story found it. Such a disk no longer fetches from a copy outside the last epoch.
+
+## A hung disk made its healthy sibling unfit too
+
+The sibling's log filled with entries that could not commit, so it also reported a hung disk, and with no fit copy
+neither was evicted. The failover story found it. Waiting for room now counts only while a checkpoint is under way.
+
+## Three slot clocks could leapfrog for ever
+
+Each follows the others with half the round trip added. On paths that differ by direction, the guesses round a ring add up
+to more than the truth: ledger time gained 250 ms in 30 s, with no limit. The simulator's check of Rule 5 found it. A
+clock that leads the wall clocks by 20 ms now adds nothing for the way.
+
+## K losses in a row could starve a link
+
+When bursts of K came in step with the requests for repair, every repair was lost, though heads got through. The calm
+story found it. A repair that was lost is now sent K+1 times in a row.
+
+## A joiner could win and lose the same ground for ever
+
+It compared its gain, in bytes of the source's ring, with bytes of commands, and let the throttle go after any gain.
+Storms with small entries never ended with all nodes serving. It now counts both in ring bytes, and eases off only if it
+would still gain on twice the traffic.
+
+## One joiner kept all of its source's garbage
+
+While a joiner copied an older checkpoint, the source removed no parts at all, not even those of checkpoints in between.
+The simulator's bound on disk use found it. Only the parts of the pinned checkpoint are now spared.
+
+## A link that had hung kept the cluster sealed for good
+
+A sealed node went on reporting the link as dead. If no epoch could do without either end, none was ever proposed, even
+after the network healed. A fault that loses only large datagrams found it. The verdict now lapses, and the link is tried.
+
+## Bad nodes took turns, and the back-off never applied
+
+It held back only a seal *for* a joiner. An epoch that evicted one bad node admitted the other: 168 epochs in 30 s. The
+failover story found it. An epoch that evicts now admits nobody who is still waiting. The first fix applied the back-off
+to every plan, and the simulator showed one member sealing for a joiner that another then left out, over and over.

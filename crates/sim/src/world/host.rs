@@ -240,7 +240,7 @@ impl World {
         }
     }
 
-    /// Stops the process for `span`. With no span, lets it go on.
+    /// Stops the process for `span` from now, in place of any earlier pause.
     pub fn pause(&mut self, node: NodeId, span: Duration) {
         if let Some(process) = &mut self.hosts[node.index()].process {
             (process.busy_until, process.next_turn) = (self.now + span, Duration::MAX);

@@ -141,7 +141,7 @@ impl World {
         self.after(delay, Happening::Nemesis { storm: self.nemesis.storm, next });
     }
 
-    /// Strikes between two of the victim's outputs, or now if it gives none.
+    /// Strikes between two of the victim's next outputs, or at once if it is down, paused or already marked.
     fn strike(&mut self, fault: Fault, node: NodeId) {
         let fuse = Fuse { outputs: self.dice.spread(1..=2 * self.scenario.grid.size() as u64) as u32, fault };
         match &mut self.hosts[node.index()].process {
