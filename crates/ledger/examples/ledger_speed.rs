@@ -11,11 +11,12 @@
 )]
 
 use std::error::Error;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, SnapshotStep};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use rustix::time::{ClockId, clock_gettime};
 use wire::{AccountId, Entry, Epoch, Kind, NodeId, Request, RequestId, Settings, ShardId, UnixTime};
 
 const COMMANDS_IN_SLOT: u64 = 3_000;
@@ -23,15 +24,21 @@ const START_MILLIS: u64 = 1_800_000_000_000;
 /// Enough to fill the memory for IDs once and a half.
 const PAYMENT_SLOTS: u64 = 12_000;
 
+/// The processor time that this thread has used, faults included. Other work on the machine disturbs it less
+/// than the wall clock.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("the time is positive")
+}
+
 /// How long each of many calls took.
 #[derive(Default)]
 struct Calls(Vec<Duration>);
 
 impl Calls {
     fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
+        let start = thread_time();
         let result = call();
-        self.0.push(start.elapsed());
+        self.0.push(thread_time() - start);
         result
     }
 

@@ -11,13 +11,13 @@
 
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::group::{GROUP_CELLS, Group};
 use crate::region::{Address, Region};
 use crate::{Memory, OutOfMemory};
 
 /// How many bits deeper a directory may be than a balanced one. Only keys that were made to collide go
 /// further, and they are turned away before the directory eats the memory.
 const DEPTH_SLACK: u32 = 6;
-const GROUP_CELLS: usize = 8;
 /// How many cache lines to prefetch for a search, which may run on past a full group.
 pub const SEARCH_LINES: usize = 2;
 
@@ -36,7 +36,7 @@ impl KeyHash {
     pub fn of(key: &[u8]) -> Self {
         let even = xxhash_rust::xxh3::xxh3_64(key);
         let square = ((u128::from(even) * u128::from(even)) >> 64) as u64;
-        Self(even / 3 * 2 + square / 3)
+        Self(even - (even - square) / 3)
     }
 }
 
@@ -45,14 +45,9 @@ impl KeyHash {
 pub struct Table {
     directory: Vec<u32>,
     segments: usize,
-    values: u64,
 }
 
 impl Table {
-    pub fn values(&self) -> u64 {
-        self.values
-    }
-
     #[inline]
     fn place_of(&self, hash: u64) -> usize {
         ((u128::from(hash) * self.directory.len() as u128) >> 64) as usize
@@ -67,7 +62,6 @@ impl Table {
 /// The cell where a key that was not found can go, for as long as its table does not change.
 #[derive(Clone, Copy, Debug)]
 pub struct Vacancy {
-    segment: usize,
     group: usize,
 }
 
@@ -78,33 +72,6 @@ pub struct Growth {
     /// The keys collide so much that the table should not take it. A loader must all the same: keys that are
     /// balanced in the end need not be on the way there.
     pub is_lopsided: bool,
-}
-
-/// One cache line of cells, filled from the front. What does not fit goes to the next group.
-///
-/// A cell is zero, or the first bits of a hash followed by a value plus one. All cells are looked at every
-/// time, which is cheaper than a branch that cannot be predicted.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
-#[repr(C, align(64))]
-struct Group([u64; GROUP_CELLS]);
-
-impl Group {
-    #[inline]
-    fn is_full(&self) -> bool {
-        self.0[GROUP_CELLS - 1] != 0
-    }
-
-    /// Where the next cell goes, if it is not full.
-    #[inline]
-    fn first_empty(&self) -> usize {
-        [4, 2, 1].into_iter().fold(0, |place, step| place + step * usize::from(self.0[place + step - 1] != 0))
-    }
-
-    /// A bit for each cell that differs from `hash` only within `value_mask`.
-    #[inline]
-    fn matches(&self, hash: u64, value_mask: u64) -> u32 {
-        self.0.iter().rfold(0, |bits, cell| bits << 1 | u32::from(cell ^ hash <= value_mask))
-    }
 }
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
@@ -121,12 +88,16 @@ struct Head {
 pub struct Index {
     groups: Region<Group>,
     heads: Region<Head>,
-    segment_groups: usize,
+    /// A segment has two to the power of this many groups.
+    group_bits: u32,
+    /// A cell is the first bits of a hash, a value, and a one. These many bits are not the hash's.
     value_bits: u32,
-    value_mask: u64,
+    hash_mask: u64,
     used_segments: usize,
     last_recycled: u32,
+    /// For a split: the segment's cells, and how many each group of its two halves has so far.
     moving: Vec<u64>,
+    taken: Vec<u8>,
 }
 
 impl Index {
@@ -137,17 +108,18 @@ impl Index {
         value_limit: usize,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
-        let value_bits = value_limit.max(1).ilog2() + 1;
+        let value_bits = value_limit.max(1).ilog2() + 2;
         let segment_groups = segment_cells / GROUP_CELLS;
         Ok(Self {
             groups: Region::new(segments * segment_groups, memory)?,
             heads: Region::new(segments, memory)?,
-            segment_groups,
+            group_bits: segment_groups.ilog2(),
             value_bits,
-            value_mask: (1 << value_bits) - 1,
+            hash_mask: u64::MAX << value_bits,
             used_segments: 0,
             last_recycled: 0,
             moving: vec![0; segment_cells],
+            taken: vec![0; 2 * segment_groups],
         })
     }
 
@@ -161,26 +133,30 @@ impl Index {
 
     /// Has memory warmed for this many segments.
     pub fn expect(&mut self, segments: usize) {
-        self.groups.expect(segments.saturating_mul(self.segment_groups));
+        self.groups.expect(segments.saturating_mul(self.segment_groups()));
     }
 
     /// An empty table. It takes one segment.
     pub fn new_table(&mut self) -> Table {
-        Table { directory: vec![self.take_segment(0)], segments: 1, values: 0 }
+        Table { directory: vec![self.take_segment(0)], segments: 1 }
     }
 
-    pub fn recycle(&mut self, table: Table) {
+    /// Returns how many values it had.
+    pub fn recycle(&mut self, table: Table) -> u64 {
+        let mut values = 0;
         for places in table.directory.chunk_by(|left, right| left == right) {
-            self.heads[places[0] as usize].next_recycled = self.last_recycled;
-            self.last_recycled = places[0];
+            let head = &mut self.heads[places[0] as usize];
+            head.next_recycled = std::mem::replace(&mut self.last_recycled, places[0]);
+            values += u64::from(head.values);
         }
         self.used_segments -= table.segments;
+        values
     }
 
     /// Where a search for the key starts.
     #[inline]
     pub fn address_of(&self, table: &Table, hash: KeyHash) -> Address {
-        Address::of(&self.groups[table.segment_of(hash.0) * self.segment_groups + self.home_of(hash.0)])
+        Address::of(&self.groups[self.home_of(table, hash)])
     }
 
     /// Shows `is_wanted` each value that may belong to the key, and returns the first that it wants, or else
@@ -192,38 +168,37 @@ impl Index {
         hash: KeyHash,
         mut is_wanted: impl FnMut(usize) -> bool,
     ) -> Result<usize, Vacancy> {
-        let segment = table.segment_of(hash.0);
-        let (groups, mut place) = (self.groups_of(segment), self.home_of(hash.0));
+        let mut place = self.home_of(table, hash);
         loop {
-            let group = &groups[place];
-            let mut matches = group.matches(hash.0, self.value_mask);
+            let group = &self.groups[place];
+            let mut matches = group.matches(hash.0, self.hash_mask);
             while matches != 0 {
-                let cell = group.0[matches.trailing_zeros() as usize];
-                if let Some(value) = ((cell & self.value_mask) as usize).checked_sub(1)
-                    && is_wanted(value)
-                {
+                let cell = group.get(matches.trailing_zeros() as usize % GROUP_CELLS);
+                let value = ((cell & !self.hash_mask) >> 1) as usize;
+                if cell != 0 && (cell ^ hash.0) & self.hash_mask == 0 && is_wanted(value) {
                     return Ok(value);
                 }
                 matches &= matches - 1;
             }
             if !group.is_full() {
-                return Err(Vacancy { segment, group: place });
+                return Err(Vacancy { group: place });
             }
-            place = (place + 1) & (groups.len() - 1);
+            place = self.group_after(place);
         }
     }
 
     /// Whether the vacancy can be filled without a split.
     #[inline]
     pub fn can_fill(&self, vacancy: Vacancy) -> bool {
-        !self.is_full(vacancy.segment)
+        !self.is_full(vacancy.group >> self.group_bits)
     }
 
     /// Adds a value without searching again.
     #[inline]
-    pub fn fill(&mut self, table: &mut Table, vacancy: Vacancy, hash: KeyHash, value: usize) {
-        self.put(vacancy, self.cell(hash, value));
-        table.values += 1;
+    pub fn fill(&mut self, vacancy: Vacancy, hash: KeyHash, value: usize) {
+        let group = &mut self.groups[vacancy.group];
+        group.set(group.taken(), hash.0 & self.hash_mask | (value as u64) << 1 | 1);
+        self.heads[vacancy.group >> self.group_bits].values += 1;
     }
 
     /// What inserting the key would take. `None` if no amount of splitting makes room.
@@ -239,12 +214,20 @@ impl Index {
 
     #[cold]
     fn growth_by_splitting(&self, table: &Table, segment: usize, hash: KeyHash) -> Option<Growth> {
-        let cells = self.groups_of(segment).iter().flat_map(|group| &group.0);
-        let differing = cells.fold(0, |bits, &cell| bits | if cell == 0 { 0 } else { cell ^ hash.0 });
-        let depth = differing.leading_zeros() + 1;
+        let cells = self.groups[self.groups_of(segment)].iter().flat_map(Group::cells);
+        // No cell can differ sooner than in the first bit that the segment's hashes need not share.
+        let shared = u32::from(self.heads[segment].depth);
+        let mut agreed = u64::BITS;
+        for cell in cells {
+            agreed = agreed.min((cell ^ hash.0).leading_zeros());
+            if agreed == shared {
+                break;
+            }
+        }
+        let depth = agreed + 1;
         let deepest = (u64::BITS - self.value_bits).min(self.heads.capacity().ilog2() + DEPTH_SLACK);
         (depth <= deepest).then(|| Growth {
-            segments: depth as usize - usize::from(self.heads[segment].depth),
+            segments: (depth - shared) as usize,
             is_lopsided: depth > table.segments.ilog2() + DEPTH_SLACK,
         })
     }
@@ -255,28 +238,11 @@ impl Index {
         while self.is_full(table.segment_of(hash.0)) {
             self.split(table, hash.0);
         }
-        self.fill(table, self.vacancy(table.segment_of(hash.0), hash.0), hash, value);
-    }
-
-    #[inline]
-    fn cell(&self, hash: KeyHash, value: usize) -> u64 {
-        hash.0 & !self.value_mask | (value as u64 + 1)
-    }
-
-    #[inline]
-    fn vacancy(&self, segment: usize, hash: u64) -> Vacancy {
-        let (groups, mut group) = (self.groups_of(segment), self.home_of(hash));
-        while groups[group].is_full() {
-            group = (group + 1) & (groups.len() - 1);
+        let mut group = self.home_of(table, hash);
+        while self.groups[group].is_full() {
+            group = self.group_after(group);
         }
-        Vacancy { segment, group }
-    }
-
-    #[inline]
-    fn put(&mut self, Vacancy { segment, group }: Vacancy, cell: u64) {
-        let group = &mut self.groups[segment * self.segment_groups + group];
-        group.0[group.first_empty()] = cell;
-        self.heads[segment].values += 1;
+        self.fill(Vacancy { group }, hash, value);
     }
 
     /// Splits the segment of `hash` by the next bit of its hashes.
@@ -292,20 +258,38 @@ impl Index {
         let first = table.place_of(hash) & !(places - 1);
         table.directory[first + places / 2..first + places].fill(upper);
         table.segments += 1;
+        self.heads[lower].depth += 1;
+        self.share_out([lower, upper as usize], depth);
+    }
 
-        let mut moving = std::mem::take(&mut self.moving);
+    /// Divides the first segment's cells between the two, by the bit of their hashes that follows `depth`.
+    ///
+    /// Every value is moved about twice in its life. Counting beside the groups is much faster than reading
+    /// a group back just after writing to it.
+    fn share_out(&mut self, halves: [usize; 2], depth: u16) {
+        let (lower, group_bits, value_bits) = (self.groups_of(halves[0]), self.group_bits, self.value_bits);
+        let (groups, moving, taken) = (&mut *self.groups, &mut self.moving[..], &mut self.taken[..]);
         let mut count = 0;
-        for group in self.groups_of_mut(lower) {
-            moving[count..count + GROUP_CELLS].copy_from_slice(&group.0);
-            count += group.first_empty() + usize::from(group.is_full());
+        for group in &mut groups[lower] {
+            moving[count..count + GROUP_CELLS]
+                .copy_from_slice(&std::array::from_fn::<_, GROUP_CELLS, _>(|place| group.get(place)));
+            count += group.taken();
             *group = Group::default();
         }
-        self.heads[lower] = Head { depth: depth + 1, ..Head::default() };
+        taken.fill(0);
+        let (last_group, mut in_upper) = ((1 << group_bits) - 1, 0);
         for &cell in &moving[..count] {
-            let segment = [lower, upper as usize][(cell << depth >> 63) as usize];
-            self.put(self.vacancy(segment, cell), cell);
+            let half = (cell << depth >> 63) as usize;
+            let mut group = (cell >> value_bits) as usize & last_group;
+            while usize::from(taken[2 * group + half]) >= GROUP_CELLS {
+                group = (group + 1) & last_group;
+            }
+            groups[halves[half] << group_bits | group].set(taken[2 * group + half].into(), cell);
+            taken[2 * group + half] += 1;
+            in_upper += half;
         }
-        self.moving = moving;
+        self.heads[halves[0]].values = (count - in_upper) as u16;
+        self.heads[halves[1]].values = in_upper as u16;
     }
 
     fn take_segment(&mut self, depth: u16) -> u32 {
@@ -313,35 +297,44 @@ impl Index {
         self.used_segments += 1;
         if self.used_segments > self.heads.len() {
             self.heads.push(head);
-            self.groups.grow_to(self.used_segments * self.segment_groups);
+            self.groups.grow_to(self.used_segments << self.group_bits);
             return self.used_segments as u32 - 1;
         }
         let segment = self.last_recycled as usize;
         self.last_recycled = std::mem::replace(&mut self.heads[segment], head).next_recycled;
-        self.groups_of_mut(segment).fill(Group::default());
+        let groups = self.groups_of(segment);
+        self.groups[groups].fill(Group::default());
         segment as u32
     }
 
     /// One cell in eight stays empty, so that searches end soon.
     #[inline]
     fn is_full(&self, segment: usize) -> bool {
-        usize::from(self.heads[segment].values) == self.segment_groups * (GROUP_CELLS - 1)
+        usize::from(self.heads[segment].values) == (GROUP_CELLS - 1) << self.group_bits
     }
 
     #[inline]
-    fn groups_of(&self, segment: usize) -> &[Group] {
-        &self.groups[segment * self.segment_groups..][..self.segment_groups]
+    fn segment_groups(&self) -> usize {
+        1 << self.group_bits
     }
 
-    #[inline]
-    fn groups_of_mut(&mut self, segment: usize) -> &mut [Group] {
-        &mut self.groups[segment * self.segment_groups..][..self.segment_groups]
+    fn groups_of(&self, segment: usize) -> std::ops::Range<usize> {
+        segment << self.group_bits..(segment + 1) << self.group_bits
     }
 
-    /// The group where a search starts. It comes from the last bits that a cell keeps; the directory uses the first.
+    /// The group where a search starts. The directory uses the first bits of the hash, and this the last that
+    /// a cell keeps.
     #[inline]
-    fn home_of(&self, hash: u64) -> usize {
-        (hash >> self.value_bits) as usize & (self.segment_groups - 1)
+    fn home_of(&self, table: &Table, hash: KeyHash) -> usize {
+        table.segment_of(hash.0) << self.group_bits
+            | (hash.0 >> self.value_bits) as usize & (self.segment_groups() - 1)
+    }
+
+    /// Where a search goes on from a full group. It wraps round within the segment.
+    #[inline]
+    fn group_after(&self, group: usize) -> usize {
+        let last = self.segment_groups() - 1;
+        group & !last | (group + 1) & last
     }
 }
 

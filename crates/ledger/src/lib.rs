@@ -8,6 +8,7 @@
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again.
 
 mod accounts;
+mod group;
 mod image;
 mod index;
 mod ledger;

@@ -49,13 +49,6 @@ impl RequestKey {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Bucket(u64);
 
-/// Where a key can go, for as long as nothing is inserted or forgotten.
-#[derive(Clone, Copy)]
-pub struct Opening {
-    place: usize,
-    vacancy: Vacancy,
-}
-
 /// A key whose bucket has no table.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Stray {
@@ -189,7 +182,7 @@ impl Buckets {
     /// Shows `visit` the offset of every memo that may have this key. Returns where one more can go, if that
     /// takes no memory.
     #[inline]
-    pub fn visit_candidates(&self, key: &RequestKey, mut visit: impl FnMut(usize)) -> Option<Opening> {
+    pub fn visit_candidates(&self, key: &RequestKey, mut visit: impl FnMut(usize)) -> Option<Vacancy> {
         let Some(place) = self.place_of(key) else {
             self.strays_beside(key)
                 .filter(|stray| stray.hash == key.hash)
@@ -201,13 +194,13 @@ impl Buckets {
             false
         };
         let vacancy = self.index.search(&self.tables[place], key.hash, visit_all).err()?;
-        self.index.can_fill(vacancy).then_some(Opening { place, vacancy })
+        self.index.can_fill(vacancy).then_some(vacancy)
     }
 
     /// Inserts a key where its search ended.
     #[inline]
-    pub fn fill(&mut self, opening: Opening, key: &RequestKey, offset: usize) {
-        self.index.fill(&mut self.tables[opening.place], opening.vacancy, key.hash, offset);
+    pub fn fill(&mut self, vacancy: Vacancy, key: &RequestKey, offset: usize) {
+        self.index.fill(vacancy, key.hash, offset);
         self.count += 1;
     }
 
@@ -271,8 +264,7 @@ impl Buckets {
             let (bucket, place) = oldest.remove_entry();
             self.recent[bucket.0 as usize % RECENT].take_if(|(recent, _)| *recent == bucket);
             let table = std::mem::take(&mut self.tables[place]);
-            self.count -= table.values();
-            self.index.recycle(table);
+            self.count -= self.index.recycle(table);
             self.vacant.push(place);
         }
         self.count -= self.strays.extract_if(..Stray::start_of(first_kept), |_| true).count() as u64;

@@ -17,12 +17,13 @@ mod pages;
 use wire::planted::Bug;
 use wire::{Kind, Malformed, Outcome, Settings};
 
+use buckets::Buckets;
 pub use buckets::RequestKey;
-use buckets::{Buckets, Opening};
 pub use memo::{Framed, Memo};
 use pages::{Pages, Stream};
 
 use crate::image::Sum;
+use crate::index::Vacancy;
 use crate::region::Address;
 use crate::{Memory, OutOfMemory};
 
@@ -38,7 +39,7 @@ const TIMELY_PART_OF_WINDOW: u64 = 32;
 pub struct Recalled {
     pub original: Option<Offset>,
     pub reversal: Option<Offset>,
-    opening: Option<Opening>,
+    vacancy: Option<Vacancy>,
 }
 
 /// Where a memo is among the pages.
@@ -48,7 +49,7 @@ pub struct Offset(usize);
 /// Proof that there is room for one memo. It is almost always right where the search for its ID ended.
 pub struct Room {
     stream: Stream,
-    opening: Option<Opening>,
+    vacancy: Option<Vacancy>,
 }
 
 pub struct Remembered {
@@ -92,12 +93,12 @@ impl Remembered {
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
         self.check_age(key)?;
         let (mut original, mut reversal) = (None, None);
-        let opening = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
+        let vacancy = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
             memo if (memo.account, memo.id) != (key.account, key.id) => {}
             memo if memo.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
             _ => original = Some(Offset(offset)),
         });
-        Ok(Recalled { original, reversal, opening })
+        Ok(Recalled { original, reversal, vacancy })
     }
 
     /// A recalled memo. It stays until its ID is too old.
@@ -120,10 +121,10 @@ impl Remembered {
     ) -> Result<Room, Outcome> {
         let is_early = key.id.millis() > now_millis + self.retry_window_millis / TIMELY_PART_OF_WINDOW;
         let stream = if is_early { Stream::Early } else { Stream::Timely };
-        if recalled.opening.is_some() && self.pages.obstacle(stream).is_none() {
-            return Ok(Room { stream, opening: recalled.opening });
+        if recalled.vacancy.is_some() && self.pages.obstacle(stream).is_none() {
+            return Ok(Room { stream, vacancy: recalled.vacancy });
         }
-        self.forget_until_it_fits(key, stream, now_millis).map(|()| Room { stream, opening: None })
+        self.forget_until_it_fits(key, stream, now_millis).map(|()| Room { stream, vacancy: None })
     }
 
     #[cold]
@@ -165,10 +166,10 @@ impl Remembered {
     }
 
     #[inline]
-    pub fn remember(&mut self, Room { stream, opening }: Room, key: &RequestKey, memo: &Memo) {
+    pub fn remember(&mut self, Room { stream, vacancy }: Room, key: &RequestKey, memo: &Memo) {
         let offset = self.pages.append(stream, memo);
-        match opening {
-            Some(opening) => self.buckets.fill(opening, key, offset),
+        match vacancy {
+            Some(vacancy) => self.buckets.fill(vacancy, key, offset),
             None => self.buckets.insert(key, offset),
         }
     }
