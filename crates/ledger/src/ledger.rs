@@ -106,7 +106,11 @@ impl Ledger {
         self.results.clear();
         loop {
             batch.clear();
-            batch.extend(requests.by_ref().take(BATCH).map(Command::new));
+            while batch.len() < BATCH
+                && let Some(request) = requests.next()
+            {
+                batch.push(Command::new(request));
+            }
             prefetch_batch::<SEARCH_LINES, _>(&batch, |command| {
                 state.accounts.address_in_index(command.account)
             });

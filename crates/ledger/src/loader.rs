@@ -85,11 +85,15 @@ fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malfo
     while !reader.is_empty() {
         while batch.len() < BATCH && !reader.is_empty() {
             let account = AccountId(reader.u64()?);
-            batch.push((account, AccountKey::new(account), reader.bytes(size)?));
+            batch.push((account, AccountKey::new(account), None, reader.bytes(size)?));
         }
-        prefetch_batch::<SEARCH_LINES, _>(&batch, |&(_, key, _)| state.accounts.address_in_index(key));
-        for (account, key, profile) in batch.drain(..) {
-            let row = state.accounts.find(key, None).ok_or(Malformed("a profile has no account"))?;
+        prefetch_batch::<SEARCH_LINES, _>(&batch, |&(_, key, ..)| state.accounts.address_in_index(key));
+        prefetch_batch::<1, _>(&mut batch, |(_, key, likely_row, _)| {
+            *likely_row = state.accounts.guess(*key);
+            state.accounts.address_of(*likely_row)
+        });
+        for (account, key, likely_row, profile) in batch.drain(..) {
+            let row = state.accounts.find(key, likely_row).ok_or(Malformed("a profile has no account"))?;
             let written = state.write_profile(row, account, profile);
             let written =
                 written.or(Err(Malformed("the checkpoint's profiles do not fit in account_memory")))?;

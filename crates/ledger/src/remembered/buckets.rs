@@ -9,10 +9,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{AccountId, RequestId};
+use wire::{AccountId, Malformed, RequestId};
 
-use crate::index::{Index, KeyHash, Table, Vacancy, power_of_two_within};
-use crate::region::Address;
+use crate::index::{Index, KeyHash, SEARCH_LINES, Table, Vacancy, power_of_two_within};
+use crate::region::{Address, prefetch_batch};
 use crate::{Memory, OutOfMemory};
 
 /// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
@@ -255,6 +255,21 @@ impl Buckets {
         self.tables[place] = table;
         self.places.insert(bucket, place);
         place
+    }
+
+    /// Takes a batch of keys from a checkpoint, each with its memo's offset.
+    pub fn load(&mut self, batch: &mut Vec<(RequestKey, usize)>) -> Result<(), Malformed> {
+        prefetch_batch::<SEARCH_LINES, _>(&*batch, |(key, _)| self.address_of(key));
+        for (key, offset) in batch.drain(..) {
+            if let Some(vacancy) = self.visit_candidates(&key, |_| ()) {
+                self.fill(vacancy, &key, offset);
+            } else if self.need(&key).is_some_and(|need| self.has_room_for(need)) {
+                self.insert(&key, offset);
+            } else {
+                return Err(Malformed("the checkpoint's IDs do not fit in id_memory"));
+            }
+        }
+        Ok(())
     }
 
     /// Drops every bucket that ends by `millis`.

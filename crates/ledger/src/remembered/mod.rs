@@ -24,7 +24,7 @@ use pages::{Pages, Stream};
 
 use crate::image::Sum;
 use crate::index::Vacancy;
-use crate::region::Address;
+use crate::region::{Address, BATCH};
 use crate::{Memory, OutOfMemory};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
@@ -183,14 +183,13 @@ impl Remembered {
 
     /// Adds the next page, and returns its digest.
     pub fn load(&mut self, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
-        self.pages.load(number, bytes, |memo, offset| {
+        let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
+        let digest = self.pages.load(number, bytes, |memo, offset| {
             if memo.id.millis() >= self.horizon_millis {
-                let key = RequestKey::new(memo.account, memo.id);
-                let need = self.buckets.need(&key).filter(|&need| self.buckets.has_room_for(need));
-                need.ok_or(Malformed("the checkpoint's IDs do not fit in id_memory"))?;
-                self.buckets.insert(&key, offset);
+                batch.push((RequestKey::new(memo.account, memo.id), offset));
             }
-            Ok(())
-        })
+            if batch.len() == BATCH { buckets.load(&mut batch) } else { Ok(()) }
+        })?;
+        buckets.load(&mut batch).map(|()| digest)
     }
 }

@@ -6,7 +6,7 @@
 //! A page can be forgotten only when its newest ID can. So IDs from the future fill pages of their own, and
 //! pages are forgotten in the order of their newest IDs, whenever they were filled.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::num::Wrapping;
 
 use wire::{Digest, Malformed, Reader};
@@ -54,8 +54,8 @@ pub struct Pages {
     live: BTreeMap<u64, usize>,
     /// The place of each stream's last page, which is never forgotten.
     filling: [Option<usize>; STREAMS.len()],
-    /// The other live pages, in the order of forgetting: each one's newest time and number.
-    full: BTreeSet<(u64, u64)>,
+    /// The places of the other live pages, in the order of forgetting: by newest time and number.
+    full: BTreeMap<(u64, u64), usize>,
     /// The places of forgotten pages, in the order of their next use.
     vacant: VecDeque<usize>,
     scan: Scan,
@@ -98,7 +98,7 @@ impl Pages {
             pages: Vec::new(),
             live: BTreeMap::new(),
             filling: [None; _],
-            full: BTreeSet::new(),
+            full: BTreeMap::new(),
             vacant: VecDeque::new(),
             scan: Scan::default(),
         })
@@ -124,13 +124,14 @@ impl Pages {
     #[inline]
     pub fn obstacle(&self, stream: Stream) -> Option<u64> {
         (self.place_with_room(stream).is_none() && self.live.len() == self.page_count)
-            .then(|| self.full.first().expect("there are more pages than streams").0)
+            .then(|| self.full.keys().next().expect("there are more pages than streams").0)
     }
 
     /// Lets go of the full pages whose IDs are all from before `millis`.
     pub fn forget_before(&mut self, millis: u64) {
-        for (_, number) in self.full.extract_if(..(millis, 0), |_| true) {
-            self.vacant.push_back(self.live.remove(&number).expect("a full page is live"));
+        for ((_, number), place) in self.full.extract_if(..(millis, 0), |_, _| true) {
+            self.live.remove(&number);
+            self.vacant.push_back(place);
         }
     }
 
@@ -157,7 +158,7 @@ impl Pages {
     fn turn_page(&mut self, stream: Stream, number: u64, origin: Origin) -> usize {
         let place = self.take_place();
         if let Some(last) = self.filling[stream as usize].replace(place) {
-            self.full.insert((self.pages[last].newest_millis, self.pages[last].number));
+            self.full.insert((self.pages[last].newest_millis, self.pages[last].number), last);
         }
         self.live.insert(number, place);
         self.pages[place] = Page { number, origin, length: HEADER_BYTES, ..Page::default() };
@@ -201,13 +202,9 @@ impl Pages {
         }
     }
 
-    fn full_places(&self) -> impl Iterator<Item = usize> {
-        self.full.iter().map(|(_, number)| self.live[number])
-    }
-
     pub fn begin_snapshot(&mut self) {
         let mut scan = Scan { listed: self.live.keys().copied().collect(), ..Scan::default() };
-        for place in self.full_places().chain(self.filling.into_iter().flatten()) {
+        for place in self.full.values().copied().chain(self.filling.into_iter().flatten()) {
             let Page { number, length, stored, .. } = self.pages[place];
             match stored {
                 Some((stored_length, digest)) if stored_length == length => scan.sum += digest.0,
@@ -224,8 +221,8 @@ impl Pages {
     /// Whether the snapshot should see to the pages first, lest a command have to wait for a whole page's copy.
     pub fn is_urgent(&self) -> bool {
         let reused_soon = URGENT_PAGES.saturating_sub(self.page_count - self.pages.len());
-        let mut next_places = self.vacant.iter().copied().chain(self.full_places()).take(reused_soon);
-        self.scan.owed.front().is_some_and(|owed| next_places.any(|place| place == owed.place))
+        let mut next_places = self.vacant.iter().chain(self.full.values()).take(reused_soon);
+        self.scan.owed.front().is_some_and(|owed| next_places.any(|&place| place == owed.place))
     }
 
     /// Copies a piece of the first page that is owed. False if there was nothing left to do.
