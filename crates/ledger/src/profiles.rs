@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::Wrapping;
 
 use wire::{AccountId, Malformed, Request};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::ACCOUNT_BYTES;
@@ -74,8 +74,9 @@ struct Scan {
     sum: Sum,
 }
 
+/// In two steps, because a seed makes the hash of a long input derive a new secret each time.
 fn digest(account: u64, profile: &[u8]) -> Sum {
-    Wrapping(xxh3_64_with_seed(profile, account))
+    Wrapping(xxh3_64_with_seed(&xxh3_64(profile).to_le_bytes(), account))
 }
 
 impl Profiles {
