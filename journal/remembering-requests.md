@@ -54,6 +54,7 @@ opening accounts, the p99 of a slot was 1 ms against 2 ms.
 
 - We aimed for 10 million commands a second, because a bare loop over an account and an ID cell had run at 29 million.
   **We did not get there.** With every account in the cache a command still takes 90 ns. The rest is mostly address translation.
+  A second attempt is in [apply-speed.md](apply-speed.md).
 - We took a prefetch to be free. In the first version a third of the main loop's samples fell on two prefetch
   instructions. Our reading is that the processor waits for the address's translation, which is slow in a virtual machine
   (it has no hardware counters to confirm this). Issued back to back they overlap, but still take a quarter of the loop.

@@ -39,6 +39,12 @@ impl Group {
             as usize
     }
 
+    /// All the cells, the empty ones too.
+    #[inline]
+    pub fn to_array(self) -> [u64; GROUP_CELLS] {
+        std::array::from_fn(|place| self.get(place))
+    }
+
     /// The cells that are taken.
     #[inline]
     pub fn cells(&self) -> impl Iterator<Item = u64> {

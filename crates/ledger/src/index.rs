@@ -271,8 +271,7 @@ impl Index {
         let (groups, moving, taken) = (&mut *self.groups, &mut self.moving[..], &mut self.taken[..]);
         let mut count = 0;
         for group in &mut groups[lower] {
-            moving[count..count + GROUP_CELLS]
-                .copy_from_slice(&std::array::from_fn::<_, GROUP_CELLS, _>(|place| group.get(place)));
+            moving[count..count + GROUP_CELLS].copy_from_slice(&group.to_array());
             count += group.taken();
             *group = Group::default();
         }
