@@ -158,3 +158,9 @@ after the network healed. A fault that loses only large datagrams found it. The 
 It held back only a seal *for* a joiner. An epoch that evicted one bad node admitted the other: 168 epochs in 30 s. The
 failover story found it. An epoch that evicts now admits nobody who is still waiting. The first fix applied the back-off
 to every plan, and the simulator showed one member sealing for a joiner that another then left out, over and over.
+
+## Small checkpoint parts slowed a joiner's catching up
+
+Found by the random chaos mix (seeds 5007 and 5009, 500,000 requests a second, `part_bytes` 16 KiB). A joiner fetched one
+part's worth of log in each round trip, which is less than one slot at that rate, and rejoining took 25 to 50 s. A stretch
+now holds at least a whole frame's worth. Both seeds then passed, in 38 and 23 s for the whole run, on a very busy machine.

@@ -14,7 +14,7 @@ use crate::{Class, Kind, Outcome, Record, Terms};
 
 /// The search takes exponential time at worst, so it leaves out the accounts that pass either limit.
 const MOST_RECORDS: usize = 2_000;
-const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(100);
 
 /// What the search found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

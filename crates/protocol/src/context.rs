@@ -76,6 +76,11 @@ impl Context {
         self.incarnation = Incarnation(Digest(self.incarnation.0).then(&[self.me().0]).0);
     }
 
+    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a lane's pace.
+    pub fn stretch_bytes(&self) -> usize {
+        self.config.tuning.part_bytes.max(self.config.settings.frame_bytes) as usize
+    }
+
     pub fn me(&self) -> NodeId {
         self.config.me
     }

@@ -96,7 +96,7 @@ impl CatchUp {
     }
 
     fn has_little_to_apply(cx: &Context, copy: &ShardCopy) -> bool {
-        !copy.has_more_to_apply() || copy.tail_bytes() <= cx.config.tuning.part_bytes as usize / 2
+        !copy.has_more_to_apply() || copy.tail_bytes() <= cx.stretch_bytes() / 2
     }
 
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
@@ -124,8 +124,7 @@ impl CatchUp {
             self.source_seen = cx.awake;
         }
         // One stretch is applied while the next is on its way, and no more are held.
-        let is_behind =
-            copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.config.tuning.part_bytes as usize;
+        let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
         let is_free = self.call.is_none() && self.fetched.entries.is_empty() && self.next_call <= cx.awake;
         if let Some(source) = source.filter(|_| is_free && !is_behind) {
             let call = cx.call(source, TransferRequest::Entries { epoch, after: copy.end().slot });

@@ -81,7 +81,7 @@ impl Source {
             TransferRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
             TransferRequest::Entries { epoch: theirs, .. } if theirs != epoch => TransferReply::NotNow,
             TransferRequest::Entries { after, .. } => {
-                let read = copy.log.plan_read(after, cx.config.tuning.part_bytes as usize);
+                let read = copy.log.plan_read(after, cx.stretch_bytes());
                 let Some((read, position)) = read.zip(copy.log.position_after(after)) else {
                     return cx.act(Action::Reply { call, reply: TransferReply::Gone });
                 };

@@ -1,0 +1,45 @@
+# Chaos on real processes
+
+**The problem.** The simulator covers the protocol, but not threads, sockets, files or signals. Tests of those run on hosts that
+pause processes by themselves, and the system under test takes a pause for a crash. So a plain test of "kill one, the other goes
+on" fails whenever the host has just had the other one evicted, and such failures teach people to rerun tests.
+
+## Keeping the host out of the verdict
+
+| Option | Verdict |
+| --- | --- |
+| Default timing, and retry a failed test | Hides real races. Not tried. |
+| Real-time priority, or pinned cores | Needs privileges and spare cores. Not tried. |
+| `crash_after` of 700 slots wherever the default is not the point | **Chosen.** A failover costs 0.7 s of test time. |
+| Where it is the point, measure | **Chosen** for the 40 ms pause. Status calls go through the thread that sends frames, so they bound the real silence: 42.9 to 43.4 ms in one run. A pause is judged only if that bound is under 48 ms. A host may be so busy that none is, which the time line says. |
+
+The random mix does use short limits, down to 4 slots. It destroys a disk only when the node is dead *and* the arbiter's record
+has left it out. "All were serving a moment ago" would not do: a false eviction in between makes it the only copy.
+
+## Measured
+
+All on a 32-core machine that was busy with other work, at a load average of 35 to 125.
+
+| Run | Result |
+| --- | --- |
+| 60 named scenarios, the first time that they ran | 59 passed. The other was wrong; see below. |
+| All of them on two cores | Passed, most in 2 to 9 s. |
+| On two cores shared with four spinning processes | Passed, most in 2 to 15 s, the slowest in 30 s. (In two halves: the disk filled between.) |
+| 168 seeds of the random mix at 4,000/s | Passed. |
+| 13 seeds at 500,000/s | 5 failed, all by not recovering in time. They stopped before their histories were checked. |
+
+Of those five, one showed the load tool's retries feeding on themselves, and two a joiner held back by small parts (both in
+[bugs.md](bugs.md)). In one, with `crash_after` 20, a joiner lost what it had fetched at each of many changes of epoch. These four
+passed after the fixes. Seed 5010 has `crash_after` 4 and went through 786 epochs in a minute; after the fixes it was stopped
+unfinished at 100 s, at a load average of 125. It has yet to be run on a quiet machine.
+
+A test rolls back a lone survivor's disk, which is beyond f, and demands that the check names the lost answers.
+
+## Wrong guesses
+
+- The story of the lost arbiter record first waited for a healthy node to raise the alarm. Healthy nodes never read the record, by
+  design. It now demands the arbiter's own alarm, then kills a node and demands the survivor's.
+- A scenario can pass and show little. `bounded_disk` once passed with 90% of its requests refused, because the harness had dated
+  one ID 30 s ahead and the ledger then forgot nothing. The first random mix had a 2 s deadline, which its stalls seldom reached, so
+  the seed now draws one.
+- We did not bound the history. One failing run wrote 52 GB. A run now fails once it has written two minutes' worth.
