@@ -94,8 +94,8 @@ target. A node now stops with a message on any record whose slots or epoch no cl
 
 Beyond the tolerated failures, answers were lost silently where Rule 10 promises a refusal. A lone survivor came back with
 a rolled-back disk, and before it had read the arbiter's record, fetched from a stale sibling under the old one. That
-brought it up to the last cut. Half catching up from a member that then lost its disk did the same. The model found the
-first and confirmed the second. Now no node fetches before it has read the record, nor does a member's disk that is
+brought it up to the last cut. Half catching up from a member that then lost its disk would do the same. The model found the
+first, and reasoning from it the second. Now no node fetches before it has read the record, nor does a member's disk that is
 short of the cut. This replaces the narrower fix that the simulator had prompted.
 
 ## A forgotten cut could drop answered entries

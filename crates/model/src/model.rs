@@ -22,6 +22,8 @@ pub enum Flaw {
     ConfirmAfterSeal,
     /// A joiner that is short of the cut is admitted, and the cut made to fit it.
     JoinerLowersCut,
+    /// An epoch starts after the lowest cut, and not the highest.
+    StartAfterLowestCut,
     /// A joiner applies whatever it fetches.
     JoinerAppliesAll,
     /// A restarted node fetches under its disk's record, before it has read the arbiter's.

@@ -67,6 +67,10 @@ impl Protocol {
                 record.members.insert(node, heard.incarnation);
             }
         }
+        if self.has(Flaw::StartAfterLowestCut) {
+            let cuts = self.bounds.grid.shard_ids().map(|shard| record.last_cut(shard).slot);
+            record.first_slot = cuts.min().unwrap_or_default().next();
+        }
         record.ended.drain(..record.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
         record
     }

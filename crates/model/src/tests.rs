@@ -74,6 +74,7 @@ caught! {
     a_cold_start_from_any_disk_is_caught: bug = Bug::ColdStartFromAnyDisk, PAIR;
     confirming_after_a_seal_is_caught: flaw = Flaw::ConfirmAfterSeal, PAIR;
     a_joiner_lowering_a_cut_is_caught: flaw = Flaw::JoinerLowersCut, PAIR;
+    starting_after_the_lowest_cut_is_caught: flaw = Flaw::StartAfterLowestCut, "2x2,entries=2,epochs=2";
     a_joiner_applying_all_it_fetches_is_caught: flaw = Flaw::JoinerAppliesAll, PAIR;
     fetching_under_an_old_record_is_caught: flaw = Flaw::FetchBeforeReadingRecord, PAIR;
     believing_a_new_disk_is_caught: flaw = Flaw::NewDiskIsBelievable, PAIR;
