@@ -164,3 +164,9 @@ to every plan, and the simulator showed one member sealing for a joiner that ano
 Found by the random chaos mix (seeds 5007 and 5009, 500,000 requests a second, `part_bytes` 16 KiB). A joiner fetched one
 part's worth of log in each round trip, which is less than one slot at that rate, and rejoining took 25 to 50 s. A stretch
 now holds at least a whole frame's worth. Both seeds then passed, in 38 and 23 s for the whole run, on a very busy machine.
+## A path that dropped only long datagrams got healthy nodes evicted
+
+A link that made no progress was blamed on its receiver. With a whole replica behind a wrong MTU, the simulator showed the
+healthy nodes evicted in turn and a shard that never decided, in 2 of about 2,300 failover runs. The fault was first taken
+out of that story; it is back. A sender whose repairs keep being lost now pads its heads, which turns the fault into plain
+silence from the end that has it. That also removed the notion of a hung link from the change of epoch.

@@ -76,7 +76,7 @@ keys! {
         loss_bound: u32 = Tuning::default().loss_bound,
         /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
         crash_after: u32 = Tuning::default().crash_after,
-        /// A sync or a repair that takes this many slots marks the disk or the link as hung.
+        /// A sync that takes this many slots marks the disk as hung.
         hung_after: u32 = Tuning::default().hung_after,
         /// How far two slot clocks may differ.
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,

@@ -18,7 +18,7 @@ pub struct Limits {
     /// Long enough for news to reach every node, the arbiter's included. Second-hand trouble must last this
     /// long before a node acts on it, however short `crash_after` is.
     pub settle: Duration,
-    /// A disk or link that makes no progress for this long is hung.
+    /// A disk or a call that makes no progress for this long is hung.
     pub hung: Duration,
     /// How far two slot clocks may differ.
     pub skew: Duration,

@@ -17,7 +17,7 @@ const VERSION: u8 = 1;
 /// The most that a datagram without a head needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
 /// The most that a datagram with a head needs besides its piece.
-pub const HEAD_OVERHEAD: usize = 420;
+pub const HEAD_OVERHEAD: usize = 432;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +47,10 @@ pub struct Head {
     pub clocks: Clocks,
     /// Its end of the link, if both are members of an open epoch.
     pub link: Option<LinkState>,
+    /// The number of the newest head that it has from the receiver.
+    pub newest_head: u64,
+    /// Whether the piece is mere padding, which tests the path.
+    pub is_padded: bool,
 }
 
 /// What a node tells every other.
@@ -139,6 +143,12 @@ impl Header {
         out.extend_from_slice(&checksum.0.to_le_bytes());
     }
 
+    /// Replaces `out` with a datagram of exactly `size` bytes, whose piece is padding.
+    pub fn encode_padded(&self, size: usize, out: &mut Vec<u8>) {
+        self.encode([&[], &[]], out);
+        self.encode([&vec![0; size - out.len()], &[]], out);
+    }
+
     /// Splits a datagram into its header and its piece.
     pub fn decode(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let (body, checksum) = datagram.split_last_chunk().ok_or(Malformed("a datagram is too short"))?;
@@ -179,7 +189,13 @@ mod tests {
             epoch: Epoch(most),
             number: most,
             offset: most,
-            head: Some(Head { report, clocks, link: Some(LinkState::largest()) }),
+            head: Some(Head {
+                report,
+                clocks,
+                link: Some(LinkState::largest()),
+                newest_head: most,
+                is_padded: true,
+            }),
         }
     }
 

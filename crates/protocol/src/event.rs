@@ -156,6 +156,10 @@ pub enum Event {
     Checkpointed { slot: Slot, digest: Digest, bytes: u64, written: u64 },
     #[error("found rot in {what}; a new checkpoint from memory will replace it")]
     Rot { what: String },
+    #[error(
+        "repairs to {to} keep being lost, so heads are padded to test each path; if this lasts, lower `mtu`"
+    )]
+    RepairsLost { to: Names },
     #[error("this node is unfit: {0}")]
     Unfit(Unfit),
     #[error("this node is fit again")]

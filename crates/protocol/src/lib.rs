@@ -27,6 +27,7 @@ mod link;
 mod merge;
 mod node;
 mod open;
+mod paths;
 mod peers;
 pub mod plan;
 mod status;

@@ -78,12 +78,6 @@ impl OpenEpoch {
         self.members & cx.grid().copies_of(shard)
     }
 
-    /// The members whose heads arrive but whose gaps never get repaired.
-    pub fn hung_links(&self, cx: &Context) -> NodeSet {
-        let is_hung = |link: &Link| link.heads_without_progress() > cx.config.tuning.hung_after;
-        self.members.filter(|node| self.links[node.index()].as_ref().is_some_and(is_hung))
-    }
-
     /// Closes every slot before `open`, for all shards together.
     pub fn close_slots(
         &mut self,

@@ -153,6 +153,11 @@ impl Peers {
         Some(shifted(theirs.steered, way))
     }
 
+    /// The number of the newest head that came from `node`.
+    pub fn newest_head_of(&self, node: NodeId) -> u64 {
+        self.peers[node.index()].as_ref().map_or(0, |peer| peer.newest_head)
+    }
+
     /// What to tell `node` about the frames that come from it.
     pub fn lag_of(&self, node: NodeId) -> Option<(Incarnation, i64)> {
         let peer = self.peers[node.index()].as_ref()?;

@@ -110,9 +110,7 @@ fn failover(world: &mut World) -> Step {
             Fault::BlackHole,
             Fault::HungDisk,
         ]);
-        // A hung link does not show which of its ends is at fault. With several bad senders it is luck whether
-        // the evictions ever settle on them, so that is left to storms, which end.
-        let is_whole_replica = world.dice.one_in(3) && fault != Fault::BlackHole;
+        let is_whole_replica = world.dice.one_in(3);
         let victims = if is_whole_replica { world.replica_of(first) } else { NodeSet::only(first) };
         victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
         if round == 0 && matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause) && world.dice.one_in(2)

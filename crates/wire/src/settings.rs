@@ -57,7 +57,7 @@ pub struct Tuning {
     pub loss_bound: u32,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
-    /// A sync or a repair that takes this many slots marks the disk or the link as hung.
+    /// A sync that takes this many slots marks the disk as hung.
     pub hung_after: u32,
     /// How far two slot clocks may differ.
     pub skew_bound_micros: u32,

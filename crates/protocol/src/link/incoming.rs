@@ -21,16 +21,11 @@ pub struct Incoming {
     sent: u64,
     waiting: VecDeque<Closed>,
     closed: Slot,
-    heads_without_progress: u32,
 }
 
 impl Incoming {
     pub fn received(&self) -> u64 {
         self.received
-    }
-
-    pub fn heads_without_progress(&self) -> u32 {
-        self.heads_without_progress
     }
 
     pub fn add(&mut self, offset: u64, bytes: &[u8]) {
@@ -51,16 +46,12 @@ impl Incoming {
         if let Some(new @ [_, ..]) = bytes.get((self.received - offset) as usize..) {
             self.ready.extend_from_slice(new);
             self.received += new.len() as u64;
-            self.heads_without_progress = 0;
         }
     }
 
     /// Takes in a head's word on what has been sent and closed.
     pub fn expect(&mut self, sent: u64, closed: Closed) {
         self.sent = self.sent.max(sent);
-        if self.sent > self.received {
-            self.heads_without_progress = self.heads_without_progress.saturating_add(1);
-        }
         let full = self.waiting.len() == MAX_WAITING;
         self.waiting.pop_back_if(|last| full || last.offset == closed.offset);
         self.waiting.push_back(closed);

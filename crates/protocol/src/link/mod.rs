@@ -153,8 +153,9 @@ impl Link {
         self.incoming.deliver(handle)
     }
 
-    /// How many heads in a row have arrived while a gap stayed open.
-    pub fn heads_without_progress(&self) -> u32 {
-        self.incoming.heads_without_progress()
+    /// Whether the same repair has now been lost so often that chance cannot explain it. Asking starts the
+    /// count afresh.
+    pub fn take_doubt(&mut self) -> bool {
+        self.outgoing.take_doubt()
     }
 }

@@ -3,6 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+/// This many lost rounds of one repair, each sent K+1 times, are not bad luck.
+const DOUBTFUL_ROUNDS: u32 = 8;
+
 /// A stretch of the stream that goes into one datagram. It may be empty.
 #[derive(Clone, Debug, Default)]
 pub struct Piece {
@@ -25,6 +28,8 @@ pub struct Outgoing {
     loss_bound: u32,
     /// How many more times the next piece of a repair is sent.
     repeats: u32,
+    /// How many times in a row the repair that holds up the stream has been lost.
+    rounds_lost: u32,
 }
 
 impl Outgoing {
@@ -38,6 +43,7 @@ impl Outgoing {
             repairing: vec![],
             loss_bound,
             repeats: 0,
+            rounds_lost: 0,
         }
     }
 
@@ -91,7 +97,9 @@ impl Outgoing {
 
     pub fn handle_received(&mut self, received: u64, window: u64) {
         self.bytes.drain(..received.saturating_sub(self.received) as usize);
-        self.received = self.received.max(received);
+        if received > self.received {
+            (self.received, self.rounds_lost) = (received, 0);
+        }
         self.window = window;
     }
 
@@ -101,7 +109,9 @@ impl Outgoing {
         // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
         let lost = self.repairing.iter().filter(|(_, range)| range.contains(&self.received));
         let is_lost = lost.map(|(number, _)| *number).max().is_some_and(|last| last <= as_of);
-        self.repeats = if is_lost { self.loss_bound } else { self.repeats };
+        if is_lost {
+            (self.repeats, self.rounds_lost) = (self.loss_bound, self.rounds_lost + 1);
+        }
         self.repairing.retain(|(number, range)| *number > as_of && range.end > self.received);
         self.repairing.sort_unstable_by_key(|(_, range)| range.start);
         self.asked.clear();
@@ -117,6 +127,12 @@ impl Outgoing {
                 self.asked.push_back(start..end);
             }
         }
+    }
+
+    pub fn take_doubt(&mut self) -> bool {
+        let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS;
+        self.rounds_lost %= DOUBTFUL_ROUNDS;
+        is_doubtful
     }
 
     pub fn unreceived(&self) -> [&[u8]; 2] {

@@ -23,6 +23,7 @@ impl Node {
         let earlier = self.peers.heard(from).and_then(|heard| heard.report.checkpoint);
         let is_newest = self.peers.handle_header(&mut self.cx, &header);
         if let Some(head) = header.head.as_ref().filter(|_| is_newest) {
+            self.paths.handle_receipt(from, head.newest_head);
             let (epoch, is_member) = (self.epoch(), self.report.standing.is_member());
             if let Some(theirs) =
                 self.peers.handle_clocks(&self.cx, now, &self.clock, epoch, (from, &head.clocks))
@@ -39,11 +40,17 @@ impl Node {
             |record: &Record| record.epoch == header.epoch && record.names(from, header.incarnation);
         let open = self.holding.open_mut().filter(|_| self.record.as_ref().is_some_and(is_of_epoch));
         let Some(link) = open.and_then(|open| open.receiving_link(from)) else { return Ok(()) };
-        link.handle_piece(header.offset, piece)?;
-        header
-            .head
-            .and_then(|head| head.link)
-            .map_or(Ok(()), |state| link.handle_state(header.number, &state))
+        if !header.head.as_ref().is_some_and(|head| head.is_padded) {
+            link.handle_piece(header.offset, piece)?;
+        }
+        if let Some(state) = header.head.and_then(|head| head.link) {
+            link.handle_state(header.number, &state)?;
+        }
+        if link.take_doubt() {
+            self.paths.doubt_all();
+            self.cx.tell(Event::RepairsLost { to: self.cx.name(from) });
+        }
+        Ok(())
     }
 
     /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
@@ -82,19 +89,20 @@ impl Node {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
-        let to = self.frames_due.iter().next().filter(|_| !self.cx.stopped)?;
+        let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
         let (epoch, size) = (self.epoch(), self.cx.config.datagram_bytes[to.index()]);
-        self.datagrams_sent[to.index()] += 1;
-        let number = self.datagrams_sent[to.index()];
+        let number = self.paths.next_number(to);
+        let is_padded = self.paths.is_doubted(to) && self.peers.alive().contains(to);
 
         let mut link = self.holding.open_mut().and_then(|open| open.link(to));
+        let sending = link.as_mut().filter(|_| !is_padded);
         let piece =
-            link.as_mut().map_or_else(Piece::default, |link| link.next_piece(number, size - PIECE_OVERHEAD));
+            sending.map_or_else(Piece::default, |link| link.next_piece(number, size - PIECE_OVERHEAD));
         let link = link.as_deref();
-        let is_last = link.is_none_or(|link| !link.has_more_to_send())
-            && piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
+        let has_room_for_head = piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
+        let is_last = is_padded || (has_room_for_head && link.is_none_or(|link| !link.has_more_to_send()));
         let head = is_last.then(|| {
-            self.frames_due = self.frames_due.without(to);
+            self.paths.due = self.paths.due.without(to);
             let (steered, reading) = (self.clock.steered(now), self.clock.reading(now));
             let clocks = Clocks {
                 monotonic: now.monotonic,
@@ -103,11 +111,16 @@ impl Node {
                 reading,
                 lag: self.peers.lag_of(to),
             };
-            Head { report: self.report, clocks, link: link.map(|link| link.state()) }
+            let (link, newest_head) = (link.map(|link| link.state()), self.peers.newest_head_of(to));
+            Head { report: self.report, clocks, link, newest_head, is_padded }
         });
         let (cluster, from, incarnation) = (self.cx.config.cluster, self.cx.me(), self.cx.incarnation);
         let header = Header { cluster, from, incarnation, epoch, number, offset: piece.range.start, head };
-        header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
+        if is_padded {
+            header.encode_padded(size, out);
+        } else {
+            header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
+        }
 
         let counters = &mut self.cx.counters;
         counters.datagrams_sent += 1;

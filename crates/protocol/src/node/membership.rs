@@ -153,9 +153,8 @@ impl Node {
 
     fn seal(&mut self, reason: Reason) {
         let epoch = self.epoch();
-        let Holding::Copy(copy, role) = &mut self.holding else { return };
-        let Role::Open(open) = role else { return };
-        *role = Role::Sealed { hung_links: open.hung_links(&self.cx), since: self.cx.awake };
+        let Holding::Copy(copy, role @ Role::Open(_)) = &mut self.holding else { return };
+        *role = Role::Sealed;
         copy.seal(epoch);
         self.cx.counters.seals += 1;
         self.cx.tell(Event::Sealed { epoch, reason });

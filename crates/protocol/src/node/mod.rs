@@ -19,6 +19,7 @@ use crate::join::{CatchUp, Rebuild, Setback, Source};
 use crate::lane::Lane;
 use crate::liaison::Liaison;
 use crate::open::{Divergence, OpenEpoch};
+use crate::paths::Paths;
 use crate::peers::Peers;
 use crate::watch::Watch;
 use crate::{Action, CallId, Config, Event, Now, TransferReply, TransferRequest};
@@ -39,12 +40,7 @@ enum Role {
     Joiner(CatchUp),
     Open(OpenEpoch),
     /// There is no way from here back to `Open` in the same epoch.
-    Sealed {
-        /// Members whose heads arrived but whose links were hung.
-        hung_links: NodeSet,
-        /// When it sealed.
-        since: Moment,
-    },
+    Sealed,
 }
 
 /// One node of the grid, with no I/O.
@@ -58,6 +54,7 @@ pub struct Node {
     holding: Holding,
     lane: Lane,
     peers: Peers,
+    paths: Paths,
     clock: SlotClock,
     watch: Watch,
     liaison: Liaison,
@@ -71,9 +68,6 @@ pub struct Node {
     diverged: u64,
     /// When it was last a member of an open epoch that missed nobody.
     whole_at: Moment,
-    /// The nodes that are due a frame, and how many datagrams each has been sent.
-    frames_due: NodeSet,
-    datagrams_sent: Vec<u64>,
     last_seen: Moment,
     next_tick: Moment,
 }
@@ -91,6 +85,7 @@ impl Node {
             holding: Holding::Recovering,
             lane: Lane::new(&cx),
             peers: Peers::new(nodes),
+            paths: Paths::new(nodes),
             clock: SlotClock::default(),
             watch: Watch::new(nodes),
             liaison: Liaison::default(),
@@ -100,8 +95,6 @@ impl Node {
             served_shards: 0,
             diverged: 0,
             whole_at: cx.awake,
-            frames_due: NodeSet::EMPTY,
-            datagrams_sent: vec![0; nodes],
             last_seen: now.monotonic,
             next_tick: now.monotonic,
             cx,
@@ -251,7 +244,7 @@ impl Node {
                 catch_up.advance(cx, copy, record.epoch, sources);
                 copy.apply(cx, |_, _, _| {});
             }
-            Holding::Copy(copy, Role::Sealed { .. }) => copy.apply(cx, |_, _, _| {}),
+            Holding::Copy(copy, Role::Sealed) => copy.apply(cx, |_, _, _| {}),
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);
                 if found.is_empty() && self.diverged >> cx.shard().0 & 1 == 0 {
@@ -309,7 +302,7 @@ impl Node {
         let slot = self.cx.limits.slot;
         self.peers.tick(&self.cx, now, &self.clock);
         self.clock.slew(now, slot, self.walls(now), self.report.standing.is_member());
-        self.frames_due = self.cx.others();
+        self.paths.due = self.cx.others();
         let time = self.clock.schedule_time(now);
         let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
         let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);

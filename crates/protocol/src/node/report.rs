@@ -25,18 +25,11 @@ impl Node {
                         report.standing = Standing::Joining { held: copy.held(), ready, believable };
                         (report.source, report.throttle) = (catch_up.source(), catch_up.throttle());
                     }
-                    Role::Open(open) => {
-                        (report.standing, report.throttle) = (Standing::Open, copy.throttle());
-                        report.hears = hears - open.hung_links(cx);
+                    Role::Open(_) => (report.standing, report.throttle) = (Standing::Open, copy.throttle()),
+                    Role::Sealed if copy.log.is_synced() => {
+                        report.standing = Standing::Sealed { held: copy.held() }
                     }
-                    Role::Sealed { hung_links, since } => {
-                        let sealed = Standing::Sealed { held: copy.held() };
-                        report.standing = if copy.log.is_synced() { sealed } else { Standing::Sealing };
-                        // Only a new epoch can show that a link works again. If none can do without it, it is tried.
-                        if cx.since(*since) < (cx.limits.hung + cx.limits.settle) * 2 {
-                            report.hears = hears - *hung_links;
-                        }
-                    }
+                    Role::Sealed => report.standing = Standing::Sealing,
                 }
             }
         }
@@ -45,7 +38,7 @@ impl Node {
         // A change of epoch stalls every request, so its news does not wait for the next slot.
         let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
         if report.standing != old.standing && is_sealed(&report) {
-            self.frames_due = self.cx.others();
+            self.paths.due = self.cx.others();
         }
         if report.unfit != old.unfit && ![report.unfit, old.unfit].contains(&Some(Unfit::Arbiter)) {
             self.cx.tell(report.unfit.map_or(Event::Fit, Event::Unfit));
@@ -93,7 +86,7 @@ impl Node {
             }
             Holding::Copy(_, Role::Open(_)) if self.is_stalled() => (State::Stalled, None),
             Holding::Copy(_, Role::Open(_)) => (State::Serving, None),
-            Holding::Copy(_, Role::Sealed { .. }) => (State::Sealed, None),
+            Holding::Copy(_, Role::Sealed) => (State::Sealed, None),
         };
         Status {
             state: if self.diverged == 0 { state } else { State::Diverged },
