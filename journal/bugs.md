@@ -170,3 +170,8 @@ A link that made no progress was blamed on its receiver. With a whole replica be
 healthy nodes evicted in turn and a shard that never decided, in 2 of about 2,300 failover runs. The fault was first taken
 out of that story; it is back. A sender whose repairs keep being lost now pads its heads, which turns the fault into plain
 silence from the end that has it. That also removed the notion of a hung link from the change of epoch.
+
+## A new cluster began with whichever node was first
+
+A node that was still making its empty log counted as "back, with nothing", so the first epoch could start on one disk.
+Seen in `status` as a cluster born in epoch 2. A new cluster now waits for every node's log.

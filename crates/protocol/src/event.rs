@@ -40,6 +40,9 @@ pub enum Unfit {
     /// Its slot clock stays outside the skew bound.
     #[error("its clock is outside the skew bound")]
     Clock,
+    /// Its full-sized datagrams do not reach most others.
+    #[error("its long datagrams are lost; lower `mtu`")]
+    Path,
     /// It would not learn of the next epoch.
     #[error("it cannot reach the arbiter")]
     Arbiter,

@@ -8,8 +8,6 @@
 //!
 //! Everything else here, such as who hears whom and how long to wait, only makes the next epoch a good one.
 
-use std::cmp::Reverse;
-
 use wire::planted::Bug;
 use wire::{Ended, Epoch, Grid, NodeId, NodeSet, Point, Record, ShardId, UnixTime};
 
@@ -124,7 +122,9 @@ impl View<'_> {
         let with_log =
             self.copies(self.nodes(|report| matches!(report.standing, Standing::Joining { .. })), shard);
         let ready = self.nodes(|report| matches!(report.standing, Standing::Joining { ready: true, .. }));
-        let missing = last - with_log - self.nodes(|report| report.standing == Standing::Bare);
+        // In a new cluster a bare node is about to have a log, and is worth the wait.
+        let missing =
+            last - with_log - self.nodes(|report| report.standing == Standing::Bare && !is_new_cluster);
 
         let candidates = if self.loss_accepted.contains(&shard) && !with_log.is_empty() {
             with_log
@@ -154,8 +154,9 @@ impl View<'_> {
                 |node| !self.copies(chosen.without(node) & anchors, self.grid.shard_of(node)).is_empty();
             let troubled = chosen.filter(|node| unfit.contains(node) || !cut_off(node).is_empty());
             let blame = |&node: &NodeId| {
-                let heard = chosen.filter(|other| hears(node, other)).len();
-                (unfit.contains(node), !anchors.contains(node), cut_off(node).len(), Reverse(heard), node)
+                // In a tie the one that is not heard goes, as it does in the plan of the one that cannot hear it.
+                let unheard_by = chosen.filter(|other| !hears(other, node)).len();
+                (unfit.contains(node), !anchors.contains(node), cut_off(node).len(), unheard_by, node)
             };
             match troubled.filter(can_go).iter().max_by_key(blame) {
                 Some(node) => chosen = chosen.without(node),

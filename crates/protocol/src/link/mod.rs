@@ -77,9 +77,14 @@ impl Link {
             outgoing: Outgoing::new(WINDOWS.start, loss_bound),
             incoming: Incoming::default(),
             closed: Closed::default(),
-            window: (window as u64).clamp(WINDOWS.start, WINDOWS.end),
+            window: Self::window(window) as u64,
             newest_head: 0,
         }
+    }
+
+    /// How much may be in flight on a link whose share of the receiver's buffer is `share`.
+    pub fn window(share: usize) -> usize {
+        share.clamp(WINDOWS.start as usize, WINDOWS.end as usize)
     }
 
     pub fn send(&mut self, message: Message<'_>) {

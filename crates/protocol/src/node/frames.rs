@@ -5,7 +5,7 @@ use wire::{Malformed, NodeId, Point, Record};
 
 use super::Node;
 use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
-use crate::link::Piece;
+use crate::link::{Link, Piece};
 use crate::open::Divergence;
 use crate::{Disagreement, Event, Now};
 
@@ -117,7 +117,10 @@ impl Node {
         let (cluster, from, incarnation) = (self.cx.config.cluster, self.cx.me(), self.cx.incarnation);
         let header = Header { cluster, from, incarnation, epoch, number, offset: piece.range.start, head };
         if is_padded {
-            header.encode_padded(size, out);
+            header.encode_padded(
+                size.min(Link::window(self.cx.config.receive_buffer_bytes / self.cx.others().len())),
+                out,
+            );
         } else {
             header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
         }

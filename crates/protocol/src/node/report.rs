@@ -4,7 +4,7 @@ use wire::{Epoch, NodeSet, Point, Record};
 
 use super::{Holding, Node, Role};
 use crate::datagram::{Report, Standing};
-use crate::{Event, Now, Progress, State, Status, Unfit};
+use crate::{Event, Heard, Now, Progress, State, Status, Unfit};
 
 impl Node {
     pub(super) fn refresh_report(&mut self) {
@@ -55,8 +55,14 @@ impl Node {
             Holding::Bare(rebuild) => rebuild.disk_is_hung(cx),
             Holding::Copy(copy, _) => copy.disk_is_hung(cx),
         };
+        let is_out_of_reach = |node| {
+            let is_deaf = |heard: &Heard| !heard.report.hears.contains(cx.me());
+            self.paths.is_doubted(node) && self.peers.heard(node).is_some_and(is_deaf)
+        };
         if disk_is_hung {
             Some(Unfit::Disk)
+        } else if 2 * self.peers.alive().filter(is_out_of_reach).len() > self.peers.alive().len() {
+            Some(Unfit::Path)
         } else if self.peers.own_clock_is_skewed() {
             Some(Unfit::Clock)
         } else {
