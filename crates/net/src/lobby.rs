@@ -111,9 +111,10 @@ impl Lobby {
         if let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(error.kind(), ErrorKind::Interrupted, "an open poll can be read");
         }
-        let stirred: Vec<_> = self.events.iter().map(|event| event.token()).collect();
-        for &token in &stirred {
-            match self.attend(token) {
+        let stirred: Vec<_> =
+            self.events.iter().map(|event| (event.token(), event.is_read_closed())).collect();
+        for &(token, has_left) in &stirred {
+            match self.attend(token, has_left) {
                 Ok(Some((socket, session))) => admit(socket, session),
                 Ok(None) => {}
                 Err(error) => self.turn_away(token, &error),
@@ -123,16 +124,19 @@ impl Lobby {
         while let Some((&token, _)) = self.visitors.first_key_value().filter(|(_, it)| it.deadline <= now) {
             self.turn_away(token, &"its handshake took too long");
         }
-        if stirred.contains(&LISTENER) || self.accept_at.is_some_and(|due| due <= now) {
+        if stirred.iter().any(|&(token, _)| token == LISTENER) || self.accept_at.is_some_and(|due| due <= now)
+        {
             self.accept_at = self.take_arrivals(now);
         }
     }
 
     /// Goes on with a handshake, and returns the caller if that is over.
-    fn attend(&mut self, token: Token) -> Result<Option<(TcpStream, Session)>, SessionError> {
+    fn attend(&mut self, token: Token, has_left: bool) -> Result<Option<(TcpStream, Session)>, SessionError> {
         let Some(Visitor { socket, session, .. }) = self.visitors.get_mut(&token) else { return Ok(None) };
         let session = match session {
             Some(session) => session,
+            // Callers that give up and dial again would otherwise keep a crowded lobby busy with the dead.
+            None if has_left => return Err(io::Error::other("it left before its turn").into()),
             None => {
                 self.poll.registry().reregister(socket, token, Interest::READABLE | Interest::WRITABLE)?;
                 session.insert(Box::new(Session::accept(&self.credentials)?))

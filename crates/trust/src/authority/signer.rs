@@ -29,13 +29,13 @@ pub(super) struct Signer {
 }
 
 impl Signer {
-    /// A new ECDSA P-256 key. Its name is its own, because lists are matched to their signers by name.
+    /// A new key. Its name is its own, because lists are matched to their signers by name.
     pub(super) fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
         let name = format!("Clockwork {cluster} authority {:08x}", rand::random::<u32>());
         let mut params = params(&name, SystemTime::now() + SIGNER_LIFETIME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyCertSign, CrlSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Self::new(params.self_signed(&key)?.into(), key)?)
     }
 
@@ -73,7 +73,7 @@ impl Signer {
             Role::Node | Role::Arbiter => vec![ClientAuth, ServerAuth],
             Role::Gateway | Role::Issuer | Role::Operator => vec![ClientAuth],
         };
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate: CertificateDer = params.signed_by(&key, &self.issuer)?.into();
         let text = with_key(&certificate, &key);
         Ok((certificate, text))
@@ -99,6 +99,11 @@ impl Signer {
         };
         Ok(section(REVOCATION_LIST, list.signed_by(&self.issuer)?.der()))
     }
+}
+
+/// The default, P-384, makes a handshake three times as dear.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(common_name: &str, expires: SystemTime) -> CertificateParams {
