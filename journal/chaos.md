@@ -31,7 +31,7 @@ All on a 32-core machine that was busy with other work, at a load average of 35 
 Of those five, one showed the load tool's retries feeding on themselves, and two a joiner held back by small parts (both in
 [bugs.md](bugs.md)). In one, with `crash_after` 20, a joiner lost what it had fetched at each of many changes of epoch. These four
 passed after the fixes. Seed 5010 has `crash_after` 4 and went through 786 epochs in a minute; after the fixes it was stopped
-unfinished at 100 s, at a load average of 125. It has yet to be run on a quiet machine.
+unfinished at 100 s and epoch 2,322, at a load average of 125. It has yet to be run on a quiet machine.
 
 A test rolls back a lone survivor's disk, which is beyond f, and demands that the check names the lost answers.
 
@@ -42,4 +42,6 @@ A test rolls back a lone survivor's disk, which is beyond f, and demands that th
 - A scenario can pass and show little. `bounded_disk` once passed with 90% of its requests refused, because the harness had dated
   one ID 30 s ahead and the ledger then forgot nothing. The first random mix had a 2 s deadline, which its stalls seldom reached, so
   the seed now draws one.
+- When links got TLS, the handshake of each status call stretched the measured silence to 83 ms and more, so no pause was
+  judged and the test passed emptily. It now keeps its connections.
 - We did not bound the history. One failing run wrote 52 GB. A run now fails once it has written two minutes' worth.

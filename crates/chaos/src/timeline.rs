@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::Cluster;
+use node::admin::Line;
 use protocol::State;
 use wire::{Epoch, NodeId};
 
@@ -80,6 +81,7 @@ impl Watch {
 }
 
 fn follow(cluster: &Cluster, node: NodeId, origin: Origin, stop: &AtomicBool) -> Vec<Sighting> {
+    let mut line = Line::to(cluster, node).expect("a local cluster has an operator's certificate");
     let mut sightings = Vec::<Sighting>::new();
     let mut note = |at, seen| {
         if sightings.last().is_none_or(|last| last.seen != seen) {
@@ -88,7 +90,7 @@ fn follow(cluster: &Cluster, node: NodeId, origin: Origin, stop: &AtomicBool) ->
     };
     while !stop.load(Ordering::Relaxed) {
         let asked_at = origin.elapsed();
-        let report = node::admin::status(cluster, node).ok();
+        let report = line.status().ok();
         if origin.elapsed() > asked_at + 2 * LOOK_EVERY {
             note(asked_at, None);
         }

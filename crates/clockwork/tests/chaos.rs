@@ -8,7 +8,7 @@ use check::Promise;
 use libtest_mimic::{Arguments, Trial};
 
 /// A slice of the random mix. Add the seed of every run that has failed.
-const RANDOM_SEEDS: &[u64] = &[1, 2, 3, 5003, 5004];
+const RANDOM_SEEDS: &[u64] = &[1, 2, 3, 5003, 5004, 5007, 5009, 5010];
 
 /// Each test keeps a whole cluster and its load on a schedule of 1 ms.
 const CORES_PER_TEST: usize = 4;

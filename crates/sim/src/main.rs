@@ -67,10 +67,10 @@ fn campaign(args: &Args) -> bool {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {msg} failed, {eta} left");
     let bar = ProgressBar::new(args.seeds).with_style(style.expect("the template is well formed"));
     let told = AtomicUsize::new(0);
-let summary = campaign.run(|summary| {
-for (run, failure) in &summary.failures[told.swap(summary.failures.len(), Ordering::Relaxed)..] {
-bar.suspend(|| eprintln!("{:?} failed: {run}", failure.check));
-}
+    let summary = campaign.run(|summary| {
+        for (run, failure) in &summary.failures[told.swap(summary.failures.len(), Ordering::Relaxed)..] {
+            bar.suspend(|| eprintln!("{:?} failed: {run}", failure.check));
+        }
         bar.set_position(summary.runs);
         bar.set_message(summary.failures.len().to_string());
         summary.failures.len() < args.most_failures

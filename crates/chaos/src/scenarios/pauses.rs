@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use node::admin::Line;
 use wire::{Settings, Tuning};
 
 use crate::setup::grid;
@@ -63,16 +64,16 @@ fn pause_under_watch(trial: &mut Trial, node: &str) -> Result<bool> {
     let suspicions = |trial: &Trial| {
         trial.nodes().iter().map(|it| trial.count_in_log(it, "no frames from")).sum::<usize>()
     };
-    let mut roll_calls = vec![Instant::now()];
-    call_the_roll(trial, &mut roll_calls)?;
+    let (mut lines, mut roll_calls) = (trial.lines()?, Vec::new());
+    call_the_roll(&mut lines, &mut roll_calls);
     let before = suspicions(trial);
-    call_the_roll(trial, &mut roll_calls)?;
+    call_the_roll(&mut lines, &mut roll_calls);
     trial.pause(node, 40);
-    call_the_roll(trial, &mut roll_calls)?;
+    call_the_roll(&mut lines, &mut roll_calls);
     let after = suspicions(trial);
-    call_the_roll(trial, &mut roll_calls)?;
+    call_the_roll(&mut lines, &mut roll_calls);
 
-    let silence = roll_calls.windows(4).map(|calls| calls[3] - calls[0]).max().expect("the roll was called");
+    let silence = roll_calls.windows(4).map(|calls| calls[3] - calls[0]).max().context("no node answers")?;
     // The last frame before the silence may be a slot old, and the first after it a slot away.
     let is_fair = silence < Settings::default().slot() * (Tuning::default().crash_after - 2);
     trial.note(format_args!("no node was silent for over {silence:.1?}"));
@@ -80,14 +81,17 @@ fn pause_under_watch(trial: &mut Trial, node: &str) -> Result<bool> {
     Ok(is_fair)
 }
 
-/// Asks every node for its status again and again for a while, and notes when each round ended.
-fn call_the_roll(trial: &mut Trial, ended: &mut Vec<Instant>) -> Result<()> {
-    let until = Instant::now() + Duration::from_millis(60);
-    while ended.last().is_none_or(|&last| last < until) {
-        trial.calm()?;
-        ended.push(Instant::now());
+/// Asks every node for its status again and again for a while, and notes the end of each round that all answered.
+fn call_the_roll(lines: &mut [Line], ended: &mut Vec<Instant>) {
+    let started = Instant::now();
+    for round in 0.. {
+        if round >= 4 && started.elapsed() > Duration::from_millis(60) {
+            break;
+        }
+        if lines.iter_mut().all(|line| line.status().is_ok()) {
+            ended.push(Instant::now());
+        }
     }
-    Ok(())
 }
 
 /// The survivor of a busy host may not get to act within one pause, so this pauses until it does.

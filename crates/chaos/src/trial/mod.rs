@@ -17,6 +17,7 @@ use std::process::{Command, ExitStatus};
 use anyhow::{Result, ensure};
 use layers::Faults;
 use local::{LocalCluster, Process};
+use node::admin::Line;
 use storage::DiskFault;
 use wire::NodeId;
 
@@ -122,6 +123,11 @@ impl Trial {
     /// The name of every node.
     pub fn nodes(&self) -> Vec<String> {
         self.local.cluster().nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
+    /// A kept connection to each node.
+    pub fn lines(&self) -> Result<Vec<Line>> {
+        self.setup.grid.nodes().iter().map(|node| Ok(Line::to(self.local.cluster(), node)?)).collect()
     }
 
     /// Runs `clockwork` with these words and the cluster file, as an operator would.

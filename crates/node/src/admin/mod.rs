@@ -102,15 +102,12 @@ enum Reply {
 
 /// What the node is doing.
 pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError> {
-    call(cluster, node, &Request::Status, |reply| match reply {
-        Reply::Status(report) => Some(*report),
-        _ => None,
-    })
+    Line::to(cluster, node)?.status()
 }
 
 /// The newest record that the node has seen, from which a lost one can be rebuilt.
 pub fn record(cluster: &Cluster, node: NodeId) -> Result<Option<Record>, AdminError> {
-    call(cluster, node, &Request::Record, |reply| match reply {
+    Line::to(cluster, node)?.call(&Request::Record, |reply| match reply {
         Reply::Record(record) => Some(record),
         _ => None,
     })
@@ -132,21 +129,46 @@ pub fn accept_loss(cluster: &Cluster, node: NodeId, epoch: Epoch, shard: ShardId
 }
 
 fn order(cluster: &Cluster, node: NodeId, request: &Request) -> Result<(), AdminError> {
-    call(cluster, node, request, |reply| matches!(reply, Reply::Done).then_some(()))
+    Line::to(cluster, node)?.call(request, |reply| matches!(reply, Reply::Done).then_some(()))
 }
 
-/// `open` gives `None` for a reply that does not fit the request.
-fn call<T>(
-    cluster: &Cluster,
-    node: NodeId,
-    request: &Request,
-    open: impl FnOnce(Reply) -> Option<T>,
-) -> Result<T, AdminError> {
-    let (name, address) = (cluster.node(node).name.clone(), cluster.node(node).admin.clone());
-    let credentials = cluster.credentials_for(Role::Operator)?;
-    match Link::new(&address, cluster.identity_of(node), TERMS, credentials).call(request) {
-        Ok(Reply::Refused(reason)) => Err(AdminError::Refused { name, reason }),
-        Ok(reply) => open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger }),
-        Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
+/// A connection to one node that is kept between calls, for whoever asks too often to shake hands each time.
+#[derive(Debug)]
+pub struct Line {
+    name: String,
+    address: Address,
+    link: Link<Address>,
+}
+
+impl Line {
+    /// Nothing is sent until the first call.
+    pub fn to(cluster: &Cluster, node: NodeId) -> Result<Self, AdminError> {
+        let (name, address) = (cluster.node(node).name.clone(), cluster.node(node).admin.clone());
+        let credentials = cluster.credentials_for(Role::Operator)?;
+        Ok(Self {
+            link: Link::new(address.clone(), cluster.identity_of(node), TERMS, credentials),
+            name,
+            address,
+        })
+    }
+
+    /// What the node is doing.
+    pub fn status(&mut self) -> Result<NodeReport, AdminError> {
+        self.call(&Request::Status, |reply| match reply {
+            Reply::Status(report) => Some(*report),
+            _ => None,
+        })
+    }
+
+    /// `open` gives `None` for a reply that does not fit the request.
+    fn call<T>(&mut self, request: &Request, open: impl FnOnce(Reply) -> Option<T>) -> Result<T, AdminError> {
+        let (name, address) = (self.name.clone(), self.address.clone());
+        match self.link.call(request) {
+            Ok(Reply::Refused(reason)) => Err(AdminError::Refused { name, reason }),
+            Ok(reply) => {
+                open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger })
+            }
+            Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
+        }
     }
 }
