@@ -119,7 +119,8 @@ story found it. A node with no log now does nothing until it has read the arbite
 ## Disks that were too old could catch up to the cut and be believed
 
 Both members of the last epoch were rolled back behind its cut, fetched up to the cut from an evicted copy, and then
-passed Rule 10. The disaster story found it. Such a disk no longer fetches from a copy outside the last epoch.
+passed Rule 10. The disaster story found it. The first fix barred only sources outside the last epoch; the model
+found more ways round, and now such a disk fetches nothing until the next epoch.
 
 ## A hung disk made its healthy sibling unfit too
 
