@@ -176,3 +176,13 @@ silence from the end that has it. That also removed the notion of a hung link fr
 
 A node that was still making its empty log counted as "back, with nothing", so the first epoch could start on one disk.
 Seen in `status` as a cluster born in epoch 2. A new cluster now waits for every node's log.
+## A copy that outlasted its source's log began again for ever
+
+The source let go of its checkpoint whenever its log filled, and only a joiner that followed the log pushed back. Two
+storms in 30,000 seeds found it, with slow copies and small logs. Each lost copy after the first now halves the frames.
+
+## Losses within the bound could make a clock look skewed
+
+A member may follow another's clock by 2% of each slot, but lost that allowance with every lost frame. With five frames in
+six lost it could not keep up with a member that slewed the other way, and was evicted. One calm run in 30,000 seeds found
+it. The allowance is now saved up for 16 slots.

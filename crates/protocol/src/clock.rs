@@ -59,7 +59,7 @@ pub struct SlotClock {
     anchor: (Moment, UnixTime),
     /// When a member of this epoch was first heard.
     following_since: Option<Moment>,
-    /// How far it may still step forward in this slot, once its steps are no longer free.
+    /// How far it may still step forward, once its steps are no longer free.
     allowance: i64,
     /// Whether it has run ahead of what most wall clocks say.
     is_ahead: bool,
@@ -102,7 +102,8 @@ impl SlotClock {
         let (steered, most) = (self.steered(now), slot.as_nanos() as i64 / SLEW);
         let error = if is_member { difference(walls.nearest(steered).0, steered.0) } else { -most };
         self.anchor = (now.monotonic, shifted(steered, error.clamp(-most, most)));
-        self.allowance = 4 * most;
+        // It is saved up over a run of losses, or members that slew in opposite directions would drift apart.
+        self.allowance = (self.allowance + 4 * most).min(64 * most);
         self.is_ahead = steered - walls.latest > MAX_LEAD;
     }
 

@@ -12,6 +12,7 @@ use wire::{Epoch, Moment, NodeId, NodeSet, Record};
 
 use super::{choose_source, time_left};
 use crate::context::{Context, Pace};
+use crate::copy::MAX_THROTTLE;
 use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
 
 enum Step {
@@ -42,16 +43,31 @@ pub struct Rebuild {
     pace: Pace,
     /// When the disk last had nothing to do, or finished something.
     disk_moved: Moment,
+    /// How often a source let go of its checkpoint before all of it was here.
+    copies_lost: u8,
 }
 
 impl Rebuild {
     pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
         let (step, pace) = (Step::Asking(None), Pace::default());
-        Self { step, source, last_source: cx.me(), next_call: cx.awake, pace, disk_moved: cx.awake }
+        Self {
+            step,
+            source,
+            last_source: cx.me(),
+            next_call: cx.awake,
+            pace,
+            disk_moved: cx.awake,
+            copies_lost: 0,
+        }
     }
 
     pub fn source(&self) -> Option<NodeId> {
         self.source
+    }
+
+    /// Copying must converge, so a joiner that keeps outlasting its source's log slows the lanes down.
+    pub fn throttle(&self) -> u8 {
+        self.copies_lost.saturating_sub(1).min(MAX_THROTTLE)
     }
 
     /// Whether a part has long been on its way to the disk.
@@ -128,7 +144,11 @@ impl Rebuild {
                     copying.wanted.push(id);
                     self.pace.rest_until(cx.awake + cx.limits.slot * 10);
                 }
-                (Some(_), Some(_)) => self.start_over(cx),
+                (Some(_), Some(reply)) => {
+                    self.copies_lost =
+                        self.copies_lost.saturating_add(u8::from(reply == TransferReply::Gone));
+                    self.start_over(cx);
+                }
                 (None, _) => {}
             },
             _ => {}

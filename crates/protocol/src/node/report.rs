@@ -14,7 +14,10 @@ impl Node {
             Report { hears, unfit: self.unfitness(), diverged: self.diverged, ..Report::default() };
         match &self.holding {
             Holding::Recovering => {}
-            Holding::Bare(rebuild) => (report.standing, report.source) = (Standing::Bare, rebuild.source()),
+            Holding::Bare(rebuild) => {
+                (report.standing, report.source, report.throttle) =
+                    (Standing::Bare, rebuild.source(), rebuild.throttle())
+            }
             Holding::Copy(copy, role) => {
                 report.checkpoint = Some(copy.checkpoints.fingerprint());
                 match role {
