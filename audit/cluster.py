@@ -1,0 +1,145 @@
+"""A cluster of real processes, and what can be done to it from outside."""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import tomllib
+
+import wire
+from record import SECOND, now
+
+PATIENCE = 30 * SECOND
+
+
+class Stuck(Exception):
+    """The story cannot go on."""
+
+
+async def until(what, condition):
+    deadline = now() + PATIENCE
+    while not await condition():
+        if now() > deadline:
+            raise Stuck(f"waited in vain until {what}")
+        await asyncio.sleep(0.05)
+
+
+def has_ended(pidfd):
+    return bool(select.select([pidfd], [], [], 0)[0])
+
+
+class Cluster:
+    def __init__(self, binary, folder):
+        self.binary, self.folder = binary, folder
+        self.environment = {**os.environ, "CLOCKWORK_CLUSTER": str(folder / "cluster.toml")}
+        self.children = []
+        # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
+        self.running = {}
+
+    def spawn(self, name, words, **streams):
+        with open(self.folder / f"{name}.log", "ab") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, **streams}
+            child = subprocess.Popen(map(str, words), env=self.environment, **streams)
+        self.children.append(child)
+        return child
+
+    def launch(self, name, command, **streams):
+        return self.spawn(name, [self.binary, *command.split()], **streams)
+
+    async def run(self, command, may_fail=False):
+        words = [self.binary, *command.split()]
+        done = await asyncio.to_thread(
+            subprocess.run, words, env=self.environment, capture_output=True, text=True
+        )
+        if done.returncode and not may_fail:
+            raise Stuck(f"`{command}` failed: {done.stderr}")
+        return done.stdout
+
+    async def wait_for_log(self, name, text):
+        async def is_there():
+            return text in (self.folder / f"{name}.log").read_text()
+
+        await until(f"{name} says '{text}'", is_there)
+
+    async def create(self, settings):
+        options = " ".join(f"--set {key}={value}" for key, value in settings.items())
+        options = options.replace("--set replicas=", "--replicas ")
+        options = options.replace("--set shards=", "--shards ")
+        self.launch("dev", f"dev --dir {self.folder} {options}")
+        await self.wait_for_log("dev", "Every node is serving")
+        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        self.nodes = sorted(self.file["nodes"])
+        status = await self.status()
+        self.running = {node["name"]: os.pidfd_open(node["pid"]) for node in status["nodes"]}
+        self.running["arbiter"] = os.pidfd_open(status["arbiter_pid"])
+
+    def credentials(self, holder):
+        folder = self.folder / "certificates"
+        holder = holder and folder / "holders" / f"{holder}.pem"
+        return wire.credentials(folder / "authorities.pem", holder)
+
+    async def status(self):
+        return json.loads((await self.run("status --json", may_fail=True)).splitlines()[-1])
+
+    def signal(self, number, names):
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self.running[name], number)
+
+    async def kill(self, names):
+        self.check_running()
+        self.signal(signal.SIGKILL, names)
+        await self.wait_for_end(names)
+
+    async def wait_for_end(self, names):
+        async def have_ended():
+            return all(has_ended(self.running[name]) for name in names)
+
+        await until(f"{names} have ended", have_ended)
+        for name in names:
+            os.close(self.running.pop(name))
+
+    def start(self, names):
+        for name in names:
+            command = "arbiter" if name == "arbiter" else f"node --name {name}"
+            self.running[name] = os.pidfd_open(self.launch(name, command).pid)
+
+    def check_running(self):
+        for name, pidfd in self.running.items():
+            if has_ended(pidfd):
+                raise Stuck(f"{name} ended by itself")
+
+    def save_disk(self, name, label):
+        shutil.copytree(self.folder / name, self.folder / f"{name}-{label}")
+
+    def restore_disk(self, name, label):
+        self.empty_disk(name)
+        shutil.copytree(self.folder / f"{name}-{label}", self.folder / name)
+
+    def empty_disk(self, name):
+        shutil.rmtree(self.folder / name)
+
+    def damage_disk(self, name, pattern):
+        """Flips a bit in every 64 KiB of the files that match."""
+        paths = list((self.folder / name).glob(pattern))
+        if not paths:
+            raise Stuck(f"{name} has no {pattern} to damage")
+        for path in paths:
+            contents = bytearray(path.read_bytes())
+            for offset in range(30, len(contents), 65_536):
+                contents[offset] ^= 4
+            path.write_bytes(contents)
+
+    def close(self):
+        self.signal(signal.SIGKILL, self.running)
+        for child in self.children:
+            child.terminate()
+        for child in self.children:
+            try:
+                child.wait(5)
+            except subprocess.TimeoutExpired:
+                child.kill()

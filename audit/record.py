@@ -1,0 +1,95 @@
+"""What one story leaves behind: all that was sent and answered, and what the story demanded."""
+
+import time
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+AUTHORIZE, CREDIT, READ, REVERSE, OPEN, WRITE_PROFILE, READ_PROFILE = 1, 2, 3, 4, 16, 17, 18
+
+UNKNOWN, OK, INSUFFICIENT_FUNDS, UNKNOWN_ACCOUNT, ALREADY_REVERSED = 0, 1, 2, 3, 4
+NOTHING_TO_REVERSE, OVERFLOW, ACCOUNT_EXISTS = 5, 6, 7
+UNAVAILABLE, OVERLOADED, TOO_OLD, ID_CONFLICT, INVALID, FORBIDDEN = 64, 65, 66, 67, 68, 69
+
+LARGEST = 2**63 - 1
+MILLISECOND = 10**6
+SECOND = 10**9
+
+# The load tool opens accounts 1 to ACCOUNTS. The probe opens the sparse ones.
+ACCOUNTS, OPENING_BALANCE, LIMIT, PROFILE_BYTES = 20_000, 20_000, -5_000, 64
+SPARSE_ACCOUNTS = [0, 2**32, 2**40 + 7, 2**63 - 1, 2**63, 2**64 - 1]
+
+# The probe uses these all the time. There are enough to fall on every shard.
+HOT_ACCOUNTS = range(1, 13)
+
+_ANCHOR = time.time_ns() - time.monotonic_ns()
+
+
+def now():
+    """Unix nanoseconds, from a clock that never steps."""
+    return time.monotonic_ns() + _ANCHOR
+
+
+class Request(NamedTuple):
+    kind: int
+    account: int
+    id: int = 0
+    amount: int = 0
+    payload: bytes = b""
+
+    def is_read(self):
+        return self.kind in (READ, READ_PROFILE)
+
+    def name(self):
+        """What the ledger remembers it by. A reversal is remembered apart."""
+        return self.account, self.id, self.kind == REVERSE
+
+    def made(self):
+        return (self.id >> 80) * MILLISECOND
+
+
+class Attempt(NamedTuple):
+    """One sending of a request. `node` is None for the load tool, which chooses its own."""
+
+    request: Request
+    node: str | None
+    sent: int
+    answered: int
+    outcome: int = UNKNOWN
+    position: tuple = (0, 0)
+    balance: int = 0
+    payload: bytes = b""
+
+    def is_decided(self):
+        return 1 <= self.outcome <= 63
+
+    def is_refused(self):
+        return 64 <= self.outcome <= 127
+
+    def answer(self):
+        return self.outcome, self.position, self.balance
+
+
+class Window(NamedTuple):
+    """A time in which the story makes a demand of some nodes."""
+
+    why: str
+    nodes: list
+    start: int
+    end: int
+
+    def holds(self, attempt):
+        return attempt.node in self.nodes and self.start <= attempt.sent <= self.end
+
+    def saw_decided(self, attempt):
+        return self.holds(attempt) and attempt.is_decided() and attempt.answered <= self.end
+
+
+@dataclass
+class Record:
+    retry_window: int
+    attempts: list = field(default_factory=list)
+    silences: list = field(default_factory=list)
+    # The nodes' entries in `clockwork status`, once the traffic has ended.
+    copies: list = field(default_factory=list)
+    # What went wrong in plain sight, such as a process that ended by itself.
+    incidents: list = field(default_factory=list)

@@ -1,0 +1,84 @@
+#!/usr/bin/env python3
+"""Audits Clockwork from outside: real processes, faults under load, and a check of every answer."""
+
+import argparse
+import asyncio
+import gc
+import pickle
+import random
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import islice
+from pathlib import Path
+
+import tamper
+from cluster import Stuck
+from promises import CHECKS
+from stories import STORIES
+from trial import Trial
+
+# The story whose record is also forged, to show that each check can fail.
+FORGED = "stale_replica_alone_2x1"
+
+
+def judge(name, record):
+    broken = [f"{check.__name__}: {why}" for check in CHECKS for why in islice(check(record), 3)]
+    return broken or (list(tamper.unnoticed(record)) if name == FORGED else [])
+
+
+def audit(options, name):
+    """Runs and judges one story. Returns whether it passed, and a count of its attempts."""
+    # The record is large and has no cycles. Collecting would only stall the probe.
+    gc.disable()
+    started, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
+    story, settings = STORIES[name]
+    trial = Trial(options.binary.resolve(), folder, settings, options.seed)
+    try:
+        broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
+    except Stuck as stuck:
+        broken = [str(stuck)]
+    counts = Counter(
+        "decided" if each.is_decided() else "refused" if each.is_refused() else "unknown"
+        for each in trial.record.attempts
+    )
+    if broken:
+        (folder / "record.pickle").write_bytes(pickle.dumps(trial.record))
+        broken.append(f"The logs, disks and record are in {folder}")
+        broken.append(f"Again: audit/run.py --seed {options.seed} --rate {options.rate} {name}")
+    else:
+        shutil.rmtree(folder)
+    verdict = f"{'FAILED' if broken else 'ok':6} {name:32} {time.monotonic() - started:3.0f} s"
+    print(f"{verdict}  {describe(counts)}", *broken, sep="\n    ", flush=True)
+    return not broken, counts
+
+
+def describe(counts):
+    return ", ".join(f"{counts[kind]:,} {kind}" for kind in ("decided", "refused", "unknown"))
+
+
+def main():
+    binary = Path(__file__).parent.parent / "target/release/clockwork"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("stories", nargs="*", help="parts of names; by default every story")
+    parser.add_argument("--binary", type=Path, default=binary)
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32))
+    parser.add_argument("--rate", type=int, default=10_000, help="background requests a second")
+    parser.add_argument("--jobs", type=int, default=4, help="clusters at a time")
+    options = parser.parse_args()
+    names = [name for name in STORIES if any(part in name for part in options.stories or [""])]
+    if not names:
+        parser.error(f"the stories are: {', '.join(STORIES)}")
+    with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
+        passes, counts = zip(*pool.map(partial(audit, options), names))
+    total = describe(sum(counts, Counter()))
+    print(f"{sum(passes)} of {len(names)} stories passed with seed {options.seed}: {total}")
+    return 0 if all(passes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,67 @@
+"""Shows that the checks can fail, by planting each kind of fault in a real record that passed."""
+
+from dataclasses import replace
+
+import promises as check
+from record import *
+
+
+def forgeries(record):
+    """Yields what was planted, the check that must object, and the forged record."""
+    probed = [each for each in record.attempts if each.node and each.outcome == OK]
+    payments = [each for each in probed if each.request.kind == AUTHORIZE]
+    payment = min(payments, key=lambda each: each.position)
+    request, name = payment.request, payment.request.name()
+    read = next(each for each in reversed(probed) if each.request == Request(READ, 1))
+    profile = next(each for each in probed if each.request.kind == READ_PROFILE)
+    others = [each for each in record.attempts if each.request.name() != name]
+    silence, copy = record.silences[0], record.copies[0]
+    late = {"sent": read.sent, "answered": read.answered}
+
+    def adding(*attempts, to=record.attempts):
+        return replace(record, attempts=[*to, *attempts])
+
+    yield "two requests in one position", check.positions_are_unique, adding(
+        read._replace(position=payment.position))
+    yield "a retry applied again", check.retries_get_the_first_answer, adding(
+        payment._replace(position=(2**60, 0)))
+    yield "another amount taken for a retry", check.retries_get_the_first_answer, adding(
+        payment._replace(request=request._replace(amount=1)))
+    yield "a read from the past", check.order_follows_real_time, adding(
+        read._replace(position=payment.position))
+    yield "a refusal that a retry shows to have landed", check.order_follows_real_time, adding(
+        payment._replace(outcome=UNAVAILABLE), payment._replace(**late), to=others)
+    yield "a refusal that moved money", check.one_order_explains_every_answer, adding(
+        payment._replace(outcome=UNAVAILABLE), to=others)
+    yield "a lost approval", check.one_order_explains_every_answer, adding(read._replace(
+        request=Request(CREDIT, 1, 1, 5), position=(2**60, 0)))
+    yield "a wrong decline", check.one_order_explains_every_answer, adding(
+        payment._replace(outcome=INSUFFICIENT_FUNDS), to=others)
+    yield "a wrong profile", check.one_order_explains_every_answer, adding(
+        profile._replace(payload=bytes(PROFILE_BYTES)))
+    yield "an overdraft", check.no_balance_is_below_its_limit, adding(
+        payment._replace(balance=LIMIT - 1))
+    for outcome in (TOO_OLD, ID_CONFLICT, INVALID):
+        yield f"refusal {outcome} without cause", check.refusals_have_their_reasons, adding(
+            payment._replace(outcome=outcome))
+    yield "an amount of 0 approved", check.refusals_have_their_reasons, adding(
+        payment._replace(request=request._replace(amount=0)))
+    yield "a doubt for ever", check.every_doubt_is_settled, adding(
+        payment._replace(outcome=UNKNOWN), to=others)
+    yield "a stale node that answers", check.nodes_that_cannot_know_stay_silent, adding(
+        read._replace(node=silence.nodes[0], sent=silence.start, answered=silence.end))
+    yield "a silence that nobody tested", check.nodes_that_cannot_know_stay_silent, adding(to=[])
+    yield "a diverged copy", check.copies_end_alike, replace(
+        record, copies=[*record.copies, {**copy, "digest": "other"}])
+    yield "an incident", check.nothing_else_went_wrong, replace(record, incidents=["planted"])
+
+
+def unnoticed(record):
+    """Yields a complaint for each forgery that passes, and for each check that has none."""
+    untried = set(check.CHECKS)
+    for planted, objector, forged in forgeries(record):
+        untried.discard(objector)
+        if not any(objector(forged)):
+            yield f"{objector.__name__} did not notice {planted}"
+    for objector in untried:
+        yield f"{objector.__name__} was never shown to fail"

@@ -1,0 +1,126 @@
+"""Runs one story on a cluster of its own, and gives it the words for its faults and demands."""
+
+import asyncio
+import signal
+from random import Random
+
+from background import Background
+from cluster import PATIENCE, Cluster, Stuck, until
+from probe import Probe
+from record import HOT_ACCOUNTS, MILLISECOND, Record, Window, now
+
+# A small log wraps within seconds, so checkpoints and whole copies happen in every story.
+SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
+         "frame_bytes": "64KiB", "part_bytes": "256KiB", "retry_window_millis": 120_000}
+
+
+class Trial:
+    def __init__(self, binary, folder, settings, seed):
+        self.settings, self.seed, self.random = {**SIZES, **settings}, seed, Random(seed)
+        self.cluster = Cluster(binary, folder)
+        self.record = Record(self.settings["retry_window_millis"] * MILLISECOND)
+        self.steps = folder / "steps.log"
+
+    async def tell(self, story, rate):
+        """Returns the record. It is whole only if the story did not get stuck."""
+        try:
+            await self.cluster.create(self.settings)
+            background = Background(self.cluster)
+            await background.start(self.seed, rate)
+            self.probe = Probe(self.cluster, self.record, Random(self.seed + 1))
+            await self.expect_service()
+            await story(self)
+            await self.expect_everybody()
+            await background.finish(self.record)
+            await self.probe.finish()
+            await self.expect_everybody_in_status()
+            self.record.copies = (await self.cluster.status())["nodes"]
+            self.record.attempts.extend(background.attempts())
+            return self.record
+        except Stuck:
+            self.step(await self.cluster.run("status", may_fail=True))
+            raise
+        finally:
+            self.cluster.close()
+
+    def step(self, text):
+        with open(self.steps, "a") as steps:
+            print(f"{now() / 1e9:.3f} {text}", file=steps)
+
+    async def kill(self, *names):
+        self.step(f"kill {names}")
+        await self.cluster.kill(names)
+
+    def start(self, *names):
+        self.step(f"start {names}")
+        self.cluster.start(names)
+
+    def freeze(self, *names):
+        self.step(f"freeze {names}")
+        self.cluster.signal(signal.SIGSTOP, names)
+
+    def wake(self, *names):
+        self.step(f"wake {names}")
+        self.cluster.signal(signal.SIGCONT, names)
+
+    async def pause(self, seconds, *names):
+        self.freeze(*names)
+        await asyncio.sleep(seconds)
+        self.wake(*names)
+
+    async def fault(self, command, may_fail=False):
+        self.step(f"fault {command}")
+        await self.cluster.run(f"fault {command}", may_fail)
+
+    async def save_running_disk(self, name, label):
+        self.freeze(name)
+        await asyncio.sleep(0.05)
+        self.cluster.save_disk(name, label)
+        self.wake(name)
+
+    async def expect_service(self, *nodes):
+        """New requests for every hot account must be decided through some of these nodes."""
+        window = Window("service", nodes or self.cluster.nodes, now(), now() + PATIENCE)
+        first = len(self.record.attempts)
+
+        async def is_served():
+            self.cluster.check_running()
+            fresh = filter(window.saw_decided, self.record.attempts[first:])
+            return {attempt.request.account for attempt in fresh} >= set(HOT_ACCOUNTS)
+
+        self.step(f"expect service from {window.nodes}")
+        await until(f"{window.nodes} serve", is_served)
+
+    async def expect_everybody_in_status(self):
+        async def all_serve():
+            self.cluster.check_running()
+            return all(node["state"] == "serving" for node in (await self.cluster.status())["nodes"])
+
+        await until("every node is serving", all_serve)
+
+    async def expect_everybody(self):
+        await self.expect_everybody_in_status()
+        await asyncio.gather(*map(self.expect_service, self.cluster.nodes))
+
+    async def expect_silence(self, why, *nodes):
+        """These nodes must decide nothing, from now until two seconds after they can be reached."""
+
+        async def are_reached():
+            self.cluster.check_running()
+            return all(node in self.probe.connections for node in nodes)
+
+        self.step(f"expect silence from {nodes}: {why}")
+        start = now()
+        await until(f"{nodes} can be reached", are_reached)
+        await asyncio.sleep(2)
+        self.record.silences.append(Window(why, nodes, start, now()))
+
+    async def lean_on(self, *rejoined):
+        """Once these nodes have rejoined, they alone must give all the answers."""
+        await self.expect_everybody()
+        others = [node for node in self.cluster.nodes if node not in rejoined]
+        await self.kill(*others)
+        await self.expect_service(*rejoined)
+        await asyncio.sleep(0.5)
+        self.start(*others)
+        await self.expect_everybody()
