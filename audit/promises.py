@@ -68,6 +68,9 @@ class Account:
 
     def apply(self, request):
         """Returns the outcomes that the documents allow."""
+        if request.kind == REVERSE:
+            # It stops an authorization that comes later, even if the account is opened in between.
+            self.reversed.add(request.id)
         if request.kind == OPEN:
             if self.is_open:
                 return [ACCOUNT_EXISTS]
@@ -79,7 +82,6 @@ class Account:
         elif request.kind == CREDIT:
             return self.add(request.amount)
         elif request.kind == REVERSE:
-            self.reversed.add(request.id)
             amount = self.approved.pop(request.id, None)
             return self.add(amount) if amount else [NOTHING_TO_REVERSE]
         elif request.kind == WRITE_PROFILE:
