@@ -186,3 +186,9 @@ storms in 30,000 seeds found it, with slow copies and small logs. Each lost copy
 A member may follow another's clock by 2% of each slot, but lost that allowance with every lost frame. With five frames in
 six lost it could not keep up with a member that slewed the other way, and was evicted. One calm run in 30,000 seeds found
 it. The allowance is now saved up for 16 slots.
+
+## A node that went deaf had the healthy ones evicted
+
+It missed its two siblings a slot apart, and sealed in between. The others planned on that first report, saw one broken
+link, and evicted its healthy end; the deaf node then won the next tie too. The failover story found it. A plan that
+evicts a node which is still heard now waits K+2 slots for the reports to settle.

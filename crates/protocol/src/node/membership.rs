@@ -244,7 +244,9 @@ impl Node {
         match planned.zip(self.record.as_ref()) {
             Some((plan, record)) if self.liaison.is_in_touch() => {
                 let waited = cx.since(*succession.possible_since.get_or_insert(cx.awake));
-                if waited >= Self::patience(cx, &self.watch, record, &plan) && self.liaison.is_free() {
+                if waited >= Self::patience(cx, &self.watch, self.peers.alive(), record, &plan)
+                    && self.liaison.is_free()
+                {
                     let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
                     cx.tell(Event::Proposed { epoch, members, cold: plan.cold });
                     return self.liaison.ask(cx, ArbiterRequest::Swap(plan.record));
@@ -275,7 +277,7 @@ impl Node {
     }
 
     /// How long to hope for a better plan than this one.
-    fn patience(cx: &Context, watch: &Watch, old: &Record, plan: &Plan) -> Duration {
+    fn patience(cx: &Context, watch: &Watch, alive: NodeSet, old: &Record, plan: &Plan) -> Duration {
         let (limits, members) = (cx.limits, plan.record.member_set());
         let is_minority = 2 * (members & old.member_set()).len() < old.members.len();
         let unless_empty = |nodes: NodeSet, wait| if nodes.is_empty() { Duration::ZERO } else { wait };
@@ -286,6 +288,11 @@ impl Node {
                 if plan.cold { limits.hung } else { watch.patience_for(cx, plan.fetching) },
             ),
             unless_empty(plan.asking, limits.settle),
+            // A node that goes deaf misses the others one by one. Its first report would blame a healthy one.
+            unless_empty(
+                (alive & old.member_set()) - members,
+                limits.slot * (cx.config.tuning.loss_bound + 2),
+            ),
             // If there is a larger side, it should win the swap.
             if is_minority { limits.settle / 2 } else { Duration::ZERO },
             // Those that are in it know best whether they can reach the arbiter.

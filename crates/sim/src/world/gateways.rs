@@ -240,7 +240,8 @@ impl World {
             Purpose::Settlement | Purpose::Proof if is_passing => self.submit(rest, ask, purpose),
             Purpose::Proof if outcome.class() == Class::Refused => {
                 let ask = self.workload.proof(self.grid().shard_for(ask.account), self.gateways_time());
-                self.submit(rest, ask, purpose);
+                // A rest would make the new ID too old for a short retry window.
+                self.submit(Duration::ZERO, ask, purpose);
             }
             _ => {}
         }
