@@ -192,3 +192,9 @@ it. The allowance is now saved up for 16 slots.
 It missed its two siblings a slot apart, and sealed in between. The others planned on that first report, saw one broken
 link, and evicted its healthy end; the deaf node then won the next tie too. The failover story found it. A plan that
 evicts a node which is still heard now waits K+2 slots for the reports to settle.
+
+## At the strictest `crash_after`, a backlog could change epochs for ever
+
+With `crash_after = 4`, at 500,000 requests a second on an overloaded host, taking up an epoch's backlog made nodes miss four
+frames. That ended the epoch before any result left, and the next began with the same backlog: 3,100 epochs in 145 s. A random
+chaos run found it (seed 5010). While epochs keep being short, the silence that marks a crash now doubles.

@@ -175,9 +175,9 @@ impl Peers {
     }
 
     /// Once a slot.
-    pub fn tick(&mut self, cx: &Context, now: Now, clock: &SlotClock) {
+    pub fn tick(&mut self, cx: &Context, now: Now, clock: &SlotClock, silence_limit: Duration) {
         self.alive = self.alive.filter(|node| {
-            self.peers[node.index()].as_ref().is_some_and(|peer| cx.since(peer.heard_at) < cx.limits.crash)
+            self.peers[node.index()].as_ref().is_some_and(|peer| cx.since(peer.heard_at) < silence_limit)
         });
         if cx.since(self.window_began) < WINDOW {
             return;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use wire::{Moment, NodeId, NodeSet, Record};
 
 use crate::Reason;
-use crate::context::Context;
+use crate::context::{Context, Limits};
 use crate::datagram::{Report, Standing};
 use crate::peers::Peers;
 
@@ -16,6 +16,8 @@ use crate::peers::Peers;
 const FORGIVEN_AFTER: u32 = 10_000;
 /// The wait before a node is readmitted doubles at most this many times.
 const MAX_DOUBLINGS: u32 = 6;
+/// This many short epochs in a row can be bad luck, or a replica's nodes being admitted one by one.
+const SHORT_EPOCHS_EXCUSED: u32 = 3;
 /// How many slots sealed members wait for a joiner's last entries, the first time.
 const JOINER_SLOTS: u32 = 20;
 
@@ -42,11 +44,27 @@ pub struct Watch {
     /// Since when there has been trouble that counts only if it lasts.
     uneasy_since: Option<Moment>,
     strikes: Vec<Option<Strikes>>,
+    epoch_began: Moment,
+    /// How many epochs in a row ended almost as soon as they began.
+    short_epochs: u32,
 }
 
 impl Watch {
     pub fn new(nodes: usize) -> Self {
-        Self { uneasy_since: None, strikes: vec![None; nodes] }
+        Self { uneasy_since: None, strikes: vec![None; nodes], epoch_began: Moment(0), short_epochs: 0 }
+    }
+
+    /// How long a silence marks a node as crashed just now.
+    ///
+    /// A change of epoch leaves a backlog. If working through it makes nodes miss `crash_after` frames, each
+    /// change causes the next and nothing is ever answered. So while epochs keep being short, the limit doubles.
+    pub fn silence_limit(&self, cx: &Context) -> Duration {
+        let Limits { crash, settle, .. } = cx.limits;
+        if cx.since(self.epoch_began) > settle * 10 {
+            return crash;
+        }
+        let doublings = self.short_epochs.saturating_sub(SHORT_EPOCHS_EXCUSED).min(MAX_DOUBLINGS);
+        (crash * (1 << doublings)).min(settle * 2).max(crash)
     }
 
     /// Why the epoch should be sealed now, if it should.
@@ -79,7 +97,9 @@ impl Watch {
 
     /// A node that keeps being evicted, or keeps missing its admission, must wait longer each time.
     pub fn handle_new_epoch(&mut self, cx: &Context, old: Scene<'_>, members: NodeSet) {
-        self.uneasy_since = None;
+        let was_short = cx.since(self.epoch_began) < cx.limits.settle * 4;
+        self.short_epochs = if was_short { self.short_epochs.saturating_add(1) } else { 0 };
+        (self.uneasy_since, self.epoch_began) = (None, cx.awake);
         for node in ((old.record.member_set() | self.due_joiners(cx, old)) - members).iter() {
             let recent = self.strikes[node.index()]
                 .filter(|strikes| cx.since(strikes.last) < cx.limits.slot * FORGIVEN_AFTER);

@@ -300,7 +300,7 @@ impl Node {
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
         let slot = self.cx.limits.slot;
-        self.peers.tick(&self.cx, now, &self.clock);
+        self.peers.tick(&self.cx, now, &self.clock, self.watch.silence_limit(&self.cx));
         self.clock.slew(now, slot, self.walls(now), self.report.standing.is_member());
         self.paths.due = self.cx.others();
         let time = self.clock.schedule_time(now);
