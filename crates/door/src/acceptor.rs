@@ -69,6 +69,9 @@ impl Acceptor {
             let text =
                 format!("the node has {limit} connections, its limit; use fewer, or raise its `ulimit -n`");
             Err(Goodbye { reason: Reason::TOO_MANY_CONNECTIONS, text })
+        } else if stream.peer().sessions() > limit - limit / 4 {
+            let text = format!("{holder} has three quarters of the {limit} connections that the node takes");
+            Err(Goodbye { reason: Reason::TOO_MANY_CONNECTIONS, text })
         } else {
             Ok(())
         }

@@ -25,7 +25,7 @@ pub struct DoorConfig {
 /// What gateways may cost the node.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most connections at one time.
+    /// The most connections at one time. One certificate may have three quarters of them.
     pub connections: usize,
     /// What callers may cost until their handshakes are over.
     pub lobby: LobbyLimits,

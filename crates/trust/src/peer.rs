@@ -34,6 +34,11 @@ impl Peer {
         &self.0.certificate.identity
     }
 
+    /// About how many sessions this process has with its certificate.
+    pub fn sessions(&self) -> usize {
+        Arc::strong_count(&self.0)
+    }
+
     /// Whether its certificate has expired, been revoked or lost its authority since the handshake.
     #[inline]
     pub fn is_dismissed(&self) -> bool {
