@@ -48,12 +48,43 @@ impl<T> Gateways<T> {
         deadline: Duration,
         clock: Clock,
     ) -> anyhow::Result<Self> {
-        let mut driver = Driver::new(endpoints.clone())?;
-        let count =
-            numbers.map(|number| driver.add_gateway(Options { number, ..Options::default() })).count();
+        let driver = Driver::new(endpoints.clone())?;
         let instant = std::time::Instant::now();
         let driver_origin = UnixTime(clock.time_of(instant).0 - driver.moment_of(instant).0);
-        Ok(Self { driver, count, clock, driver_origin, deadline, in_flight: 0, turned_away: Vec::new() })
+        let mut gateways =
+            Self { driver, count: 0, clock, driver_origin, deadline, in_flight: 0, turned_away: Vec::new() };
+        gateways.add(numbers);
+        Ok(gateways)
+    }
+
+    /// Adds gateways a few at a time, and waits until all are served and their handshakes are over.
+    ///
+    /// All at once, thousands of handshakes on one thread would outlast the gateways' patience, and be begun again.
+    /// Those with the standbys would then spill into the first second of the load, and be measured as its waits.
+    pub fn connect(
+        &mut self,
+        numbers: impl Iterator<Item = u32>,
+        limit: Duration,
+        control: &Control,
+    ) -> Result<(), client::Error> {
+        const AT_A_TIME: usize = 100;
+        const PATIENCE_WITH_STANDBYS: Duration = Duration::from_secs(1);
+        for few in numbers.collect::<Vec<_>>().chunks(AT_A_TIME) {
+            self.add(few.iter().copied());
+            self.wait_until_serving(limit, control)?;
+        }
+        let until = self.driver.now() + PATIENCE_WITH_STANDBYS;
+        while self.driver.now() < until
+            && (0..self.count).any(|index| self.driver.gateway(GatewayIndex(index)).is_connecting())
+        {
+            self.driver.poll(until, |_, _| panic!("requests are submitted only after the wait"))?;
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, numbers: impl Iterator<Item = u32>) {
+        self.count +=
+            numbers.map(|number| self.driver.add_gateway(Options { number, ..Options::default() })).count();
     }
 
     pub fn count(&self) -> usize {

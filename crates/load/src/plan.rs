@@ -128,8 +128,11 @@ impl Plan {
     /// nodes often share the machine.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
         const RATE_PER_SENDER: f64 = 100_000.0;
+        /// Their handshakes take a thread about half a second.
+        const GATEWAYS_PER_SENDER: u32 = 500;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let wanted = rate.map_or(usize::MAX, |rate| (rate / RATE_PER_SENDER).ceil() as usize);
+        let wanted = wanted.max((self.gateways / GATEWAYS_PER_SENDER) as usize);
         self.threads.map_or(wanted.min(cores * 3 / 8), NonZero::get).clamp(1, self.gateways as usize)
     }
 }

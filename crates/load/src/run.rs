@@ -282,8 +282,8 @@ impl Run {
     }
 
     fn connect<T>(&self, numbers: impl Iterator<Item = u32>) -> anyhow::Result<Gateways<T>> {
-        let mut gateways = Gateways::new(&self.endpoints, numbers, self.plan.deadline, self.clock)?;
-        gateways.wait_until_serving(self.plan.wait, &self.control)?;
+        let mut gateways = Gateways::new(&self.endpoints, 0..0, self.plan.deadline, self.clock)?;
+        gateways.connect(numbers, self.plan.wait, &self.control)?;
         Ok(gateways)
     }
 

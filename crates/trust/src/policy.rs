@@ -4,6 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::aws_lc_rs::cipher_suite::{
+    TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
+};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -15,7 +18,7 @@ use rustls::{CertificateError as Flaw, ClientConfig, RootCertStore, ServerConfig
 use crate::files::PemFile;
 use crate::{Certificate, Folder, TrustError};
 
-const HAS_TLS13: &str = "the default provider has TLS 1.3";
+const HAS_TLS13: &str = "the provider has TLS 1.3";
 
 /// The three files that a process needs.
 #[derive(PartialEq, Eq)]
@@ -71,7 +74,7 @@ impl Policy {
     /// Sessions are never resumed, so each one checks a whole chain against the current lists. An authority
     /// with no list has revoked nothing, and a list does not expire: a late one must not stop payments.
     pub(crate) fn new(sources: Sources, edition: u64) -> Result<Self, TrustError> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
+        let provider = Arc::new(provider());
         let (key, roots, lists) = (sources.own_key(&provider)?, sources.roots()?, sources.revoked.all()?);
         let own = Certificate::parse(&key.cert[0]).ok_or_else(|| {
             sources
@@ -110,6 +113,13 @@ impl Policy {
     pub(crate) fn accepts(&self, chain: &[CertificateDer<'_>]) -> bool {
         verify(&*self.verifier, chain).is_ok()
     }
+}
+
+/// AES-128 comes first, for the sake of its SHA-256: most processors have instructions for that, and not SHA-384.
+fn provider() -> CryptoProvider {
+    let cipher_suites =
+        vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
+    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
 fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer<'_>]) -> Result<(), rustls::Error> {

@@ -196,6 +196,11 @@ impl<T> Gateway<T> {
         self.route.standby()
     }
 
+    /// Whether it has dialled a node that has yet to greet it.
+    pub fn is_connecting(&self) -> bool {
+        self.links.iter().any(Link::is_greeting)
+    }
+
     /// What was wrong with `node` when it was last tried.
     pub fn trouble(&self, node: NodeId) -> Option<Trouble> {
         self.links[node.index()].trouble()

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,13 +19,18 @@ use wire::{AccountId, Answer, Kind, NodeId, Outcome, Position, Request, RequestI
 /// Reached only if something hangs.
 pub const LONG: Duration = Duration::from_secs(60);
 
-/// The credentials of a holder of the one cluster that all these tests share.
+/// The certificates that all running nodes share. The last node to go removes them.
+fn fixture() -> Arc<Fixture> {
+    static SHARED: Mutex<Weak<Fixture>> = Mutex::new(Weak::new());
+    let mut shared = SHARED.lock().unwrap();
+    let fixture = shared.upgrade().unwrap_or_default();
+    *shared = Arc::downgrade(&fixture);
+    fixture
+}
+
+/// The credentials of a holder whom the running nodes trust.
 pub fn holder(name: &str) -> Credentials {
-    static HOLDERS: LazyLock<[Credentials; 5]> = LazyLock::new(|| {
-        let fixture = Fixture::default();
-        ["r0s0", "r1s0", "gateway", "issuer", "operator"].map(|name| fixture.credentials(name))
-    });
-    HOLDERS.iter().find(|holder| holder.identity().name() == name).unwrap().clone()
+    fixture().credentials(name)
 }
 
 /// Approves everything, with the amount as the balance. A profile that is read is as long as the amount.
@@ -62,6 +67,7 @@ impl Core {
 pub struct Node {
     pub address: SocketAddr,
     credentials: Credentials,
+    _fixture: Arc<Fixture>,
     core: Arc<Mutex<Core>>,
 }
 
@@ -75,7 +81,8 @@ impl Node {
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
         let config = DoorConfig { cluster: CLUSTER, grid: GRID, me: NodeId(me), threads: 2, room, slot };
-        let credentials = holder(&GRID.name(NodeId(me)));
+        let fixture = fixture();
+        let credentials = fixture.credentials(&GRID.name(NodeId(me)));
         let mut doors =
             open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
         doors.flush(true);
@@ -90,7 +97,7 @@ impl Node {
                 thread::sleep(slot);
             }
         });
-        Self { address, credentials, core }
+        Self { address, credentials, _fixture: fixture, core }
     }
 
     pub fn core(&self) -> MutexGuard<'_, Core> {
