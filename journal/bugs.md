@@ -198,3 +198,8 @@ evicts a node which is still heard now waits K+2 slots for the reports to settle
 With `crash_after = 4`, at 500,000 requests a second on an overloaded host, taking up an epoch's backlog made nodes miss four
 frames. That ended the epoch before any result left, and the next began with the same backlog: 3,100 epochs in 145 s. A random
 chaos run found it (seed 5010). While epochs keep being short, the silence that marks a crash now doubles.
+## Thousands of handshakes on one thread outlasted the gateways' patience
+
+With TLS, `load --gateways 2000` took 14 to 19 s to start: gateways hung up after 2 s on handshakes that their own thread
+had not yet come to, and dialled again. Found by timing the start. The tool now connects 100 at a time, and keys are P-256
+as was intended. See [encryption.md](encryption.md).
