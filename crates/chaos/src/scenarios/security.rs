@@ -64,6 +64,7 @@ stories! {
         trial.wait_until_left_out("r1s0")?;
         trial.expect_service()?;
         change_certificates(trial, &["renew", "r1s0"])?;
+        trial.wait_until_all_serve()?;
         trial.prove_alone("r1s0")
     }
 
