@@ -99,7 +99,11 @@ async def survivor_loses_its_disk(trial):
     trial.start("r1s0")
     for spoil in [lambda node: cluster.restore_disk(node, "old"), cluster.empty_disk]:
         spoil("r0s0")
+        # Without the arbiter, the disk's own old record is all that the node can go by.
+        await trial.kill("arbiter")
         trial.start("r0s0")
+        await sleep(1.5)
+        trial.start("arbiter")
         await trial.expect_silence("no disk has the survivor's answers", "r0s0", "r1s0")
         await trial.kill("r0s0")
     cluster.restore_disk("r0s0", "true")
