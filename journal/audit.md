@@ -79,6 +79,7 @@ The machine's load average was 60 or more whenever it was looked at.
 | The simulator's black hole on a whole replica | It had been taken out, and is back as it was. |
 | The simulator's proofs sent without a rest (seed 301) | Right: `too_old` is the promised answer to an ID older than the window. The demand is unchanged. |
 | `garbage_at_every_port`, and the door's and net's tests under TLS | As strict. The garbage must now be shown to reach the decoder. |
+| `revoked_node` waiting for readmission | Right and as strict. A node that is cut off from everybody still reports `serving` in its old epoch, and the story had killed the only member on that word. It adds a demand and drops none. |
 | `pause_40_ms_is_waited_out` | Its demand is unchanged, but it passes if *no* pause was short enough to judge, as may happen on a busy host. |
 
 The first versions of the first two were never committed, so they were judged by their authors' descriptions.
