@@ -19,6 +19,8 @@ use crate::{CheckpointStatus, Event};
 
 /// Steps of a snapshot in one slot. Each takes about a tenth of a millisecond.
 const STEPS_PER_SLOT: u32 = 4;
+/// Opening accounts fills the log faster than those steps can empty it, and a full log refuses requests.
+const HURRIED_STEPS_PER_SLOT: u32 = 16;
 const PARTS_IN_FLIGHT: usize = 3;
 /// A log this full gets a checkpoint even if none is due, as when many small batches each took a whole block.
 const CHECKPOINT_FROM: f64 = 0.5;
@@ -141,14 +143,14 @@ impl Checkpoints {
         log: &mut Log,
         pinned: impl Iterator<Item = &'a Arc<Checkpoint>>,
     ) {
-        self.steps_left = STEPS_PER_SLOT;
+        let fullness = log.share_after(self.replay_from);
+        self.steps_left = if fullness > CHECKPOINT_FROM { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
         self.scrub(cx, log);
         match &self.stage {
             Stage::Idle => self.remove_garbage(cx, pinned),
             Stage::Writing(draft) if draft.is_blank() => return self.remove_garbage(cx, pinned),
             _ => return,
         }
-        let fullness = log.share_after(self.replay_from);
         if self.is_wanted
             || (fullness > CHECKPOINT_FROM && self.next_replay_from(ledger, log) > self.replay_from)
         {
