@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::Path;
 
 use config::{Override, Size};
-use wire::Grid;
+use wire::{Grid, Tuning};
 
 use crate::LocalError;
 
@@ -56,6 +56,8 @@ impl Layout {
         let log = (free_disk / 4 / replicas).min(MOST_LOG);
         let for_a_node = |bytes: u64| (bytes / shards / MIB).max(1) * MIB;
         Self::sized(grid, for_a_node(replica_memory - ids), for_a_node(ids), for_a_node(log).max(LEAST_LOG))
+            // A replica's nodes come back together, and here they share one disk.
+            .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
     }
 
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {

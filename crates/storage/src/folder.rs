@@ -15,7 +15,7 @@ pub(crate) const PARTS: &str = "parts";
 pub(crate) const SCRATCH: &str = "scratch";
 
 /// Bulk reads and writes go in requests of this size, so that a sync of the log never queues behind much.
-pub(crate) const REQUEST_BYTES: usize = 512 * 1024;
+pub(crate) const REQUEST_BYTES: usize = 256 * 1024;
 
 pub(crate) struct Folder<D> {
     disk: D,

@@ -28,6 +28,8 @@ fn file_bytes(id: PartId) -> u64 {
 pub(crate) struct Parts {
     idle: Mutex<Vec<Buffer>>,
     spares: Mutex<Spares>,
+    /// Held while a part's bytes move, so that a sync of the log finds at most one request ahead of it.
+    turn: Mutex<()>,
 }
 
 /// A part's checked contents, in a buffer that is reused afterwards.
@@ -67,7 +69,9 @@ impl Parts {
         let buffer = &mut self.lend(id).buffer;
         buffer.fill_from(bytes);
         let (name, file) = self.scratch_file(folder, file_bytes(id))?;
+        let turn = self.turn.lock().unwrap();
         file.write_whole(buffer)?;
+        drop(turn);
         folder.rename(&name, &file_name(id))
     }
 
@@ -93,7 +97,9 @@ impl Parts {
         let mut loaded = self.lend(id);
         let file = folder.open_sized(&file_name(id), file_bytes(id))?;
         loaded.buffer.resize(id.bytes() as usize);
+        let turn = self.turn.lock().unwrap();
         file.read_at(0, &mut loaded.buffer)?;
+        drop(turn);
         if PartId::of(loaded.bytes()) != id {
             return Err(ReadError::Damage(format!("{} is rotten", file.path)));
         }

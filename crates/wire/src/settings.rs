@@ -88,7 +88,7 @@ impl Default for Tuning {
             log_bytes: 256 * MIB,
             part_bytes: 2 * MIB as u32,
             checkpoint_bytes_per_s: 400 * MIB,
-            copy_bytes_per_s: 600 * MIB,
+            copy_bytes_per_s: 480 * MIB,
             copy_streams: 4,
             scrub_bytes_per_s: 8 * MIB,
         }
