@@ -203,3 +203,8 @@ chaos run found it (seed 5010). While epochs keep being short, the silence that 
 With TLS, `load --gateways 2000` took 14 to 19 s to start: gateways hung up after 2 s on handshakes that their own thread
 had not yet come to, and dialled again. Found by timing the start. The tool now connects 100 at a time, and keys are P-256
 as was intended. See [encryption.md](encryption.md).
+## A copy delayed every answer, and opening accounts outran the checkpoint
+
+Found by `clockwork bench --scenario wipe`. A joiner kept so much in flight at the disk that p99 was 62 ms; a node now
+moves one part at a time. After accounts were opened in bulk the log stayed full enough to refuse requests; a checkpoint
+now hurries while the log is over half full. See [coming-back.md](coming-back.md).

@@ -59,7 +59,7 @@ What did hurt was removal: it doubled p99. So a removed part's file is kept and 
 The gain is not confirmed through the real `Store`, because the machine was busy by then (load 10 to 25) and others
 were writing to the disk. Appends of 3,000 commands beside the same bulk work gave a p99 of 1.84 and 3.51 ms without
 reuse, and 1.96, 3.68 and 3.96 ms with it. Without bulk work p99 ranged from 0.54 to 1.57 ms, and one such run had an
-append of 86 ms. This wants measuring again on a quiet machine.
+append of 86 ms. [coming-back.md](coming-back.md) has a later measurement on a quiet machine.
 
 ## Recovery
 
