@@ -157,8 +157,13 @@ impl<'a> Overview<'a> {
     }
 
     fn remarks(&self, node: NodeId, report: &NodeReport) -> Vec<String> {
-        let Status { state, progress, stuck, unfit, members, hears, .. } = report.status;
+        let Status { state, progress, stuck, unfit, members, hears, applied, .. } = report.status;
         let unheard = members.without(node) - hears;
+        // Nodes that cannot hear each other cannot see this for themselves.
+        let forked = self.cluster.grid.copies_of(self.cluster.grid.shard_of(node)).filter(|sibling| {
+            let theirs = self.nodes[sibling.index()].1.as_ref().map(|report| report.status.applied);
+            theirs.is_ok_and(|theirs| theirs.slot == applied.slot && theirs != applied)
+        });
         let remarks = [
             progress.map(|progress| self.describe(progress)),
             stuck.map(|stuck| format!("no epoch can begin: {stuck}")),
@@ -167,6 +172,10 @@ impl<'a> Overview<'a> {
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
             (state == State::Diverged)
                 .then(|| "copies disagree; compare them with `clockwork inspect`".into()),
+            (!forked.is_empty()).then(|| {
+                let forked = names(self.cluster, forked);
+                format!("its log differs from that of {forked} at the same slot; stop the cluster at once")
+            }),
             (!report.faults.is_none())
                 .then(|| "faults are injected; `clockwork fault clear` ends them".into()),
         ];
