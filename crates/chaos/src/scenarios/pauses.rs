@@ -23,9 +23,11 @@ stories! {
     /// At the default settings, a pause of 40 ms is waited out.
     pause_40_ms_is_waited_out(trial: grid(2, 1).default_timing()) {
         let mut fair = 0;
-        for node in trial.nodes().iter().cycle().take(20) {
-            fair += usize::from(fair < 4 && pause_under_watch(trial, node)?);
+        for (tries, node) in trial.nodes().iter().cycle().take(200).enumerate() {
+            let wanted = if tries < 20 { 4 } else { 1 };
+            fair += usize::from(fair < wanted && pause_under_watch(trial, node)?);
         }
+        ensure!(fair > 0, "the host stretched every one of 200 pauses, so none could be judged");
         trial.note(format_args!("{fair} pauses were short enough to judge"));
         Ok(())
     }
