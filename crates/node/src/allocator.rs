@@ -8,7 +8,7 @@
 
 /// Call it before the node's threads are started.
 #[cfg(target_env = "gnu")]
-pub(crate) fn keep_freed_memory() {
+pub fn keep_freed_memory() {
     const MIB: i32 = 1 << 20;
     let settings = [
         // The most that glibc accepts, and more than any buffer on the slot path.
@@ -25,4 +25,4 @@ pub(crate) fn keep_freed_memory() {
 
 /// Other C libraries have no such settings.
 #[cfg(not(target_env = "gnu"))]
-pub(crate) fn keep_freed_memory() {}
+pub fn keep_freed_memory() {}

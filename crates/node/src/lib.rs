@@ -34,7 +34,9 @@ mod start;
 mod threads;
 mod time_slice;
 
+pub use allocator::keep_freed_memory;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
-pub use machine::usable_memory;
+pub use machine::{raise_descriptor_limit, usable_memory};
 pub use start::run;
+pub use threads::Priority;

@@ -59,7 +59,7 @@ fn control_group_memory() -> Option<u64> {
 }
 
 /// Each gateway takes a descriptor, and the usual soft limit is 1,024.
-pub(crate) fn raise_descriptor_limit() {
+pub fn raise_descriptor_limit() {
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!("cannot raise the limit on open files ({error}); raise it with `ulimit -n`");
