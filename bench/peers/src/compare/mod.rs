@@ -1,0 +1,156 @@
+//! The search for each peer's rates, and the table.
+
+mod servers;
+mod system;
+mod trial;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use clap::ValueEnum;
+use load::Wait;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use self::trial::{Fault, Finding, Trial};
+use crate::raft;
+
+/// How often the gap above the highest rate that holds is halved.
+const HALVINGS: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Peer {
+    /// Clockwork's ledger on five members of openraft
+    Raft,
+    /// Five members of etcd
+    Etcd,
+    /// PostgreSQL with a synchronous standby
+    Postgres,
+    /// Clockwork itself, measured the same way
+    Clockwork,
+}
+
+impl Peer {
+    fn is_database(self) -> bool {
+        matches!(self, Self::Etcd | Self::Postgres)
+    }
+
+    /// A light load, and the rate from which the search doubles.
+    fn first_rates(self) -> (u32, u32) {
+        if self.is_database() { (1_000, 10_000) } else { (10_000, 500_000) }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Which to measure
+    #[arg(default_values = ["raft", "etcd", "postgres", "clockwork"])]
+    peers: Vec<Peer>,
+    /// How long each rate is measured, after two seconds that are not
+    #[arg(long, value_name = "S", default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// Try these rates instead of searching
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    rates: Vec<NonZero<u32>>,
+    /// Leave out the trial in which the leader, or a replica of Clockwork, is killed
+    #[arg(long)]
+    no_kill: bool,
+    /// How many accounts [default: 10 million; 250,000 for a database, which takes long to open them]
+    #[arg(long, value_name = "N")]
+    accounts: Option<u32>,
+    /// How many gateways send
+    #[arg(long, value_name = "N", default_value_t = 2_000)]
+    gateways: u32,
+    /// Where the data goes, and so which disk it uses
+    #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+
+    /// The `clockwork` to measure
+    #[arg(long, value_name = "FILE", default_value = "target/release/clockwork", help_heading = "Clockwork")]
+    clockwork: PathBuf,
+    /// Its replicas. Three survive two crashes, as five members of Raft do
+    #[arg(long, value_name = "R", default_value_t = 3, help_heading = "Clockwork")]
+    replicas: u8,
+    /// Its shards. One is the like of one Raft group
+    #[arg(long, value_name = "P", default_value_t = 1, help_heading = "Clockwork")]
+    shards: u8,
+
+    /// How many transactions run at once
+    #[arg(long, value_name = "N", default_value = "8", help_heading = "Tuning a database")]
+    partitions: NonZero<usize>,
+    /// The requests at which a transaction is full
+    #[arg(long, value_name = "N", default_value = "512", help_heading = "Tuning a database")]
+    transaction_size: NonZero<usize>,
+
+    #[command(flatten)]
+    raft: raft::Tuning,
+}
+
+/// Measures each peer, with a line for each trial on standard error, and prints the table.
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&is_stopped))?;
+    }
+    let mut rows =
+        vec![["", "light load", "highest with p99 within 10 ms", "at saturation", "stall"].map(String::from)];
+    let outcome = args.peers.iter().try_for_each(|&peer| {
+        rows.push(measure(&Trial { args, peer, is_stopped: &is_stopped })?);
+        Ok(())
+    });
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or_default();
+    for row in &rows {
+        let cells: Vec<_> = (0..row.len()).map(|at| format!("{:1$}", row[at], width(at))).collect();
+        println!("{}", cells.join(" | ").trim_end());
+    }
+    outcome
+}
+
+fn measure(trial: &Trial<'_>) -> anyhow::Result<[String; 5]> {
+    let Trial { args, peer, .. } = *trial;
+    let steady = |rate| trial.run(rate, Fault::None);
+    let findings = if args.rates.is_empty() {
+        search(peer, steady)?
+    } else {
+        args.rates.iter().map(|rate| steady(rate.get())).collect::<anyhow::Result<_>>()?
+    };
+    let lightest = findings.iter().min_by_key(|finding| finding.rate).expect("a rate was tried");
+    let holding = highest_holding(&findings);
+    let busiest =
+        findings.iter().max_by_key(|finding| finding.answered_per_s as u64).expect("a rate was tried");
+    let stall = if args.no_kill || peer.is_database() {
+        "not measured".into()
+    } else {
+        let rate = holding.map_or(0, |finding| finding.rate / 2).max(lightest.rate);
+        format!("{} at {rate}/s", Wait(trial.run(rate, Fault::Kill)?.longest_ms))
+    };
+    let at_least = if findings.iter().any(Finding::is_saturated) { "" } else { "over " };
+    Ok([
+        trial.name(),
+        format!("p99 {} at {}/s", Wait(lightest.p99_ms), lightest.rate),
+        holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Wait(it.p99_ms), it.cores)),
+        format!("{at_least}{:.0}/s, {}", busiest.answered_per_s, busiest.cores),
+        stall,
+    ])
+}
+
+/// Doubles the rate until the peer falls behind, then narrows down on the highest that holds.
+fn search(peer: Peer, run: impl Fn(u32) -> anyhow::Result<Finding>) -> anyhow::Result<Vec<Finding>> {
+    let (light, mut rate) = peer.first_rates();
+    let mut findings = vec![run(light)?];
+    while !findings.last().is_some_and(Finding::is_saturated) {
+        findings.push(run(rate)?);
+        rate *= 2;
+    }
+    for _ in 0..HALVINGS {
+        let Some(held) = highest_holding(&findings).map(|finding| finding.rate) else { break };
+        let Some(missed) = findings.iter().map(|it| it.rate).filter(|&rate| rate > held).min() else { break };
+        findings.push(run(held.midpoint(missed))?);
+    }
+    Ok(findings)
+}
+
+fn highest_holding(findings: &[Finding]) -> Option<&Finding> {
+    findings.iter().filter(|finding| finding.holds()).max_by_key(|finding| finding.rate)
+}

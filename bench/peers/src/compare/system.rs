@@ -1,0 +1,154 @@
+//! A peer's processes for one trial: those with doors, and a database's servers behind them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Instant;
+use std::{env, fmt, fs};
+
+use anyhow::{Context, bail};
+use config::Cluster;
+use local::{Layout, LocalCluster};
+use wire::NodeId;
+
+use super::servers::Servers;
+use super::{Args, Peer};
+use crate::{Backend, database, raft};
+
+const RAFT_MEMBERS: u8 = 5;
+const LAST_LINES: usize = 4;
+
+/// Dropping it ends every process.
+pub struct System {
+    peer: Peer,
+    local: LocalCluster,
+    servers: Servers,
+}
+
+impl System {
+    pub fn start(peer: Peer, args: &Args, folder: &Path) -> anyhow::Result<Self> {
+        let (binary, grid) = match peer {
+            Peer::Clockwork => (args.clockwork.clone(), config::grid(args.replicas, args.shards)?),
+            Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1)?),
+            Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1)?),
+        };
+        let layout = Layout::filling(grid, node::usable_memory(), folder)?;
+        let mut local = LocalCluster::create(&binary, &folder.join("nodes"), &layout)?;
+        let mut servers = Servers::new(folder);
+        let tuning = database::Tuning {
+            partitions: args.partitions.get(),
+            transaction_size: args.transaction_size.get(),
+        };
+        let backend = match peer {
+            Peer::Raft => Backend::Raft(args.raft),
+            Peer::Etcd => Backend::Etcd { ports: servers.start_etcd()?, tuning },
+            Peer::Postgres => Backend::Postgres { port: servers.start_postgres()?, tuning },
+            Peer::Clockwork => {
+                local.start_all()?;
+                local.wait_until_serving(grid.nodes(), std::time::Duration::from_secs(60))?;
+                return Ok(Self { peer, local, servers });
+            }
+        };
+        fs::write(Backend::file_beside(&local.file()), serde_json::to_vec(&backend)?)?;
+        grid.nodes().iter().try_for_each(|node| local.start(node))?;
+        Ok(Self { peer, local, servers })
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        self.local.cluster()
+    }
+
+    pub fn check_running(&mut self) -> anyhow::Result<()> {
+        if let Some(&(process, exit)) = self.local.reap().first() {
+            bail!("{} ended with {exit}", self.local.name(process));
+        }
+        self.servers.check_running()
+    }
+
+    /// Kills Raft's leader, or a replica of Clockwork.
+    pub fn kill_one(&mut self) -> anyhow::Result<()> {
+        let grid = self.cluster().grid;
+        let leader = match self.peer {
+            Peer::Raft => *self.leaders().last_key_value().context("no member was elected")?.1,
+            _ => NodeId(0),
+        };
+        self.local.kill_together(grid.nodes().filter(|node| grid.replica_of(node) == leader.0).iter());
+        Ok(())
+    }
+
+    /// How many leaders Raft has had.
+    pub fn elections(&self) -> Option<usize> {
+        (self.peer == Peer::Raft).then(|| self.leaders().len())
+    }
+
+    /// By term.
+    fn leaders(&self) -> BTreeMap<u64, NodeId> {
+        let mut leaders = BTreeMap::new();
+        for node in self.cluster().grid.nodes().iter() {
+            let term = |line: &str| line.strip_prefix(raft::ELECTED)?.parse::<u64>().ok();
+            leaders.extend(self.local.log(node).lines().filter_map(term).map(|term| (term, node)));
+        }
+        leaders
+    }
+
+    /// The end of each process's log.
+    pub fn last_words(&self) -> String {
+        let logs = self.local.processes().map(|process| self.local.log(process)).chain(self.servers.logs());
+        let end = |log: String| {
+            log.lines().skip(log.lines().count().saturating_sub(LAST_LINES)).collect::<Vec<_>>().join("\n")
+        };
+        logs.map(end).filter(|end| !end.is_empty()).collect::<Vec<_>>().join("\n")
+    }
+
+    pub fn usage(&self) -> anyhow::Result<Usage> {
+        let doors: Vec<_> = self.local.processes().filter_map(|process| self.local.pid(process)).collect();
+        let servers = self.servers.pids();
+        let mut usage = Usage { at: Instant::now(), doors: BTreeMap::new(), servers: BTreeMap::new() };
+        for stat in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
+            let (pid, parent) = (stat.pid as u32, stat.ppid as u32);
+            if doors.contains(&pid) {
+                usage.doors.insert(pid, stat.utime + stat.stime);
+            } else if servers.contains(&pid) || servers.contains(&parent) {
+                usage.servers.insert(pid, stat.utime + stat.stime);
+            }
+        }
+        Ok(usage)
+    }
+}
+
+/// The ticks that each process has run for.
+pub struct Usage {
+    at: Instant,
+    doors: BTreeMap<u32, u64>,
+    servers: BTreeMap<u32, u64>,
+}
+
+impl Usage {
+    pub fn since(&self, before: &Self) -> Cores {
+        let ticks_of_a_core = (self.at - before.at).as_secs_f64() * procfs::ticks_per_second() as f64;
+        let cores = |now: &BTreeMap<u32, u64>, before: &BTreeMap<u32, u64>| {
+            let ticks: u64 = now.iter().map(|(pid, ticks)| ticks - before.get(pid).unwrap_or(&0)).sum();
+            ticks as f64 / ticks_of_a_core
+        };
+        Cores {
+            doors: cores(&self.doors, &before.doors),
+            servers: (!self.servers.is_empty()).then(|| cores(&self.servers, &before.servers)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Cores {
+    /// Of the processes that have doors.
+    doors: f64,
+    /// Of a database behind them.
+    servers: Option<f64>,
+}
+
+impl fmt::Display for Cores {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(servers) = self.servers {
+            write!(f, "{servers:.1}+")?;
+        }
+        write!(f, "{:.1} cores", self.doors)
+    }
+}

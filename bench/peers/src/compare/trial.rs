@@ -1,0 +1,154 @@
+//! One rate on a fresh system with a fresh seed, with every answer checked.
+
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use check::{HistoryFile, Record, Terms};
+use clap::ValueEnum;
+use load::traffic::Mix;
+use load::{Accounts, Generated, Load, Plan, Source, Stage, Wait};
+use tempfile::{NamedTempFile, TempDir};
+
+use super::system::{Cores, System};
+use super::{Args, Peer};
+
+const WARMING: Duration = Duration::from_secs(2);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+const TARGET_MS: f64 = 10.0;
+/// A history on the disk would slow down the peer's syncs.
+const MEMORY_FOLDER: &str = "/dev/shm";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    /// SIGKILL, a third of the way in.
+    Kill,
+}
+
+#[derive(Clone, Copy)]
+pub struct Trial<'a> {
+    pub args: &'a Args,
+    pub peer: Peer,
+    pub is_stopped: &'a AtomicBool,
+}
+
+#[derive(Debug)]
+pub struct Finding {
+    pub rate: u32,
+    pub answered_per_s: f64,
+    pub p50_ms: f64,
+    /// The worst of any ten seconds.
+    pub p99_ms: f64,
+    pub longest_ms: f64,
+    /// The load tool's own part of `p99_ms`.
+    pub late_ms: f64,
+    pub cores: Cores,
+}
+
+impl Finding {
+    pub fn holds(&self) -> bool {
+        self.p99_ms <= TARGET_MS
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.answered_per_s < 0.9 * f64::from(self.rate)
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rate, answered_per_s, cores, .. } = self;
+        let [p50, p99, longest, late] = [self.p50_ms, self.p99_ms, self.longest_ms, self.late_ms].map(Wait);
+        write!(f, "{rate}/s: answered {answered_per_s:.0}/s, p50 {p50}, p99 {p99} (sent late {late}), ")?;
+        write!(f, "longest {longest}, {cores}")
+    }
+}
+
+impl Trial<'_> {
+    pub fn name(&self) -> String {
+        match self.peer {
+            Peer::Clockwork => format!("clockwork {}x{}", self.args.replicas, self.args.shards),
+            peer => peer.to_possible_value().expect("none is hidden").get_name().into(),
+        }
+    }
+
+    pub fn run(&self, rate: u32, fault: Fault) -> anyhow::Result<Finding> {
+        let folder = TempDir::with_prefix_in("clockwork-peers-", &self.args.dir)?;
+        let history = NamedTempFile::with_prefix_in("clockwork-peers-", MEMORY_FOLDER)?;
+        let mut system = System::start(self.peer, self.args, folder.path())?;
+        let measured = self.measure(&mut system, rate, fault, &history);
+        let finding =
+            measured.with_context(|| format!("{} at {rate}/s\n{}", self.name(), system.last_words()))?;
+        let terms = system.elections().map(|count| format!(", {count} elected")).unwrap_or_default();
+        drop(system);
+
+        let Accounts { count, opening_balance, limit, .. } = self.accounts();
+        let records = HistoryFile::open(history.path())?;
+        let report = check::check(records.records(), &Terms::new(count.into(), opening_balance, limit))?;
+        ensure!(report.is_clean(), "{} broke a promise at {rate}/s:\n{report}", self.name());
+        let killed = if fault == Fault::Kill { ", one killed" } else { "" };
+        eprintln!("{} {finding}{killed}{terms}, {} answers checked", self.name(), report.decided);
+        Ok(finding)
+    }
+
+    fn accounts(&self) -> Accounts {
+        let count = self.args.accounts.unwrap_or(if self.peer.is_database() { 250_000 } else { 10_000_000 });
+        Accounts { count, opening_balance: 1_000_000, limit: 0, profile_bytes: 0 }
+    }
+
+    fn measure(
+        &self,
+        system: &mut System,
+        rate: u32,
+        fault: Fault,
+        history: &NamedTempFile,
+    ) -> anyhow::Result<Finding> {
+        let length = Duration::from_secs(self.args.seconds);
+        let requests = u64::from(rate) * (WARMING + length).as_secs();
+        let plan = Plan {
+            history: Some(history.path().into()),
+            history_reserve: requests * size_of::<Record>() as u64,
+            ..Plan::new(self.accounts(), self.args.gateways)
+        };
+        let traffic = Generated::new(rate.into(), WARMING + length, rand::random());
+        let source = Source::Generated(Generated { mix: Mix::Authorize, ..traffic });
+        let load = Load::start(system.cluster(), plan, source)?;
+        self.wait_until(system, || load.is_finished() || load.progress().stage >= Stage::Loading)?;
+
+        let began = Instant::now();
+        self.wait_until(system, || began.elapsed() >= WARMING)?;
+        let before = system.usage()?;
+        if fault == Fault::Kill {
+            self.wait_until(system, || began.elapsed() >= WARMING + length / 3)?;
+            system.kill_one()?;
+        }
+        self.wait_until(system, || began.elapsed() >= WARMING + length)?;
+        let cores = system.usage()?.since(&before);
+        self.wait_until(system, || load.is_finished())?;
+
+        let report = load.wait()?;
+        ensure!(report.failures.is_empty(), report.failures.join("; "));
+        let span = report.summary.timeline.span(WARMING..WARMING + length);
+        Ok(Finding {
+            rate,
+            answered_per_s: span.figures.answered_per_s,
+            p50_ms: span.figures.p50_ms,
+            p99_ms: span.worst_10s_p99_ms,
+            longest_ms: span.figures.max_ms,
+            late_ms: span.late_p99_ms,
+            cores,
+        })
+    }
+
+    fn wait_until(&self, system: &mut System, is_over: impl Fn() -> bool) -> anyhow::Result<()> {
+        while !is_over() {
+            ensure!(!self.is_stopped.load(Ordering::Relaxed), "stopped before the end");
+            system.check_running()?;
+            thread::sleep(BETWEEN_LOOKS);
+        }
+        Ok(())
+    }
+}
