@@ -10,7 +10,7 @@ use config::Cluster;
 use local::{Layout, LocalCluster};
 use wire::NodeId;
 
-use super::servers::Servers;
+use super::servers::{Servers, TIME_TO_START};
 use super::{Args, Peer};
 use crate::{Backend, database, raft};
 
@@ -44,7 +44,7 @@ impl System {
             Peer::Postgres => Backend::Postgres { port: servers.start_postgres()?, tuning },
             Peer::Clockwork => {
                 local.start_all()?;
-                local.wait_until_serving(grid.nodes(), std::time::Duration::from_secs(60))?;
+                local.wait_until_serving(grid.nodes(), TIME_TO_START)?;
                 return Ok(Self { peer, local, servers });
             }
         };

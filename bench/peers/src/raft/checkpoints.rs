@@ -92,7 +92,7 @@ impl Checkpoints {
     }
 }
 
-/// Tells openraft of each checkpoint, so that it purges the entries in memory too.
+/// Tells openraft of each checkpoint, so that it no longer counts on the entries behind it.
 pub async fn purge_behind(mut published: Published, raft: Raft) {
     while published.changed().await.is_ok() && raft.trigger().snapshot().await.is_ok() {}
 }

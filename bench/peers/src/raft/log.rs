@@ -1,4 +1,4 @@
-//! Raft's log: in memory for replication, and in Clockwork's own ring on disk.
+//! Raft's log, in Clockwork's own ring on disk, with its newest entries in memory too.
 //!
 //! One thread writes all that has gathered during the last sync, syncs it, and only then acknowledges it.
 
@@ -15,15 +15,21 @@ use std::{io, iter, thread};
 use crossbeam_channel::{Receiver, Sender};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use storage::{Done, FileDisk, Job, Log, Store};
 use tokio::sync::oneshot;
+use tokio::task::block_in_place;
 use wire::{Entry, Epoch, Point, Slot, UnixTime};
 
 use super::Types;
 
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(1);
+/// More than half a second of the peak. A cache that kept growing would pay for fresh pages all through a trial.
+const CACHE_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 4 << 20;
+/// Many seconds of them. Only a disk that has stopped makes openraft wait.
+const QUEUED_WRITES: usize = 1 << 16;
 
 /// Where the log ends once it has this entry. Raft counts from 0, and slots from 1.
 pub fn point_of(last: Option<LogIdOf<Types>>) -> Point {
@@ -33,23 +39,40 @@ pub fn point_of(last: Option<LogIdOf<Types>>) -> Point {
 #[derive(Clone)]
 pub struct LogStore {
     held: Arc<Mutex<Held>>,
+    store: Arc<Store<FileDisk>>,
     disk: Arc<Mutex<Log>>,
-    /// It holds no more than `held` does.
     writes: Sender<Write>,
 }
 
 #[derive(Default)]
 struct Held {
     vote: Option<VoteOf<Types>>,
-    purged: Option<LogIdOf<Types>>,
+    /// The index of the first of `entries`. Those before it are on disk.
+    first: u64,
     entries: VecDeque<EntryOf<Types>>,
+    bytes: usize,
 }
 
 impl Held {
     /// How many of the entries are before this index.
     fn before(&self, index: u64) -> usize {
-        self.entries.len().min(index.saturating_sub(self.purged.next_index()) as usize)
+        self.entries.len().min(index.saturating_sub(self.first) as usize)
     }
+
+    /// An entry that replaced a truncated one has a later term, so it stays until it is `synced` itself.
+    fn shrink(&mut self, synced: Option<LogIdOf<Types>>) {
+        while self.bytes > CACHE_BYTES
+            && let Some(oldest) = self.entries.pop_front_if(|entry| Some(entry.log_id) <= synced)
+        {
+            self.bytes -= bytes_of(&oldest);
+            self.first += 1;
+        }
+    }
+}
+
+fn bytes_of(entry: &EntryOf<Types>) -> usize {
+    size_of_val(entry)
+        + if let EntryPayload::Normal(proposal) = &entry.payload { proposal.body.len() } else { 0 }
 }
 
 enum Write {
@@ -60,10 +83,11 @@ enum Write {
 
 impl LogStore {
     pub fn start(store: Arc<Store<FileDisk>>, log: Log, folder: &Path) -> io::Result<Self> {
-        let (disk, (writes, queue)) = (Arc::new(Mutex::new(log)), crossbeam_channel::unbounded());
-        let writer = Writer { store, disk: Arc::clone(&disk), vote_file: File::create(folder.join("vote"))? };
+        let (writes, queue) = crossbeam_channel::bounded(QUEUED_WRITES);
+        let this = Self { held: Arc::default(), store, disk: Arc::new(Mutex::new(log)), writes };
+        let writer = Writer { log: this.clone(), vote_file: File::create(folder.join("vote"))? };
         thread::Builder::new().name("log".into()).spawn(move || writer.run(&queue))?;
-        Ok(Self { held: Arc::default(), disk, writes })
+        Ok(this)
     }
 
     /// The ring, in which checkpoints make room.
@@ -74,6 +98,15 @@ impl LogStore {
     fn write(&self, write: Write) {
         self.writes.send(write).expect("the writer never ends");
     }
+
+    /// At least one entry, from this index on.
+    fn read_disk(&self, index: u64) -> io::Result<Vec<EntryOf<Types>>> {
+        let overwritten = || io::Error::other("a member has fallen behind the log on disk");
+        let read = self.disk.lock().plan_read(Slot(index), READ_BYTES).ok_or_else(overwritten)?;
+        let done = self.store.run(Job::ReadLog { reader: 0, read }).map_err(io::Error::other)?;
+        let Done::LogRead { entries: Some(entries), .. } = done else { return Err(overwritten()) };
+        entries.iter().map(|entry| postcard::from_bytes(&entry.body).map_err(io::Error::other)).collect()
+    }
 }
 
 impl RaftLogReader<Types> for LogStore {
@@ -81,18 +114,25 @@ impl RaftLogReader<Types> for LogStore {
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
-        let held = self.held.lock();
-        let start = match range.start_bound() {
-            Bound::Included(&index) => held.before(index),
-            Bound::Excluded(&index) => held.before(index + 1),
+        let mut next = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
             Bound::Unbounded => 0,
         };
-        let end = match range.end_bound() {
-            Bound::Included(&index) => held.before(index + 1),
-            Bound::Excluded(&index) => held.before(index),
-            Bound::Unbounded => held.entries.len(),
-        };
-        Ok(held.entries.range(start..end).cloned().collect())
+        let mut entries = Vec::new();
+        while range.contains(&next) {
+            let held = self.held.lock();
+            if next >= held.first {
+                let cached = held.entries.range(held.before(next)..);
+                entries.extend(cached.take_while(|entry| range.contains(&entry.log_id.index)).cloned());
+                break;
+            }
+            drop(held);
+            let read = block_in_place(|| self.read_disk(next))?;
+            next += read.len() as u64;
+            entries.extend(read.into_iter().filter(|entry| range.contains(&entry.log_id.index)));
+        }
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<Types>>> {
@@ -103,10 +143,9 @@ impl RaftLogReader<Types> for LogStore {
 impl RaftLogStorage<Types> for LogStore {
     type LogReader = Self;
 
+    /// Openraft asks this at the start, when the log is empty.
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let held = self.held.lock();
-        let last_log_id = held.entries.back().map(|entry| entry.log_id).or(held.purged);
-        Ok(LogState { last_purged_log_id: held.purged, last_log_id })
+        Ok(LogState::default())
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -126,7 +165,10 @@ impl RaftLogStorage<Types> for LogStore {
         I: IntoIterator<Item = EntryOf<Types>> + Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
-        self.held.lock().entries.extend(entries.iter().cloned());
+        let mut held = self.held.lock();
+        held.bytes += entries.iter().map(bytes_of).sum::<usize>();
+        held.entries.extend(entries.iter().cloned());
+        drop(held);
         self.write(Write::Entries(entries, flushed));
         Ok(())
     }
@@ -134,37 +176,36 @@ impl RaftLogStorage<Types> for LogStore {
     async fn truncate_after(&mut self, last: Option<LogIdOf<Types>>) -> io::Result<()> {
         let mut held = self.held.lock();
         let kept = held.before(last.next_index());
-        held.entries.truncate(kept);
+        held.bytes -= held.entries.drain(kept..).map(|entry| bytes_of(&entry)).sum::<usize>();
+        held.first = held.first.min(last.next_index());
+        drop(held);
         self.write(Write::TruncateAfter(last));
         Ok(())
     }
 
-    async fn purge(&mut self, last: LogIdOf<Types>) -> io::Result<()> {
-        let mut held = self.held.lock();
-        let count = held.before(last.index + 1);
-        held.entries.drain(..count);
-        held.purged = Some(last);
+    /// The checkpoint has freed the ring already, and the cache bounds itself.
+    async fn purge(&mut self, _: LogIdOf<Types>) -> io::Result<()> {
         Ok(())
     }
 }
 
 struct Writer {
-    store: Arc<Store<FileDisk>>,
-    disk: Arc<Mutex<Log>>,
+    log: LogStore,
     vote_file: File,
 }
 
 impl Writer {
     fn run(&self, queue: &Receiver<Write>) {
-        let mut waiting = Vec::new();
+        let (mut waiting, mut newest) = (Vec::new(), None);
         for first in queue {
             for write in iter::once(first).chain(queue.try_iter().take(queue.len())) {
                 match write {
                     Write::Entries(entries, flushed) => {
                         entries.iter().for_each(|entry| self.append(entry));
+                        newest = entries.last().map(|entry| entry.log_id).or(newest);
                         waiting.push(flushed);
                     }
-                    Write::TruncateAfter(last) => self.disk.lock().append_trim(point_of(last)),
+                    Write::TruncateAfter(last) => self.log.disk.lock().append_trim(point_of(last)),
                     Write::Vote(vote, tell) => {
                         self.sync();
                         self.save_vote(vote).expect("the disk takes a vote");
@@ -174,20 +215,21 @@ impl Writer {
             }
             self.sync();
             waiting.drain(..).for_each(|flushed| flushed.io_completed(Ok(())));
+            self.log.held.lock().shrink(newest);
         }
     }
 
     fn append(&self, entry: &EntryOf<Types>) {
         let body = postcard::to_stdvec(entry).expect("an entry can be encoded");
-        while !self.disk.lock().has_room_for(body.len()) {
-            if self.disk.lock().is_synced() {
+        while !self.log.disk.lock().has_room_for(body.len()) {
+            if self.log.disk.lock().is_synced() {
                 thread::sleep(WAIT_FOR_ROOM);
             }
             self.sync();
         }
         // The body says everything, and Raft needs no digest.
         let point = point_of(Some(entry.log_id));
-        self.disk.lock().append_entry(&Entry {
+        self.log.disk.lock().append_entry(&Entry {
             epoch: Epoch(0),
             point,
             time: UnixTime(0),
@@ -196,11 +238,11 @@ impl Writer {
     }
 
     fn sync(&self) {
-        while !self.disk.lock().is_synced() {
-            let batch = self.disk.lock().poll_batch();
-            match batch.map(|batch| self.store.run(Job::Append(batch))) {
+        while !self.log.disk.lock().is_synced() {
+            let batch = self.log.disk.lock().poll_batch();
+            match batch.map(|batch| self.log.store.run(Job::Append(batch))) {
                 None => thread::sleep(WAIT_FOR_ROOM),
-                Some(Ok(Done::Synced(synced))) => self.disk.lock().handle_synced(synced),
+                Some(Ok(Done::Synced(synced))) => self.log.disk.lock().handle_synced(synced),
                 Some(other) => panic!("the log was not written: {other:?}"),
             }
         }

@@ -11,6 +11,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership};
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use wire::{Entry, Epoch, UnixTime};
 
 use super::Types;
@@ -18,6 +19,8 @@ use super::checkpoints::{Checkpoints, Piece, Published};
 use super::log::point_of;
 use crate::front::Decided;
 
+/// Beyond this many, committed entries wait in the log.
+const QUEUED_ENTRIES: usize = 256;
 /// The pieces of a snapshot that may wait for the disk.
 const QUEUED_PIECES: usize = 4;
 const WAIT_FOR_DISK: Duration = Duration::from_millis(1);
@@ -40,14 +43,13 @@ impl fmt::Display for Proposal {
 /// Openraft's end. Its snapshots are the checkpoints on disk, so they carry no data here.
 #[derive(Clone)]
 pub struct Machine {
-    /// It holds no more than the log does.
     entries: Sender<EntryResponder<Types>>,
     published: Published,
 }
 
 impl Machine {
     pub fn start(ledger: Ledger, checkpoints: Checkpoints, part_bytes: usize) -> io::Result<Self> {
-        let (entries, committed) = crossbeam_channel::unbounded();
+        let (entries, committed) = crossbeam_channel::bounded(QUEUED_ENTRIES);
         let (pieces, to_store) = crossbeam_channel::bounded(QUEUED_PIECES);
         let published = checkpoints.published();
         let applied = SnapshotMetaOf::<Types>::default();
@@ -76,7 +78,9 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some(entry) = entries.try_next().await? {
-            self.entries.send(entry).expect("the applier never ends");
+            if let Err(full) = self.entries.try_send(entry) {
+                block_in_place(|| self.entries.send(full.into_inner())).expect("the applier never ends");
+            }
         }
         Ok(())
     }

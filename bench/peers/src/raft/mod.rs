@@ -44,7 +44,7 @@ use crate::front::{Decided, Front};
 /// A member logs this and the term when it is elected.
 pub const ELECTED: &str = "elected in term ";
 
-/// Entries kept in memory behind a checkpoint, for a follower that lags: several seconds of them.
+/// Entries behind a checkpoint that a lagging follower may still get from the ring: several seconds of them.
 const ENTRIES_KEPT: u64 = 10_000;
 const WARMER_THREADS: usize = 4;
 
