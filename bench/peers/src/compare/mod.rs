@@ -7,14 +7,15 @@ mod trial;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::ensure;
 use clap::ValueEnum;
 use load::Wait;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::trial::{Fault, Finding, Trial};
-use crate::raft;
+use crate::{database, raft};
 
 /// How often the gap above the highest rate that holds is halved.
 const HALVINGS: usize = 2;
@@ -76,15 +77,23 @@ pub struct Args {
     #[arg(long, value_name = "P", default_value_t = 1, help_heading = "Clockwork")]
     shards: u8,
 
-    /// How many transactions run at once
-    #[arg(long, value_name = "N", default_value = "8", help_heading = "Tuning a database")]
-    partitions: NonZero<usize>,
+    /// How many transactions run at once [default: 8 on etcd, 16 on PostgreSQL]
+    #[arg(long, value_name = "N", help_heading = "Tuning a database")]
+    partitions: Option<NonZero<usize>>,
     /// The requests at which a transaction is full
-    #[arg(long, value_name = "N", default_value = "512", help_heading = "Tuning a database")]
+    #[arg(long, value_name = "N", default_value = "2048", help_heading = "Tuning a database")]
     transaction_size: NonZero<usize>,
 
     #[command(flatten)]
     raft: raft::Tuning,
+}
+
+impl Args {
+    /// etcd applies one transaction at a time, so it gains less from having many.
+    fn database_tuning(&self, peer: Peer) -> database::Tuning {
+        let partitions = self.partitions.map_or(if peer == Peer::Etcd { 8 } else { 16 }, NonZero::get);
+        database::Tuning { partitions, transaction_size: self.transaction_size.get() }
+    }
 }
 
 /// Measures each peer, with a line for each trial on standard error, and prints the table.
@@ -95,16 +104,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     let mut rows =
         vec![["", "light load", "highest with p99 within 10 ms", "at saturation", "stall"].map(String::from)];
-    let outcome = args.peers.iter().try_for_each(|&peer| {
-        rows.push(measure(&Trial { args, peer, is_stopped: &is_stopped })?);
-        Ok(())
-    });
+    for &peer in args.peers.iter().take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+        match measure(&Trial { args, peer, is_stopped: &is_stopped }) {
+            Ok(row) => rows.push(row),
+            Err(error) => eprintln!("error: {error:#}"),
+        }
+    }
+    print_table(&rows);
+    ensure!(rows.len() > args.peers.len(), "the table is incomplete; the reason is above it");
+    Ok(())
+}
+
+fn print_table(rows: &[[String; 5]]) {
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or_default();
-    for row in &rows {
+    for row in rows {
         let cells: Vec<_> = (0..row.len()).map(|at| format!("{:1$}", row[at], width(at))).collect();
         println!("{}", cells.join(" | ").trim_end());
     }
-    outcome
 }
 
 fn measure(trial: &Trial<'_>) -> anyhow::Result<[String; 5]> {
@@ -142,6 +158,10 @@ fn search(peer: Peer, run: impl Fn(u32) -> anyhow::Result<Finding>) -> anyhow::R
     while !findings.last().is_some_and(Finding::is_saturated) {
         findings.push(run(rate)?);
         rate *= 2;
+    }
+    // Up to twice too much may cost a peer some of what it can do, so it also gets less than that.
+    if let [.., kept_up, fell_behind] = findings.as_slice() {
+        findings.push(run(kept_up.rate.midpoint(fell_behind.rate))?);
     }
     for _ in 0..HALVINGS {
         let Some(held) = highest_holding(&findings).map(|finding| finding.rate) else { break };

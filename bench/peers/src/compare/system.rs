@@ -12,7 +12,7 @@ use wire::NodeId;
 
 use super::servers::{Servers, TIME_TO_START};
 use super::{Args, Peer};
-use crate::{Backend, database, raft};
+use crate::{Backend, raft};
 
 const RAFT_MEMBERS: u8 = 5;
 const LAST_LINES: usize = 4;
@@ -34,10 +34,7 @@ impl System {
         let layout = Layout::filling(grid, node::usable_memory(), folder)?;
         let mut local = LocalCluster::create(&binary, &folder.join("nodes"), &layout)?;
         let mut servers = Servers::new(folder);
-        let tuning = database::Tuning {
-            partitions: args.partitions.get(),
-            transaction_size: args.transaction_size.get(),
-        };
+        let tuning = args.database_tuning(peer);
         let backend = match peer {
             Peer::Raft => Backend::Raft(args.raft),
             Peer::Etcd => Backend::Etcd { ports: servers.start_etcd()?, tuning },
@@ -93,10 +90,10 @@ impl System {
     /// The end of each process's log.
     pub fn last_words(&self) -> String {
         let logs = self.local.processes().map(|process| self.local.log(process)).chain(self.servers.logs());
-        let end = |log: String| {
-            log.lines().skip(log.lines().count().saturating_sub(LAST_LINES)).collect::<Vec<_>>().join("\n")
-        };
-        logs.map(end).filter(|end| !end.is_empty()).collect::<Vec<_>>().join("\n")
+        let logs: Vec<_> = logs.collect();
+        let ends =
+            logs.iter().flat_map(|log| log.lines().skip(log.lines().count().saturating_sub(LAST_LINES)));
+        ends.collect::<Vec<_>>().join("\n")
     }
 
     pub fn usage(&self) -> anyhow::Result<Usage> {

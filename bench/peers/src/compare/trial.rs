@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use check::{HistoryFile, Record, Terms};
 use clap::ValueEnum;
 use load::traffic::Mix;
@@ -80,8 +80,8 @@ impl Trial<'_> {
         let history = NamedTempFile::with_prefix_in("clockwork-peers-", MEMORY_FOLDER)?;
         let mut system = System::start(self.peer, self.args, folder.path())?;
         let measured = self.measure(&mut system, rate, fault, &history);
-        let finding =
-            measured.with_context(|| format!("{} at {rate}/s\n{}", self.name(), system.last_words()))?;
+        let finding = measured
+            .map_err(|error| anyhow!("{} at {rate}/s: {error:#}\n{}", self.name(), system.last_words()))?;
         let terms = system.elections().map(|count| format!(", {count} elected")).unwrap_or_default();
         drop(system);
 

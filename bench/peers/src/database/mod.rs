@@ -32,7 +32,7 @@ pub struct Tuning {
 }
 
 /// One partition's connection.
-trait Database: Send + 'static {
+pub trait Database: Send + 'static {
     /// Begins a transaction, and returns those of the rows that exist.
     fn read(&mut self, keys: &Keys) -> impl Future<Output = anyhow::Result<Rows>> + Send;
 
@@ -42,7 +42,6 @@ trait Database: Send + 'static {
 }
 
 /// Serves for good, with a connection from `connect` for each partition.
-#[expect(private_bounds, reason = "the databases are all in this module")]
 pub fn run<D: Database, F: Future<Output = anyhow::Result<D>>>(
     cluster: &Cluster,
     me: NodeId,

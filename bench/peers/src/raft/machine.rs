@@ -79,7 +79,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some(entry) = entries.try_next().await? {
             if let Err(full) = self.entries.try_send(entry) {
-                block_in_place(|| self.entries.send(full.into_inner())).expect("the applier never ends");
+                block_in_place(|| self.entries.send(full.into_inner()).expect("the applier never ends"));
             }
         }
         Ok(())
