@@ -52,3 +52,27 @@ a seed fail within the first 800.
 - **The first bound on disk use** did not know of spare files. It now counts parts, and allows the spares their own limit.
 - **The first check of Rule 5** allowed no jump on one clock, even to a replica alone under an arbiter that tells no time.
   It has no second clock, so that case is now allowed. The built-in arbiter always tells the time.
+
+## Two races from the model
+
+Each has a story of its own in `races.rs`, and the tests run 20 seeds of each. As shipped, 200 seeds of each passed.
+
+| Taken out | Story | Of 200 seeds |
+| --- | --- | --- |
+| No fetching before the arbiter is read | `stale-sibling` | All cut an epoch below an applied slot. |
+| No fetching by a member that is short of the cut | `stale-sibling` | The same. |
+| No checkpoint of a later epoch | `later-checkpoint` | All install it. The story stops there, short of the false `Forked`. |
+
+## Changed checks, reviewed by someone who did not change them
+
+| Change | Verdict |
+| --- | --- |
+| Long deadlines for settling, and at most 500 unfinished requests | Right for a stand-in door, but **weaker**: no run makes a retry storm. The chaos scenario `retry_storm` does. |
+| Rule 5 excuses a lone replica under an arbiter that tells no time | **Weaker**, and fitted to the code. No shipped arbiter is like that. One that is must tell the time, or Rule 5 must name the exception. |
+| Calm gateways have a patience of 100 slots | Right, but kinder than the client's default of 60. With 60, 600 calm seeds passed too. |
+| The bound on disk use allows for spare files | Right: the allowance is the store's own limit, and the count of parts is new. |
+| A proof's new ID is sent at once | Right, and as strict: only the simulator's own rest went. |
+| A whole replica's black hole left the failover story | Was weaker. It is back as it was. |
+| The probe for a node that is unfit for lack of the arbiter went | Right: nodes never tell that event. |
+| Every probe must be reached in 3,000 seeds, not 600 | Looser, but it measures coverage and no promise. The least that run fell from 600 to 500. |
+| A record is judged before the assumption; waits of 15 to 60 s, not 90; more skew in calm runs | Stricter. |

@@ -18,6 +18,7 @@ mod failure;
 mod fault;
 mod judge;
 mod probe;
+mod races;
 mod run;
 mod scenario;
 mod story;

@@ -34,6 +34,10 @@ pub enum Profile {
     Divergence,
     /// A storm on 64 nodes with 2,000 gateways. It runs only when it is named.
     Large,
+    /// A rolled-back disk meets a stale sibling before the arbiter. It runs only when it is named.
+    StaleSibling,
+    /// A joiner is offered a checkpoint of an epoch that it does not know. It runs only when it is named.
+    LaterCheckpoint,
 }
 
 /// One run's cluster, traffic and faults.
@@ -117,7 +121,25 @@ impl Scenario {
         let settings = settings(dice, profile, grid, slot, &traffic, &tuning);
         let machines = machines(dice, profile, slot);
         let weather = weather(dice, grid, slot, &tuning);
-        Self { profile, grid, settings, tuning, machines, traffic, weather }
+        let mut scenario = Self { profile, grid, settings, tuning, machines, traffic, weather };
+        scenario.make_room_for_race();
+        scenario
+    }
+
+    /// Fixes what the profile's race depends on, so that every seed runs into it.
+    fn make_room_for_race(&mut self) {
+        let Self { settings, tuning, .. } = self;
+        match self.profile {
+            // The stale sibling's log must reach back to the rolled-back disk.
+            Profile::StaleSibling => {
+                (settings.min_copies, settings.checkpoint_every) = (1, tuning.log_bytes / 4)
+            }
+            // Checkpoints must come soon, and the joiner must trust a silent source for a whole copy.
+            Profile::LaterCheckpoint => {
+                (settings.min_copies, settings.checkpoint_every, tuning.crash_after) = (1, KIB, 400)
+            }
+            _ => {}
+        }
     }
 
     pub fn slots(&self, count: u32) -> Duration {
@@ -134,14 +156,20 @@ impl Weather {
 impl Profile {
     /// Whether the cluster must be sized for its traffic, because a refusal would spoil the story.
     fn needs_room(self) -> bool {
-        matches!(self, Self::Calm | Self::Divergence | Self::Large)
+        matches!(
+            self,
+            Self::Calm | Self::Divergence | Self::Large | Self::StaleSibling | Self::LaterCheckpoint
+        )
     }
 }
 
 /// A run costs as the square of its nodes, and most bugs need only a few.
 fn grid(dice: &mut Dice, profile: Profile) -> Grid {
-    if profile == Profile::Large {
-        return Grid { replicas: 2, shards: 32 };
+    match profile {
+        Profile::Large => return Grid { replicas: 2, shards: 32 },
+        Profile::StaleSibling => return Grid { replicas: 2, shards: 1 },
+        Profile::LaterCheckpoint => return Grid { replicas: 3, shards: 1 },
+        _ => {}
     }
     let needs_copies = matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Divergence);
     let replicas = dice.weighted(&[(u32::from(!needs_copies), 1), (11, 2), (8, 3)]);

@@ -12,6 +12,7 @@ use crate::failure::{Step, demand};
 use crate::fault::Fault;
 use crate::judge::Expect;
 use crate::probe::Probe;
+use crate::races;
 use crate::scenario::Profile;
 use crate::world::{Death, Purpose, World};
 
@@ -27,6 +28,8 @@ pub fn tell(world: &mut World) -> Step {
         Profile::AcceptLoss => accept_loss(world)?,
         Profile::Disaster => return disaster(world),
         Profile::Divergence => return divergence(world),
+        Profile::StaleSibling => return races::stale_sibling(world),
+        Profile::LaterCheckpoint => races::later_checkpoint(world)?,
     }
     recover(world)
 }
@@ -42,14 +45,14 @@ fn storm(world: &mut World) -> Step {
 }
 
 /// Starts the cluster, and lets it serve for a while with nothing wrong.
-fn warm_up(world: &mut World) -> Step {
+pub fn warm_up(world: &mut World) -> Step {
     world.heal()?;
     demand_all_serve(world)?;
     world.set_traffic(true);
     pass_some_time(world)
 }
 
-fn pass_some_time(world: &mut World) -> Step {
+pub fn pass_some_time(world: &mut World) -> Step {
     let span = world.dice.span(world.scenario.slots(20), world.scenario.slots(300));
     world.run_for(span)
 }
@@ -133,7 +136,7 @@ fn failover(world: &mut World) -> Step {
 }
 
 /// Evicts `node`, and lets the others answer requests that it never sees.
-fn leave_behind(world: &mut World, node: NodeId) -> Step {
+pub fn leave_behind(world: &mut World, node: NodeId) -> Step {
     world.stop(node, Death::PowerCut);
     world.demand("it is evicted", |world| !world.record().member_set().contains(node))?;
     pass_some_time(world)
@@ -248,7 +251,7 @@ fn demand_all_serve(world: &mut World) -> Step {
     world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
 }
 
-fn demand_every_shard_decides(world: &mut World) -> Step {
+pub fn demand_every_shard_decides(world: &mut World) -> Step {
     for shard in world.grid().shard_ids() {
         let proof = world.workload.proof(shard, world.gateways_time());
         world.submit(Duration::ZERO, proof, Purpose::Proof);

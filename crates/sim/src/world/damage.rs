@@ -67,6 +67,11 @@ impl World {
         if self.record().member_set().iter().all(is_safe) { Ok(()) } else { Err(Halt::BeyondAssumption) }
     }
 
+    /// The disk itself, for a story that harms it in a way of its own.
+    pub fn disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.hosts[node.index()].disk
+    }
+
     /// Remembers the disk as it is, to roll it back to.
     pub fn photograph_disk(&mut self, node: NodeId) {
         let host = &mut self.hosts[node.index()];

@@ -41,6 +41,10 @@ impl World {
         if let Job::Publish { checkpoint, .. } = &*job {
             self.judge.note_disk_use(pid.node, checkpoint, self.disk_use(pid.node))?;
         }
+        if let Job::Install { checkpoint, record } = &*job {
+            let (node, its, known) = (pid.node, checkpoint.image.applied_epoch, record.epoch);
+            demand!(its <= known, Copies, "{node:?} installs a checkpoint of epoch {its} in epoch {known}");
+        }
         match self.running(pid).store.run(*job) {
             Ok(done) => {
                 let wait = self.half_a_job(pid.node);

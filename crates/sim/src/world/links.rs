@@ -62,12 +62,31 @@ impl World {
         self.say_of(Trace::Jobs, pid.node, format_args!("calls {}: {request:?}", self.grid().name(to)));
         let is_open = self.running(pid).network_layer.can_send(clocks.monotonic, to);
         match self.pid_of(to).filter(|_| is_open) {
+            Some(source) if let Some(held) = &mut self.held_calls => {
+                held.push((source, Input::Call(pid, call, request)));
+            }
             Some(source) => {
                 let delay = self.stream_latency(pid.node);
                 self.deliver(source, delay, Input::Call(pid, call, request));
             }
             None => self.lose_call(pid, call),
         }
+    }
+
+    /// Keeps every call between nodes on its way, as a stream that waits for a retransmission would.
+    pub fn hold_calls(&mut self) {
+        self.held_calls = Some(Vec::new());
+    }
+
+    pub fn release_calls(&mut self) {
+        for (source, call) in self.held_calls.take().unwrap_or_default() {
+            self.deliver(source, Duration::ZERO, call);
+        }
+    }
+
+    /// Loses every datagram that the node sends, until the world is healed. Its calls and replies still pass.
+    pub fn lose_datagrams_of(&mut self, node: NodeId) {
+        self.hosts[node.index()].black_hole = Some(0);
     }
 
     pub(super) fn receive_call(

@@ -25,7 +25,7 @@ use self::arbiter::Arbiter;
 pub use self::gateways::Purpose;
 use self::gateways::{Gateways, News};
 pub use self::host::Death;
-use self::host::{Host, Pid, Process};
+use self::host::{Host, Input, Pid, Process};
 use self::nemesis::{Move, Nemesis};
 use crate::Trace;
 use crate::agenda::Agenda;
@@ -79,6 +79,8 @@ pub struct World {
     arbiter: Arbiter,
     gateways: Gateways,
     nemesis: Nemesis,
+    /// The calls that a story keeps on their way, each with whom it is for.
+    held_calls: Option<Vec<(Pid, Input)>>,
     trace: Trace,
 }
 
@@ -96,6 +98,7 @@ impl World {
             arbiter: Arbiter::new(&scenario, &mut dice),
             gateways: Gateways::new(&scenario, &mut dice),
             nemesis: Nemesis::default(),
+            held_calls: None,
             scenario,
             dice,
             trace,
@@ -209,7 +212,7 @@ impl World {
         self.hosts[node.index()].process.as_ref().map(|process| process.pid)
     }
 
-    fn status(&self, node: NodeId) -> Option<protocol::Status> {
+    pub fn status(&self, node: NodeId) -> Option<protocol::Status> {
         let host = &self.hosts[node.index()];
         host.process.as_ref().map(|process| process.core.status(host.steady_now(self.now)))
     }

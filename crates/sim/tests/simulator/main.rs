@@ -31,6 +31,16 @@ fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
 }
 
 #[test]
+fn a_rolled_back_disk_does_not_pass_for_good_by_fetching_from_a_stale_sibling() {
+    (0..20).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::StaleSibling) }));
+}
+
+#[test]
+fn a_joiner_installs_no_checkpoint_of_an_epoch_that_it_does_not_know() {
+    (0..20).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::LaterCheckpoint) }));
+}
+
+#[test]
 #[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
 fn the_same_seed_gives_the_same_run_and_another_does_not() {
     let report = |seed| Run { seed, profile: None }.run(Trace::Off);
