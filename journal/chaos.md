@@ -35,6 +35,29 @@ unfinished at 100 s and epoch 2,322, at a load average of 125. It has yet to be 
 
 A test rolls back a lone survivor's disk, which is beyond f, and demands that the check names the lost answers.
 
+## A retry storm
+
+Once the load tool settled its unknowns a window at a time, no test on real processes needed the door's time-bounded room.
+In `retry_storm`, 1 KiB frames hold a lane to 29,000 requests a second, and four gateways with a 500 ms deadline offer it
+80,000. So the settings make the overload, not the host. The storm writes no history; one balance counts its payments.
+
+| One run each, at a load average of over 100 | Result |
+| --- | --- |
+| As shipped | Passed in 16 s. The storm ended 1.8 s after its last new payment. |
+| On two cores shared with four spinning processes | Passed in 15 s. |
+| With the room's `Sizer` disabled | Failed. In its first 600,000 attempts the storm had no payment decided, and the quiet gateway waited 60 s in vain. Its folder took 115 MB. |
+
+## Changed tests, reviewed by someone who did not change them
+
+These were judged by reading.
+
+- **The audit's rule that a reversal holds after `unknown_account`:** right, and as strict. An authorization that has not
+  arrived "will be declined when it does", with no exception, and the rule still allows one outcome.
+- **`garbage_at_every_port` with TLS:** right. Stricter for datagrams, as it now proves that they reach the decoder. Its
+  streams now end at the handshake; garbage inside TLS is left to the door's and net's tests, which both send it.
+- **The door's and net's tests with TLS:** right, and as strict, but for one case. A wrong address now fails on the
+  certificate, so no test reaches the client's own check of the node's number.
+
 ## Wrong guesses
 
 - The story of the lost arbiter record first waited for a healthy node to raise the alarm. Healthy nodes never read the record, by

@@ -81,6 +81,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Verdict> {
 
     let mut trial = Trial::new(&options.binary, folder.path(), &setup, options.seed)?;
     let told = trial.begin().and_then(|()| (scenario.story)(&mut trial)).and_then(|()| trial.end());
+    let told = told.map_err(|error| trial.check_after_failure(error));
     let (timeline, check, second_opinion) = trial.close();
 
     let rate = options.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();

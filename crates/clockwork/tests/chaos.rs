@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use chaos::{Options, Scenario, Verdict};
-use check::Promise;
+use check::{Promise, Report};
 use libtest_mimic::{Arguments, Trial};
 
 /// A slice of the random mix. Add the seed of every run that has failed.
@@ -21,8 +21,7 @@ fn main() -> ExitCode {
     let mut arguments = Arguments::from_args();
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert((cores / CORES_PER_TEST).max(1));
-    libtest_mimic::run(&arguments, named.chain(random).chain([lost_answers_are_noticed()]).collect())
-        .exit_code()
+    libtest_mimic::run(&arguments, named.chain(random).chain(tests_of_the_harness()).collect()).exit_code()
 }
 
 fn test(name: String, scenario: &'static Scenario, seed: u64) -> Trial {
@@ -32,14 +31,29 @@ fn test(name: String, scenario: &'static Scenario, seed: u64) -> Trial {
     })
 }
 
-fn lost_answers_are_noticed() -> Trial {
-    Trial::test("lost_answers_are_noticed", || {
-        let verdict = run(&Scenario::BEYOND_THE_PROMISE, 1)?;
-        let is_noticed =
-            verdict.check.as_ref().is_some_and(|it| it.broken.contains_key(&Promise::EffectsSurvive));
-        match verdict.failure.as_ref().filter(|_| is_noticed) {
-            Some(failure) => Ok(std::fs::remove_dir_all(&failure.folder)?),
-            None => Err(format!("the check did not name the lost answers: {verdict}").into()),
+/// Stories that must fail, each with what its verdict must show.
+fn tests_of_the_harness() -> [Trial; 3] {
+    [
+        must_fail("lost_answers_are_noticed", &Scenario::BEYOND_THE_PROMISE, |_, report| {
+            report.broken.contains_key(&Promise::EffectsSurvive)
+        }),
+        must_fail("a_stuck_run_says_that_no_answer_was_wrong", &Scenario::STUCK, |reason, report| {
+            reason.contains("No answer was wrong") && report.decided > 0 && report.unsettled_requests > 0
+        }),
+        must_fail("a_stuck_run_names_its_wrong_answers", &Scenario::STUCK_BEYOND_THE_PROMISE, |reason, _| {
+            reason.contains("does not serve") && reason.contains("WRONG")
+        }),
+    ]
+}
+
+fn must_fail(name: &str, scenario: &'static Scenario, is_right: fn(&str, &Report) -> bool) -> Trial {
+    Trial::test(name, move || {
+        let verdict = run(scenario, 1)?;
+        match (&verdict.failure, &verdict.check) {
+            (Some(failure), Some(report)) if is_right(&failure.reason, report) => {
+                Ok(std::fs::remove_dir_all(&failure.folder)?)
+            }
+            _ => Err(format!("it did not fail as it must: {verdict}").into()),
         }
     })
 }

@@ -59,6 +59,7 @@ pub struct Progress {
 #[derive(Debug, Default)]
 pub(crate) struct Control {
     stop: AtomicBool,
+    abandon: AtomicBool,
     progress: Mutex<Progress>,
 }
 
@@ -69,6 +70,15 @@ impl Control {
 
     pub fn is_stopped(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn abandon(&self) {
+        self.abandon.store(true, Ordering::Relaxed);
+        self.stop();
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.abandon.load(Ordering::Relaxed)
     }
 
     pub fn progress(&self) -> MutexGuard<'_, Progress> {

@@ -77,6 +77,12 @@ impl Load {
         self.control.stop();
     }
 
+    /// Stops the load, and neither settles nor reads, for a cluster that is gone. The history still gets every
+    /// request that was sent, by its deadline.
+    pub fn abandon(&self) {
+        self.control.abandon();
+    }
+
     /// Whether [`Load::wait`] would return at once.
     pub fn is_finished(&self) -> bool {
         self.thread.is_finished()
@@ -294,6 +300,9 @@ impl Run {
         report: &mut Report,
     ) -> anyhow::Result<()> {
         report.unsettled = unsettled.context("the gateways failed")?;
+        if self.control.is_abandoned() {
+            return Ok(());
+        }
         ensure!(
             report.unsettled == 0,
             "{} requests were still unknown {} s after the load; `clockwork status` shows whether the cluster is \

@@ -97,7 +97,8 @@ impl Sender {
             }
             self.send_due(now);
             let load_is_over = self.arrivals.peek().is_none() && self.arrivals.queue.is_none();
-            let gave_up = load_is_over && now >= *give_up_at.get_or_insert(now + settle);
+            let gave_up =
+                load_is_over && (control.is_abandoned() || now >= *give_up_at.get_or_insert(now + settle));
             if !gave_up {
                 self.settle_due(now);
             }

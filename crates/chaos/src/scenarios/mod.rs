@@ -1,6 +1,6 @@
 //! The stories, by subject.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use crate::setup::{Setup, grid};
 use crate::trial::Trial;
@@ -22,6 +22,7 @@ mod disks;
 mod elsewhere;
 mod network;
 mod operators;
+mod overload;
 mod pauses;
 mod random;
 mod rejoining;
@@ -48,13 +49,31 @@ impl Scenario {
         name: "lone_survivor_rolled_back",
         about: "The disk of a lone survivor is rolled back within its epoch, which no node can see.",
         setup: |_| grid(2, 1),
+        story: lose_answers,
+    };
+
+    /// Fails with unknowns unsettled and no wrong answer, so that a test can see the harness say so.
+    pub const STUCK: Self = Self {
+        name: "stuck",
+        about: "Every node is frozen, and the story gives up.",
+        setup: |_| grid(2, 1),
         story: |trial| {
-            trial.kill("r1s0");
+            trial.nodes().iter().for_each(|node| trial.freeze(node));
+            trial.let_run(200)?;
+            bail!("nothing is decided")
+        },
+    };
+
+    /// Loses answers and then fails for another reason, which must not hide the loss.
+    pub const STUCK_BEYOND_THE_PROMISE: Self = Self {
+        name: "stuck_after_losing_answers",
+        about: "A lone survivor loses answers and serves on, and the story gives up.",
+        setup: |_| grid(2, 1),
+        story: |trial| {
+            lose_answers(trial)?;
+            trial.start("r0s0")?;
             trial.expect_service()?;
-            trial.save_disk("r0s0")?;
-            let enough = trial.counts().approved + 500;
-            trial.wait("more is approved", |trial| Ok(trial.counts().approved > enough))?;
-            trial.roll_back("r0s0")
+            bail!("r1s0 does not serve")
         },
     };
 
@@ -64,6 +83,7 @@ impl Scenario {
             crashes::STORIES,
             pauses::STORIES,
             network::STORIES,
+            overload::STORIES,
             rejoining::STORIES,
             disks::STORIES,
             operators::STORIES,
@@ -78,4 +98,13 @@ impl Scenario {
     pub fn find(name: &str) -> Option<&'static Self> {
         Self::all().find(|scenario| scenario.name == name)
     }
+}
+
+fn lose_answers(trial: &mut Trial) -> Result<()> {
+    trial.kill("r1s0");
+    trial.expect_service()?;
+    trial.save_disk("r0s0")?;
+    let enough = trial.counts().approved + 500;
+    trial.wait("more is approved", |trial| Ok(trial.counts().approved > enough))?;
+    trial.roll_back("r0s0")
 }

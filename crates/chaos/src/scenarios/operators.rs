@@ -37,6 +37,41 @@ stories! {
         trial.prove_alone("r1s0")
     }
 
+    /// The arbiter's record is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
+    record_rolled_back(trial: grid(2, 1)) {
+        const ALARM: &str = "the arbiter has no record of epoch";
+        trial.allow_alarm("has no record");
+        let old = trial.record().context("the arbiter has no record to save")?;
+        trial.save_disk("arbiter")?;
+        trial.kill("r1s0");
+        trial.wait_until_left_out("r1s0")?;
+        trial.start("r1s0")?;
+        trial.wait_until_all_serve()?;
+        trial.roll_back("arbiter")?;
+        trial.start("arbiter")?;
+        trial.expect_service()?;
+        let seen = trial.calm()?.epoch;
+        ensure!(seen > old.epoch, "the saved record is still the newest");
+
+        trial.kill("r1s0");
+        trial.expect_log("r0s0", ALARM)?;
+        trial.expect_no_service("r0s0")?;
+        trial.start("r1s0")?;
+        trial.expect_log("r1s0", ALARM)?;
+        trial.expect_no_service("r0s0")?;
+        for node in trial.nodes() {
+            ensure!(trial.status(&node)?.epoch == seen, "{node} has left epoch {seen}");
+        }
+        ensure!(trial.record() == Some(old), "a node has replaced the old record");
+        ensure!(trial.operate(&["recover", "rebuild-record"]).is_err(), "a record was rebuilt over another");
+
+        trial.wipe("arbiter")?;
+        trial.start("arbiter")?;
+        trial.expect_log("arbiter", "has no record")?;
+        trial.operate(&["recover", "rebuild-record"])?;
+        trial.prove_alone("r1s0")
+    }
+
     /// With `min_copies = 2` a lone survivor refuses, so that even losing its disk loses no answer.
     min_copies(trial: grid(2, 1).set("min_copies", 2)) {
         trial.kill("r1s0");

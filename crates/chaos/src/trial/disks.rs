@@ -31,7 +31,7 @@ impl Trial {
         Ok(self.local.wipe(self.process(name))?)
     }
 
-    /// Copies the node's data folder aside, as a snapshot of its disk would. The node is frozen meanwhile.
+    /// Copies the process's data folder aside, as a snapshot of its disk would. It is frozen meanwhile.
     pub fn save_disk(&mut self, name: &str) -> Result<()> {
         self.note(format_args!("save the disk of {name}"));
         let (process, saved) = (self.process(name), self.saved_disk(name));
@@ -44,10 +44,10 @@ impl Trial {
         copied
     }
 
-    /// Kills the node, and puts back the disk that was saved.
+    /// Kills the process, and puts back the disk that was saved.
     pub fn roll_back(&mut self, name: &str) -> Result<()> {
         self.note_fault(format_args!("roll back the disk of {name}"));
-        self.local.kill(self.node(name));
+        self.local.kill(self.process(name));
         replace_folder(&self.saved_disk(name), self.data_dir(name))
     }
 
@@ -120,7 +120,7 @@ impl Trial {
     }
 
     fn data_dir(&self, name: &str) -> &Path {
-        self.local.data_dir(self.node(name))
+        self.local.data_dir(self.process(name))
     }
 
     fn saved_disk(&self, name: &str) -> PathBuf {

@@ -4,6 +4,7 @@
 mod disks;
 mod faults;
 mod intruders;
+mod storm;
 mod strangers;
 mod traffic;
 mod waits;
@@ -14,7 +15,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use layers::Faults;
 use local::{LocalCluster, Process};
 use node::admin::Line;
@@ -109,13 +110,25 @@ impl Trial {
         self.expect_disks_agree()
     }
 
-    /// Stops whatever still runs, and returns what was found.
-    pub fn close(mut self) -> (Timeline, Option<check::Report>, Option<check::SecondOpinion>) {
-        if self.timeline.length.is_zero() {
-            self.timeline.length = self.origin.elapsed();
+    /// A story that failed before its check may have given wrong answers too, which is the graver news. Adds to
+    /// `failure` whether it did.
+    pub fn check_after_failure(&mut self, failure: Error) -> Error {
+        if self.check.is_some() {
+            return failure;
         }
+        self.timeline.length = self.origin.elapsed();
         self.local.kill_all();
-        self.abandon_load();
+        let checked = self.abandon_load().and_then(|()| self.check_histories());
+        match (checked, &self.check) {
+            (Ok(()), Some(report)) => anyhow!("{failure:#}\nNo answer was wrong. {report}"),
+            (Err(breach), Some(_)) => anyhow!("{failure:#}\nSome answers were WRONG.\n{breach}"),
+            (Err(error), None) => anyhow!("{failure:#}\nThe answers could not be checked: {error:#}"),
+            (Ok(()), None) => unreachable!("a check that passes leaves its report"),
+        }
+    }
+
+    /// Returns what was found, once the story has ended or its failure has been checked.
+    pub fn close(mut self) -> (Timeline, Option<check::Report>, Option<check::SecondOpinion>) {
         self.timeline.nodes = self.watch.finish();
         (self.timeline, self.check, self.second_opinion)
     }

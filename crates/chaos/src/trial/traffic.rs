@@ -119,21 +119,29 @@ impl Trial {
     pub(super) fn stop_load(&mut self) -> Result<()> {
         let Some(load) = self.traffic.load.take() else { return Ok(()) };
         load.stop();
+        let failures = self.wait_for_load(load)?;
+        self.look_for_deaths()?;
+        ensure!(failures.is_empty(), "the load failed: {}", failures.join("; "));
+        Ok(())
+    }
+
+    /// After a failure the cluster is gone, and the load would spend minutes trying to settle. It only
+    /// finishes its history, in which unknowns then stay unsettled.
+    pub(super) fn abandon_load(&mut self) -> Result<()> {
+        let Some(load) = self.traffic.load.take() else { return Ok(()) };
+        load.abandon();
+        let failures = self.wait_for_load(load)?;
+        ensure!(failures.is_empty(), "{}", failures.join("; "));
+        Ok(())
+    }
+
+    /// Returns what went wrong with it.
+    fn wait_for_load(&mut self, load: Load) -> Result<Vec<String>> {
         let report = load.wait()?;
         let start = self.origin.until_unix(report.summary.started_ns);
         let ticks = (0..).map(|tick| start + load::TICK * tick).zip(report.summary.ticks);
         self.timeline.ticks.extend(ticks);
-        self.look_for_deaths()?;
-        ensure!(report.failures.is_empty(), "the load failed: {}", report.failures.join("; "));
-        Ok(())
-    }
-
-    /// After a failure the cluster is gone, and the load would spend minutes trying to settle. It is left to
-    /// give up by itself.
-    pub(super) fn abandon_load(&mut self) {
-        if let Some(load) = self.traffic.load.take() {
-            load.stop();
-        }
+        Ok(report.failures)
     }
 
     pub(super) fn check_histories(&mut self) -> Result<()> {
@@ -212,7 +220,7 @@ impl Trial {
     }
 
     /// Sends a request for each item, again and again until it is decided.
-    fn decide_all<T>(
+    pub(super) fn decide_all<T>(
         &mut self,
         what: &str,
         items: &[T],
@@ -237,7 +245,11 @@ impl Trial {
         if let Some(client) = &self.traffic.client {
             return Ok(client.clone());
         }
-        let client = self.connect(self.local.cluster().credentials_for(client::Role::Issuer)?.watch()?)?;
+        let client = self.connect_as_issuer()?;
         Ok(self.traffic.client.insert(client).clone())
+    }
+
+    pub(super) fn connect_as_issuer(&self) -> Result<Client> {
+        self.connect(self.local.cluster().credentials_for(client::Role::Issuer)?.watch()?)
     }
 }

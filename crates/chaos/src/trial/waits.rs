@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use node::admin::NodeReport;
 use protocol::{Stage, State, Status};
-use wire::{Epoch, NodeId, NodeSet};
+use wire::{Epoch, NodeId, NodeSet, Record};
 
 use super::Trial;
 
@@ -142,8 +142,13 @@ impl Trial {
 
     /// The members in the arbiter's record, if it can be read.
     pub fn members(&self) -> Option<NodeSet> {
+        Some(self.record()?.member_set())
+    }
+
+    /// The arbiter's record, if it can be read.
+    pub fn record(&self) -> Option<Record> {
         let operator = self.local.cluster().credentials_for(trust::Role::Operator).ok()?;
-        Some(arbiter::connect(self.local.cluster(), operator).report().ok()?.record?.member_set())
+        arbiter::connect(self.local.cluster(), operator).report().ok()?.record
     }
 
     pub fn is_left_out(&self, name: &str) -> bool {
