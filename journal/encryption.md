@@ -80,3 +80,21 @@ and inotify each miss some way of deploying them. Peers are checked again by tha
 would stall it for a signature check on each of its connections.
 
 cargo-deny took 3 min 45 s of CPU to install, even unoptimised, so `cargo xtask dependencies` makes its three checks instead.
+
+## The cost to the whole system
+
+`bench/staircase` on a quiet 32-core machine, two replicas of one shard, 4 million accounts, 6 s a run, every answer checked.
+The last commit without encryption (`1c13d60`) and `7ef30ea` ran alternately, three times each. The later one also applies
+commands about 15% faster, which hides perhaps 0.2 cores of the cost at 3 million a second.
+
+| Gateways | A second | Cores of both nodes: without | With | p99 in ms: without | With |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 1 million | 3.2, 2.9, 2.9 | 3.1, 3.3, 3.2 | 7.7, 7.8, 8.1 | 7.1, 7.9, 7.5 |
+| 100 | 3 million | 4.0, 3.9, 3.7 | 4.0, 4.3, 4.2 | 19, 23, 21 | 19, 22, 18 |
+| 2,000 | 1 million | 6.2, 6.8, 6.8 | 7.7, 8.6, 7.7 | 11, 13, 13 | 17, 20, 16 |
+| 2,000 | 3 million | 8.3, 8.6, 8.2 | 9.7, 9.8, 9.6 | 28, 30, 29 | 34, 40, 35 |
+
+With few gateways encryption costs about 0.3 cores and no latency that we can see. With 2,000 it costs **1 to 1.5 cores, about
+17%, and 4 to 7 ms of p99**. That is more than the tenth that the figures without sockets promised. We suspect that each session's
+state has left the caches by its next turn, but have not shown it. The door threads were near their limit already, which would
+explain why the tail grows by more than the work.
