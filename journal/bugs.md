@@ -208,3 +208,11 @@ as was intended. See [encryption.md](encryption.md).
 Found by `clockwork bench --scenario wipe`. A joiner kept so much in flight at the disk that p99 was 62 ms; a node now
 moves one part at a time. After accounts were opened in bulk the log stayed full enough to refuse requests; a checkpoint
 now hurries while the log is over half full. See [coming-back.md](coming-back.md).
+
+## A node wiped a good disk on the word of a rotten one
+
+A restarted node asked its sibling for the end of the log. That end had rotted, the sibling said "gone", and the node took it
+to mean that it was too far behind and cleared its disk, which the epoch still counted on. Then the sibling lost power. One
+flipped bit and restarts had **lost the shard**; the cluster refused rather than answer wrongly. The first campaign of 100,000
+seeds found it, at seed 17987. A node now keeps its disk while the record lists it, and gives it up only for a checkpoint that
+is ahead of it.

@@ -184,9 +184,15 @@ impl Node {
         }
     }
 
-    /// Goes back to having nothing, to copy a checkpoint from `source`, if that is a member.
+    /// Goes back to having nothing, to copy a checkpoint from `source`, if that is a member and would help.
+    ///
+    /// While the record lists this node, its disk is one of those that the epoch's answers rest on, and the
+    /// source's may be rotten. So it keeps that disk until an epoch has left it out.
     fn give_up_copy(&mut self, source: NodeId) {
-        if !self.member_sources().contains(source) {
+        let is_listed = self.record.as_ref().is_some_and(|record| record.members.contains_key(&self.cx.me()));
+        let theirs = self.peers.report(source, self.epoch()).and_then(|report| report.checkpoint);
+        let would_help = theirs.zip(self.holding.copy()).is_some_and(|(it, copy)| it.slot > copy.end().slot);
+        if is_listed || !would_help || !self.member_sources().contains(source) {
             return;
         }
         let bare = Holding::Bare(Rebuild::new(&self.cx, Some(source)));
