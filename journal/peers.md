@@ -4,7 +4,7 @@ Kestrel runs five-way consensus groups. To say what Clockwork gains, they must b
 set up so that somebody who likes them would agree. `bench/peers/README.md` says how they are set up now.
 
 **Every figure here is from a small trial on a busy machine**: 1 to 20 s, at the lowest priority, at a load average
-of 45 to 90 on 32 cores. They show that the peers work, and they chose some settings. They compare nothing.
+of 40 to 90 on 32 cores. They show that the peers work, and they chose some settings. They compare nothing.
 
 ## One door in front of all
 
@@ -47,8 +47,17 @@ round the same setting gave 3.7 and 8.1 ms. So the defaults are reasoned, not tu
 request wait out another's commit, and many make more syncs on one disk. `bench/peers/tune` repeats this on a quiet
 machine, and should be run before a figure is quoted.
 
-The group answered 1.5 million/s on 8.4 cores, the highest rate tried. Its cores say little about its efficiency:
-it took 3.9 at 10,000/s, because an idle leader proposes at once and makes many small entries.
+One change did show. The leader at first proposed whenever it had room, and the group took about 5 cores at
+20,000/s, which would have made Raft look wasteful. One entry a millisecond took fewer cores and had the lower p99
+in all six pairs, so that is the default. Fewer threads save more, but probably lower the ceiling.
+
+| Three rounds of 2 s | Cores at 20,000/s | p99, ms | Cores at 400,000/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| At once | 5.2, 5.1, 5.2 | 8.5, 12.9, 8.6 | 6.5, 6.5, 6.8 | 17.8, 19.0, 17.6 |
+| Once a millisecond | 4.2, 4.3, 4.2 | 7.4, 9.3, 7.4 | 6.3, 6.1, 6.3 | 15.5, 18.9, 16.0 |
+| And one thread of each kind, a batch every 500 µs | 3.2, 3.2, 3.2 | 8.5, 7.1, 8.0 | 5.1, 4.8, 5.0 | 16.1, 19.9, 15.9 |
+
+Before that change, the group answered 1.5 million/s on 8.4 cores, the highest rate tried.
 With the leader killed, the longest wait was 121 ms in one trial, and 669 ms in one in which the load tool itself
 was 279 ms late.
 

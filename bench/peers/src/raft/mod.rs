@@ -64,6 +64,9 @@ pub struct Tuning {
     /// How many entries the leader has in flight. What arrives meanwhile joins the next
     #[arg(long, value_name = "N", default_value_t = 4)]
     entries_in_flight: usize,
+    /// Propose as soon as there is room, instead of once a millisecond
+    #[arg(long)]
+    unpaced: bool,
     /// Each member's threads for openraft and its links
     #[arg(long, value_name = "N", default_value_t = 2)]
     raft_threads: usize,
@@ -111,7 +114,7 @@ pub fn run(cluster: &Cluster, me: NodeId, tuning: Tuning) -> anyhow::Result<()> 
     runtime.block_on(async {
         let listener = TcpListener::bind(cluster.node(me).transfer.listen_on()?).await?;
         let raft = Raft::new(me.0, Arc::new(tuning.config()?), network.clone(), log, machine).await?;
-        let proposer = Proposer::start(raft.clone(), tuning.entries_in_flight);
+        let proposer = Proposer::start(raft.clone(), tuning.entries_in_flight, !tuning.unpaced);
         tokio::spawn(server::serve(listener, credentials.clone(), raft.clone(), proposer.clone()));
         tokio::spawn(checkpoints::purge_behind(published, raft.clone()));
         tokio::spawn(announce_elections(raft.clone()));

@@ -1,13 +1,15 @@
 //! The leader's batching. A few entries are in flight, and every batch that arrives meanwhile joins the next.
 //!
-//! So an idle leader proposes at once, and a busy one makes larger entries instead of more of them.
+//! So a busy leader makes larger entries instead of more of them. Each costs five syncs however small it is, so
+//! the leader can also keep to one entry in each millisecond.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
 use wire::{Entry, NodeId, UnixTime};
 
 use super::Raft;
@@ -20,6 +22,8 @@ pub const BATCH_SIZE: usize = 4_096;
 const BATCHES_IN_AN_ENTRY: usize = wire::Grid::MAX_NODES;
 /// An entry takes no more batches once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;
+/// Clockwork's slot, and the shortest time that tokio can wait.
+const PACE: Duration = Duration::from_millis(1);
 
 struct Submitted {
     commands: Bytes,
@@ -30,14 +34,19 @@ struct Submitted {
 pub struct Proposer(mpsc::UnboundedSender<Submitted>);
 
 impl Proposer {
-    pub fn start(raft: Raft, entries_in_flight: usize) -> Self {
+    pub fn start(raft: Raft, entries_in_flight: usize, is_paced: bool) -> Self {
         let (submit, mut waiting) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             let mut in_flight = FuturesUnordered::new();
+            let mut pace = tokio::time::interval(PACE);
+            pace.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            let mut has_turn = true;
             loop {
                 tokio::select! {
                     Some(()) = in_flight.next() => {}
-                    Some(first) = waiting.recv(), if in_flight.len() < entries_in_flight => {
+                    _ = pace.tick(), if !has_turn => has_turn = true,
+                    Some(first) = waiting.recv(), if has_turn && in_flight.len() < entries_in_flight => {
+                        has_turn = !is_paced;
                         let (proposal, listeners) = gather(first, &mut waiting);
                         in_flight.push(propose(&raft, proposal, listeners));
                     }
