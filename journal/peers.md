@@ -59,7 +59,8 @@ in all six pairs, so that is the default. Fewer threads save more, but probably 
 
 Before that change, the group answered 1.5 million/s on 8.4 cores, the highest rate tried.
 With the leader killed, the longest wait was 121 ms in one trial, and 669 ms in one in which the load tool itself
-was 279 ms late.
+was 279 ms late. A third, at 100,000/s, gave 485 ms with the tool 114 ms late, and had one election too many. Whether
+the busy machine or the short timeout caused that is not known; `--silence-ms` can tell on a quiet one.
 
 ## The databases
 
