@@ -216,3 +216,15 @@ to mean that it was too far behind and cleared its disk, which the epoch still c
 flipped bit and restarts had **lost the shard**; the cluster refused rather than answer wrongly. The first campaign of 100,000
 seeds found it, at seed 17987. A node now keeps its disk while the record lists it, and gives it up only for a checkpoint that
 is ahead of it.
+
+## Three more from the second campaign, and one from the fuzzer
+
+- **A joiner's clock could stay skewed for good** (seed 67223). It ran slow by as much as members that were slewing back toward
+  their wall clocks, so it never came down to them. It now runs four times as slow.
+- **A joiner with small parts kept its shard throttled** (seed 75749). Each tiny entry takes a block of the log, so it fetched two
+  in a round trip. A stretch is now at least sixteen blocks.
+- **The simulator misjudged its own assumption** (seed 26261). A swap on its way left a node with a damaged disk as its shard's
+  only member, which is beyond f. A second harm to that disk hid the first, so the node was thought to have its log in memory. The
+  cluster had rightly refused. The simulator now goes by the first harm.
+- **A report that held slot 2^64 - 1 overflowed the next record.** Only a node's own key can send one. The `frames` fuzz target
+  found it after seven minutes. Such a datagram is now malformed.

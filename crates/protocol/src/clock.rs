@@ -97,11 +97,11 @@ impl SlotClock {
     }
 
     /// Once a slot: slews toward the wall clocks. A joiner has nobody who follows it, so it lets its clock
-    /// run slow instead and relies on following.
+    /// run slow instead, slower than the members ever slew, and relies on following.
     pub fn slew(&mut self, now: Now, slot: Duration, walls: Walls, is_member: bool) {
         let (steered, most) = (self.steered(now), slot.as_nanos() as i64 / SLEW);
-        let error = if is_member { difference(walls.nearest(steered).0, steered.0) } else { -most };
-        self.anchor = (now.monotonic, shifted(steered, error.clamp(-most, most)));
+        let toward_walls = difference(walls.nearest(steered).0, steered.0).clamp(-most, most);
+        self.anchor = (now.monotonic, shifted(steered, if is_member { toward_walls } else { -4 * most }));
         // It is saved up over a run of losses, or members that slew in opposite directions would drift apart.
         self.allowance = (self.allowance + 4 * most).min(64 * most);
         self.is_ahead = steered - walls.latest > MAX_LEAD;

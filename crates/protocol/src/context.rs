@@ -76,9 +76,11 @@ impl Context {
         self.incarnation = Incarnation(Digest(self.incarnation.0).then(&[self.me().0]).0);
     }
 
-    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a lane's pace.
+    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a lane's pace,
+    /// and the smallest entry takes a whole block of the log.
     pub fn stretch_bytes(&self) -> usize {
-        self.config.tuning.part_bytes.max(self.config.settings.frame_bytes) as usize
+        const SIXTEEN_BLOCKS: u32 = 64 * 1024;
+        self.config.tuning.part_bytes.max(self.config.settings.frame_bytes).max(SIXTEEN_BLOCKS) as usize
     }
 
     pub fn me(&self) -> NodeId {

@@ -58,7 +58,7 @@ impl Record {
         let mut cuts = self.ended.iter().flat_map(|ended| &ended.cuts);
         cuts.all(|cut| cut.slot < self.first_slot)
             && (self.members.is_empty() || self.first_slot > Slot(0))
-            && self.epoch.0.max(self.first_slot.0) < 1 << 62
+            && self.epoch.0.max(self.first_slot.0) < Slot::NEVER.0
     }
 
     /// The members.

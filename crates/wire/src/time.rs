@@ -71,6 +71,11 @@ nanoseconds! {
     UnixTime
 }
 
+impl Slot {
+    /// No cluster gets this far, so a slot from here on is an error, and arithmetic on the others cannot overflow.
+    pub const NEVER: Self = Self(1 << 62);
+}
+
 impl UnixTime {
     /// Whole milliseconds, as request IDs count time.
     pub fn millis(self) -> u64 {

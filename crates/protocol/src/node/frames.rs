@@ -1,7 +1,7 @@
 //! Datagrams in and out.
 
 use wire::planted::Bug;
-use wire::{Malformed, NodeId, Point, Record};
+use wire::{Malformed, NodeId, Point, Record, Slot};
 
 use super::Node;
 use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
@@ -18,6 +18,10 @@ impl Node {
         }
         if header.from != from || !self.cx.others().contains(from) {
             return Err(Malformed("a datagram came from another address than its sender's"));
+        }
+        let held = header.head.as_ref().and_then(|head| head.report.standing.held());
+        if held.is_some_and(|held| held.slot >= Slot::NEVER) {
+            return Err(Malformed("a report names a slot that no cluster reaches"));
         }
         self.observe(now);
         let earlier = self.peers.heard(from).and_then(|heard| heard.report.checkpoint);

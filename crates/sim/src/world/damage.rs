@@ -22,8 +22,8 @@ const SNAPSHOTS_KEPT: usize = 8;
 /// A disk's past.
 #[derive(Default)]
 pub struct Wear {
-    /// When it was last harmed, unless it is known to be good again.
-    harmed: Option<Duration>,
+    /// When it was first and last harmed since it was known to be good.
+    harmed: Option<(Duration, Duration)>,
     /// Whether it ever was. If not, a node that finds damage is wrong.
     pub was_ever_harmed: bool,
     /// Oldest first.
@@ -33,7 +33,7 @@ pub struct Wear {
 impl Wear {
     /// The process that `started` then has become a member.
     pub fn note_admitted(&mut self, started: Duration) {
-        self.harmed.take_if(|harmed| *harmed <= started);
+        self.harmed.take_if(|(_, last)| *last <= started);
     }
 }
 
@@ -61,7 +61,9 @@ impl World {
     pub(super) fn check_assumption(&self) -> Step {
         let has_log = |copy: NodeId| {
             let host = &self.hosts[copy.index()];
-            host.wear.harmed.is_none_or(|harmed| host.process.as_ref().is_some_and(|it| it.started < harmed))
+            host.wear
+                .harmed
+                .is_none_or(|(first, _)| host.process.as_ref().is_some_and(|it| it.started < first))
         };
         let is_safe = |member| self.member_copies(member).iter().any(has_log);
         if self.record().member_set().iter().all(is_safe) { Ok(()) } else { Err(Halt::BeyondAssumption) }
@@ -91,7 +93,8 @@ impl World {
         ]);
         self.say_of(Trace::Events, node, format_args!("HARMED: {fault:?} ({kind:?})"));
         let host = &mut self.hosts[node.index()];
-        (host.wear.harmed, host.wear.was_ever_harmed) = (Some(self.now), true);
+        let first = host.wear.harmed.map_or(self.now, |(first, _)| first);
+        (host.wear.harmed, host.wear.was_ever_harmed) = (Some((first, self.now)), true);
         match fault {
             Fault::Rot => drop(host.disk.flip_bit(kind)),
             // Nothing but a restart would ever miss the log of a process that has it open.
