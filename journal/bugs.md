@@ -228,3 +228,9 @@ is ahead of it.
   cluster had rightly refused. The simulator now goes by the first harm.
 - **A report that held slot 2^64 - 1 overflowed the next record.** Only a node's own key can send one. The `frames` fuzz target
   found it after seven minutes. Such a datagram is now malformed.
+
+## One long stall could shrink a lane's room
+
+A stall that filled nearly all of one window looked like a lane that had become very slow, and the room then took over a second to
+grow back. A benchmark with a stall of 332 ms refused 103,000 requests; the unit test had tried only stalls of 150 ms. The room now
+shrinks after two such windows in a row, and returns at once.

@@ -62,11 +62,12 @@ pub struct Sizer {
     since: Moment,
     answered: usize,
     least_taken: usize,
+    was_standing: bool,
 }
 
 impl Sizer {
     pub fn new(full_size: usize) -> Self {
-        Self { full_size, since: Moment::default(), answered: 0, least_taken: 0 }
+        Self { full_size, since: Moment::default(), answered: 0, least_taken: 0, was_standing: false }
     }
 
     #[inline]
@@ -80,12 +81,12 @@ impl Sizer {
         if now - self.since < WINDOW {
             return;
         }
-        // A stall's backlog soon drains, so it does not stand for a whole window. If no answer came, the lane
-        // is waiting for a failover, and has shown nothing about its speed.
+        // A long stall can fill one window, but its backlog drains in the next. If no answer came, the lane is
+        // waiting for a failover, and has shown nothing about its speed.
         let is_standing = self.answered > 0 && self.least_taken > self.answered / 2;
-        let size = if is_standing { self.answered.max(LEAST_SIZE) } else { 2 * room.size.load(Relaxed) };
+        let size = if is_standing && self.was_standing { self.answered.max(LEAST_SIZE) } else { usize::MAX };
         room.size.store(size.min(self.full_size), Relaxed);
-        *self = Self { since: now, answered: 0, least_taken: usize::MAX, ..*self };
+        *self = Self { since: now, answered: 0, least_taken: usize::MAX, was_standing: is_standing, ..*self };
     }
 }
 
@@ -150,8 +151,8 @@ mod tests {
 
     #[test]
     fn the_backlog_of_a_failover_is_never_refused_wherever_it_falls_in_a_window() {
-        for before in 500..750 {
-            let speeds = [vec![2_000; before], vec![0; 150], vec![2_000; 600]].concat();
+        for (before, stall) in (500..750).flat_map(|before| [(before, 150), (before, 330)]) {
+            let speeds = [vec![2_000; before], vec![0; stall], vec![2_000; 600]].concat();
             assert_eq!(run_lane(1_000, speeds), (0, 0));
         }
     }
