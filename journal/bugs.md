@@ -234,3 +234,8 @@ is ahead of it.
 A stall that filled nearly all of one window looked like a lane that had become very slow, and the room then took over a second to
 grow back. A benchmark with a stall of 332 ms refused 103,000 requests; the unit test had tried only stalls of 150 ms. The room now
 shrinks after two such windows in a row, and returns at once.
+
+## A repair could be too large for the receiver's buffer
+
+Where the MTU was larger than the socket's buffer, a repair of a whole window was one datagram that never fitted, and the link
+stood still for good. The third campaign found it (seed 45909). A piece is now at most half a window.

@@ -68,7 +68,9 @@ impl Outgoing {
     }
 
     pub fn next_piece(&mut self, number: u64, room: usize) -> Piece {
-        let cut = |range: Range<u64>| range.start..range.end.min(range.start + room as u64);
+        // A piece as large as the window would, with its header, never fit the receiver's buffer.
+        let room = (room as u64).min(self.window / 2);
+        let cut = |range: Range<u64>| range.start..range.end.min(range.start + room);
         if let Some(gap) = self.asked.pop_front() {
             let range = cut(gap.clone());
             if self.repeats > 0 {
