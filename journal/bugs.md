@@ -239,3 +239,8 @@ shrinks after two such windows in a row, and returns at once.
 
 Where the MTU was larger than the socket's buffer, a repair of a whole window was one datagram that never fitted, and the link
 stood still for good. The third campaign found it (seed 45909). A piece is now at most half a window.
+
+## A lane with small frames could queue half a minute of work
+
+With one command in a frame, a surge left a queue that outlasted every retry's deadline, so the lane worked flat out and no answer
+came in time. The fourth campaign found it (seed 58055). A lane now takes no more for a shard than it can frame in a second.

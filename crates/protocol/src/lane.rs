@@ -106,12 +106,14 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(cx: &Context) -> Self {
-        let shards = usize::from(cx.grid().shards);
+        let (shards, frame_bytes) = (usize::from(cx.grid().shards), cx.config.settings.frame_bytes as usize);
+        // A request that has to wait more than a second for its frame is better refused.
+        let framed_in_a_second = frame_bytes * (1_000_000 / cx.config.settings.slot_micros as usize).max(1);
         Self {
             me: cx.me(),
             routes: (0..shards).map(|_| Route::default()).collect(),
-            route_bytes: cx.config.tuning.lane_bytes as usize / shards,
-            frame_bytes: cx.config.settings.frame_bytes as usize,
+            route_bytes: framed_in_a_second.min(cx.config.tuning.lane_bytes as usize / shards),
+            frame_bytes,
             decided: Vec::new(),
             undecided: Vec::new(),
         }
