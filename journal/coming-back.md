@@ -177,7 +177,7 @@ What it does not show:
   were down to 130 to 160 MB/s before the kill, but we cannot see the host's. No run copied 15 GB at the full rate
   after a long rest, or on this machine at all, and machines may differ.
 - A fixed ceiling. While accounts opened, this disk took 460 to 1,440 MB/s over each 10 s, for a minute.
-- That a disk for each replica would meet the target. The survivor would then only read, and the script's paced reads
+- That a disk for each replica would meet the target. The copy would then add only reads to the survivor's, and paced reads
   left syncs at 1.5 ms, but that is an inference.
 
 ## Thirty minutes
@@ -216,6 +216,6 @@ At 20 million accounts of 750 B, 1M/s, two shards and the default settings, unle
 1. A disk for each replica, as in a real cluster. It would tell our cost from that of sharing one.
 2. Move the wiped folder aside and delete it after the run, and compare with `--scenario restart`, to test the discard.
 3. The full rate after two minutes of warming, to test the digesting.
-4. Load during the copy. The 12 s saved would let the copy run at about 360 MB/s and still be back within 60 s. No rate
+4. Load during the copy. The 12 s saved might let the copy run at about 360 MB/s and still be back within 60 s. No rate
    between 250 and 450 MB/s has been measured at this size.
 5. Pace the copy by the time that syncs take, and let the log use the spare disk while a joiner needs it.
