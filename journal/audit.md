@@ -3,8 +3,9 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
 public documents, and uses none of the project's checking code.
 
-**Result, at commit 20fd3d6: 32 of 32 stories pass, and no promise was found broken within f failures.** Two promises about
-what happens beyond f were false as written, and the documents have been corrected.
+**Result, at commit 463adcb, after the last fixes: 32 of 32 stories pass, and no promise was found broken within f failures.**
+That run checked 3,419,081 attempts. It was made once, with a fresh seed, by a second auditor who also wrote none of the system.
+Earlier, two promises about what happens beyond f were found false as written, and the documents have been corrected.
 
 ## The promises, and how each was checked
 
@@ -39,11 +40,14 @@ Checks are in `promises.py`, and stories in `stories.py`.
 **Promised, and not checked here:** throughput, waits and failover time; 60 GB of state and 2,000 gateways; the true 120 s
 window; power cuts (a killed process keeps its unsynced writes); faults of the wall clock; diverged copies (Rule 4); the
 scrub; disk and memory budgets; the Rust client's timing; and in SECURITY.md the other ports, frame encryption, renewal
-and floods. Stories that need certain members use `crash_after` 600, because the machine was busy.
+and floods. Of what guarantees.md says beyond f: `accept-loss` from an evicted copy, the loss of every disk of a shard, a
+pause while the arbiter is down, and the refusal of a rolled-back record. With those, the list covers README.md and
+guarantees.md as of 463adcb. Stories that need certain members use `crash_after` 600,
+because the machine was busy.
 
 ## Runs
 
-The machine's load average was 60 or more whenever it was looked at.
+The machine's load average was 60 or more whenever it was looked at, but for the start of the last run (27, rising to 148).
 
 | Commit | Background rate | Seed | Stories passed | Decided | Refused | Unknown |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -53,6 +57,7 @@ The machine's load average was 60 or more whenever it was looked at.
 | edeae21 | 10,000 | 1790592868 | 32 of 32 | 2,982,824 | 238,451 | 30,524 |
 | e6ffdef | 30,000 | 2021271531 | 32 of 32 | 8,061,031 | 1,605,183 | 93,992 |
 | 20fd3d6 | 10,000 | 2252874117 | 32 of 32 | 3,105,122 | 327,288 | 31,097 |
+| 463adcb | 10,000 | 2898096089 | 32 of 32 | 3,092,174 | 289,552 | 37,355 |
 
 ## Findings
 
@@ -61,13 +66,20 @@ The machine's load average was 60 or more whenever it was looked at.
    r1s0 reach the arbiter. It wins the same epoch again. With r0s0 dead, its answers were lost. With r0s0 alive both served,
    240 retries got a different answer, and `status` said "2 of 2 nodes serving" above two digests for one slot. The document
    now says so; the behaviour stands.
+   **Closed as far as it goes.** The chaos scenario `record_rolled_back` holds the case that nodes can notice, and passed at
+   463adcb. `status` now says when two copies' logs differ, but only if it catches both at the same slot: on this fork, made
+   again under load, it did so in **2 calls of 20**. Its silence proves nothing, and no test holds the note.
 2. guarantees.md said that after a node dies while the arbiter is down, service resumes when *either* returns. With only the
    node back there was none in 30 s. Corrected.
 3. A reversal that meets `unknown_account` still stops its authorization if the account is opened in between. That is right,
    but gateways.md does not say it. The audit's model had guessed otherwise, and failed two stories. It now demands
-   `already_reversed` there, and the two kept records pass. Nobody else had reviewed that change when this was written.
-4. No test on real processes makes a storm of retries any more (see below).
+   `already_reversed` there, and the two kept records pass. **Closed:** gateways.md now says it, and the change has been
+   reviewed ([chaos.md](chaos.md)).
+4. No test on real processes made a storm of retries any more (see below). **Closed:** the chaos scenario `retry_storm` does, and
+   passed at 463adcb.
 5. storage.md gave the format as 1 when it was 3. Corrected.
+6. The simulator's seed 26261 no longer tells the story that it failed on: at 463adcb it runs to its end with other faults.
+   So its line in `past-failures.txt` does not hold that mend, and nothing fails if many more runs end early. **Open.**
 
 ## Fault tests that their authors changed
 
@@ -75,11 +87,31 @@ The machine's load average was 60 or more whenever it was looked at.
 | --- | --- |
 | Storage's model, `put_behind_checkpoint` | **Right and as strict.** Replay starts at the log's head only if no live entry follows the checkpoint, so only void entries are skipped. The model still predicts exact states. The test failed when its condition was narrowed, when it was widened, and when the store was made to skip a live batch. |
 | `rebuild_the_record` | **Right, and stricter about safety.** A healthy node reads the record only when there is trouble, so the old demand was never a promise. The new one adds that nothing is served. It drops early warning by the nodes, which the arbiter's alarm replaces. |
-| The load tool settling 8,192 unknowns at a time (chaos seed 5003) | **Not as strict.** The seed no longer makes the storm that it failed on. The node was fixed too, and that fix works, but only a unit test holds it. With the old load tool at 200,000 a second, a 30 ms deadline, and both nodes on two cores and frozen for 4 s: before the fix, timely answers fell back to 0 for 7 s and stayed under 90,000; after it they were at 200,000 from the first whole second. One run each. |
+| The load tool settling 8,192 unknowns at a time (chaos seed 5003) | **Not as strict.** The seed no longer makes the storm that it failed on. The node was fixed too, and that fix works, but only a unit test held it until `retry_storm`. With the old load tool at 200,000 a second, a 30 ms deadline, and both nodes on two cores and frozen for 4 s: before the fix, timely answers fell back to 0 for 7 s and stayed under 90,000; after it they were at 200,000 from the first whole second. One run each. |
 | The simulator's black hole on a whole replica | It had been taken out, and is back as it was. |
 | The simulator's proofs sent without a rest (seed 301) | Right: `too_old` is the promised answer to an ID older than the window. The demand is unchanged. |
 | `garbage_at_every_port`, and the door's and net's tests under TLS | As strict. The garbage must now be shown to reach the decoder. |
 | `revoked_node` waiting for readmission | Right and as strict. A node that is cut off from everybody still reports `serving` in its old epoch, and the story had killed the only member on that word. It adds a demand and drops none. |
-| `pause_40_ms_is_waited_out` | Its demand is unchanged, but it passes if *no* pause was short enough to judge, as may happen on a busy host. |
+| `pause_40_ms_is_waited_out` | It used to pass if *no* pause was short enough to judge. **Closed: the new form is right, and stricter.** Its first 20 tries are as before. It then goes on, up to 200, only while none has been judged, and fails if none is. A judged pause that goes wrong fails it at once, so further tries cannot wash that out. A very busy host can now fail it, and it says so. It passed at 463adcb. |
+| The simulator going by a disk's first harm (seed 26261) | **Right about that run, but not as strict.** See below. |
+| The same, with the first harm forgotten once the node is admitted | **Right and as strict.** See below. |
+| The audit's `survivor_loses_its_disk`, starting the node before the arbiter | Stricter: the node must also get through 1.5 s with only its own old record. The demands are unchanged. |
 
 The first versions of the first two were never committed, so they were judged by their authors' descriptions.
+
+### Seed 26261
+
+**That run was beyond f,** by the trace that was kept of its failure. All three copies of shard 0 failed within 45 ms: r1s0's disk
+hung, r2s0 was killed, and r0s0 lost a part and then its power. Epoch 5 named r0s0 alone, on the word of its dead process. For a
+last member with a damaged disk guarantees.md promises only that the cluster waits, and it did.
+
+**The first mend could not excuse a run within the assumption.** Each run that it newly ended had a shard whose members' disks were
+all harmed, and the record and the histories up to that point are still judged. **But it stopped judging runs that had been judged
+before,** so a later loss in one of them would have gone unseen. Runs that ended early rose from 569 to 1,070 in 100,000. Among
+seeds 26000 to 26999 there were 18, and 8 of them ended only by the new rule. In all 8 the twice-harmed node had been admitted again,
+and was serving with the log in its memory.
+
+The second mend counts only harm done since the admitted process started. With it, just those 8 run to their end, and pass; the other
+10 end early under the old rule too. All that it still excuses beyond the old rule is a process that started on a harmed disk and has
+not been admitted, which the old rule also excused unless a second harm happened to follow. That it ends the original run was only
+reasoned (finding 6).
