@@ -33,7 +33,11 @@ pub struct Wear {
 impl Wear {
     /// The process that `started` then has become a member.
     pub fn note_admitted(&mut self, started: Duration) {
-        self.harmed.take_if(|(_, last)| *last <= started);
+        // It has the whole log in memory, so only harm done since it started still counts.
+        self.harmed = self
+            .harmed
+            .filter(|(_, last)| *last > started)
+            .map(|(first, last)| (if first > started { first } else { last }, last));
     }
 }
 
