@@ -1,0 +1,31 @@
+# The long campaigns
+
+**The bar.** On one commit: 100,000 simulator seeds, 200 random chaos runs with 20 of them at 500,000 requests a second, and 30
+minutes of each fuzz target. Any failure means a fix and a new start. Before the first try, 10,000 seeds in a row had passed, and
+we expected one campaign to do. It took five. [bugs.md](bugs.md) has each bug.
+
+| Commit | Simulator | Chaos | Fuzzing |
+| --- | --- | --- | --- |
+| `20fd3d6` | Stopped at seed 17987: **a good disk was wiped** | 200 of 200 | `frames` overflowed after 7 minutes |
+| `1ed3295` | 3 of 100,000 made no progress; one was the simulator's own mistake | not run | the same overflow, not yet noticed |
+| `e956a65` | Stopped at seed 45909: a link stood still | not run | stopped clean after 10 minutes |
+| `57ea01d` | Stopped at seed 58055: a queue outlasted every deadline | not run | stopped |
+| `463adcb` | **100,000 of 100,000**, 171 million decided requests | **200 of 200**, 20 at 500,000/s; 231 million records checked | **30 minutes of each of 10 targets** |
+
+The last chaos runs had the seeds from 13359000 (20 runs), and from 13359100, 13359200 and 13359300 (60 each). The outside audit
+passed on the same commit ([audit.md](audit.md)). All ran on one 32-core machine, at the same time as each other and at a load average of 35 to 140.
+
+## What we learned
+
+- **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and
+  neither the model nor 200 chaos runs had come near it. The model has no rot under a running node.
+- **The rest were failures of progress, at a rate of one to three in 100,000 seeds.** Any change to the protocol makes every seed a new
+  run, so a clean campaign shows that such failures are rare, not that none is left. Expect the next campaign to find another.
+- **Most of them needed odd settings,** such as one command in a frame or a socket buffer below the MTU. Drawing the settings from the
+  seed found more than drawing the faults did.
+- **Fixing a check can loosen it.** The mend for seed 26261 doubled the runs that end early, as beyond the assumption, from 569 to
+  1,070. Only that count showed it. The check was tightened in the next commit that touched code, which changes nothing that ships,
+  and all 100,000 seeds were run again: none failed, and 656 ended early. No test fails yet if that count grows.
+- **One process for each core is the way to run it.** With 24 to 26 threads in one process the simulator kept only 14 cores busy, and
+  took 21 minutes. As 24 processes of `--from N --seeds 1000 --threads 1` it took 7. We suspect the kernel's lock on a process's
+  memory map, as every simulated ledger maps its own.
