@@ -74,6 +74,10 @@ keys! {
     "Read when a node starts" {
         /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
         loss_bound: u32 = Tuning::default().loss_bound,
+        /// Whether confirmations, results and repairs leave at once, or with the next slot's frame.
+        news_at_once: bool = Tuning::default().news_at_once,
+        /// How many more times each datagram between nodes is sent, ahead of need.
+        repeats: u8 = Tuning::default().repeats,
         /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
         crash_after: u32 = Tuning::default().crash_after,
         /// A sync that takes this many slots marks the disk as hung.

@@ -123,6 +123,8 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
     let rate = |key, size| size_within(key, size, KIB, TIB);
     Ok(Tuning {
         loss_bound,
+        news_at_once: file.news_at_once,
+        repeats: within("repeats", file.repeats, 0..=8)?,
         crash_after,
         hung_after,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,

@@ -68,6 +68,11 @@ impl OpenEpoch {
         self.link(node)
     }
 
+    /// The members whose links have news.
+    pub fn news_for(&self) -> NodeSet {
+        self.members.filter(|node| self.links[node.index()].as_ref().is_some_and(Link::has_news))
+    }
+
     fn send(&mut self, to: NodeSet, message: Message<'_>) {
         for node in to.iter() {
             self.link(node).expect("messages go only to members").send(message);

@@ -206,6 +206,8 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
     let rate = |dice: &mut Dice| dice.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
+        news_at_once: true,
+        repeats: 0,
         crash_after,
         hung_after: if is_roomy { 1_000 } else { dice.spread(u64::from(crash_after) + 10..=400) as u32 },
         skew_bound_micros: slot.as_micros() as u32 * dice.pick(&[1, 2, 2, 5]),

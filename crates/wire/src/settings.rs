@@ -55,6 +55,10 @@ impl Default for Settings {
 pub struct Tuning {
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
     pub loss_bound: u32,
+    /// Whether confirmations, results and repairs leave at once, or with the next slot's frame.
+    pub news_at_once: bool,
+    /// How many more times each datagram is sent, ahead of need.
+    pub repeats: u8,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
@@ -81,6 +85,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             loss_bound: 3,
+            news_at_once: true,
+            repeats: 0,
             crash_after: 50,
             hung_after: 1_000,
             skew_bound_micros: 2_000,

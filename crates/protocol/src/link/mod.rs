@@ -5,6 +5,9 @@
 //! a head goes out in every slot, says how far the stream has been sent, and lists the gaps in the opposite
 //! direction. A loss is thus noticed with the next frame that arrives, and asked for until it is repaired.
 //!
+//! Only commands wait for a slot boundary. A confirmation, a result, a new gap or a repair is *news*: some
+//! request is waiting for it, so it gets a frame of its own at once.
+//!
 //! That a slot is closed is not in the stream but in the head: "once you have the stream up to here, you
 //! have everything for the slots up to there". A lost frame that was empty therefore needs no repair, and
 //! silence still never stands for an empty slot (Rule 1).
@@ -68,6 +71,8 @@ pub struct Link {
     closed: Closed,
     window: u64,
     newest_head: u64,
+    /// Where the last gap that a head has listed ends.
+    asked_to: u64,
 }
 
 impl Link {
@@ -79,6 +84,7 @@ impl Link {
             closed: Closed::default(),
             window: Self::window(window) as u64,
             newest_head: 0,
+            asked_to: 0,
         }
     }
 
@@ -105,17 +111,29 @@ impl Link {
         self.outgoing.has_more()
     }
 
+    /// Whether a frame sent now would carry anything that the other end is waiting for.
+    pub fn has_news(&self) -> bool {
+        self.has_more_to_send() || self.gaps().any(|gap| gap.end > self.asked_to)
+    }
+
+    fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        self.incoming.gaps().take(MAX_GAPS)
+    }
+
     pub fn bytes_of(&self, piece: &Piece) -> [&[u8]; 2] {
         self.outgoing.bytes_of(piece)
     }
 
-    pub fn state(&self) -> LinkState {
+    /// What the next head says.
+    pub fn state(&mut self) -> LinkState {
+        let gaps: Vec<_> = self.gaps().collect();
+        self.asked_to = self.asked_to.max(gaps.last().map_or(0, |gap| gap.end));
         LinkState {
             closed: self.closed,
             sent: self.outgoing.sent(),
             received: self.incoming.received(),
             window: self.window,
-            gaps: self.incoming.gaps().take(MAX_GAPS).collect(),
+            gaps,
             as_of: self.newest_head,
         }
     }

@@ -1,7 +1,7 @@
 //! Datagrams in and out.
 
 use wire::planted::Bug;
-use wire::{Malformed, NodeId, Point, Record, Slot};
+use wire::{Malformed, NodeId, NodeSet, Point, Record, Slot};
 
 use super::Node;
 use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
@@ -91,8 +91,20 @@ impl Node {
         }
     }
 
+    /// Makes a frame due at once on each link with news. A path in doubt carries nothing but padding anyway.
+    pub(super) fn hurry_news(&mut self) {
+        let news = self.holding.open_mut().map_or(NodeSet::EMPTY, |open| open.news_for());
+        let hurried = news.filter(|node| self.cx.config.tuning.news_at_once && !self.paths.is_doubted(node));
+        self.paths.due = self.paths.due | (hurried & self.cx.others());
+    }
+
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
+        if let Some(to) = self.paths.poll_repeat(out) {
+            self.cx.counters.datagrams_sent += 1;
+            self.cx.counters.datagram_bytes_sent += out.len() as u64;
+            return Some(to);
+        }
         let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
         let (epoch, size) = (self.epoch(), self.cx.config.datagram_bytes[to.index()]);
         let number = self.paths.next_number(to);
@@ -102,9 +114,9 @@ impl Node {
         let sending = link.as_mut().filter(|_| !is_padded);
         let piece =
             sending.map_or_else(Piece::default, |link| link.next_piece(number, size - PIECE_OVERHEAD));
-        let link = link.as_deref();
         let has_room_for_head = piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
-        let is_last = is_padded || (has_room_for_head && link.is_none_or(|link| !link.has_more_to_send()));
+        let is_last =
+            is_padded || (has_room_for_head && link.as_ref().is_none_or(|link| !link.has_more_to_send()));
         let head = is_last.then(|| {
             self.paths.due = self.paths.due.without(to);
             let (steered, reading) = (self.clock.steered(now), self.clock.reading(now));
@@ -115,7 +127,7 @@ impl Node {
                 reading,
                 lag: self.peers.lag_of(to),
             };
-            let (link, newest_head) = (link.map(|link| link.state()), self.peers.newest_head_of(to));
+            let (link, newest_head) = (link.as_mut().map(|link| link.state()), self.peers.newest_head_of(to));
             Head { report: self.report, clocks, link, newest_head, is_padded }
         });
         let (cluster, from, incarnation) = (self.cx.config.cluster, self.cx.me(), self.cx.incarnation);
@@ -129,6 +141,7 @@ impl Node {
             header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
         }
 
+        self.paths.repeat(to, out, self.cx.config.tuning.repeats);
         let counters = &mut self.cx.counters;
         counters.datagrams_sent += 1;
         counters.datagram_bytes_sent += out.len() as u64;

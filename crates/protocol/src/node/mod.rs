@@ -70,6 +70,8 @@ pub struct Node {
     whole_at: Moment,
     last_seen: Moment,
     next_tick: Moment,
+    /// Whether the last `advance` let its output leave instead of working.
+    has_put_off_work: bool,
 }
 
 impl Node {
@@ -97,6 +99,7 @@ impl Node {
             whole_at: cx.awake,
             last_seen: now.monotonic,
             next_tick: now.monotonic,
+            has_put_off_work: false,
             cx,
         }
     }
@@ -216,14 +219,37 @@ impl Node {
         self.refresh_report();
         self.mind_membership(now, is_tick);
         self.refresh_report();
-
-        let (Holding::Copy(copy, _), Some(record)) = (&mut self.holding, &self.record) else {
-            return self.next_tick;
-        };
+        let Some(copy) = self.holding.copy_mut() else { return self.next_tick };
         copy.write(&mut self.cx, self.source.pinned_position());
-        // At a slot boundary the frames must leave first, so all that follows from it waits for the next call.
-        let is_busy = is_tick || copy.checkpoints.work(&mut self.cx, &mut copy.ledger, record);
-        if is_busy || copy.has_more_to_apply() { now.monotonic } else { self.next_tick }
+        self.hurry_news();
+
+        // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
+        // own. That is put off for one call only, or a steady stream of news would starve it.
+        let has_output = !self.paths.due.is_empty() || !self.cx.actions.is_empty();
+        self.has_put_off_work = has_output && !self.has_put_off_work;
+        let is_busy = self.has_put_off_work || self.work();
+        if is_busy || is_tick { now.monotonic } else { self.next_tick }
+    }
+
+    /// Does one short stretch of applying, or else of a checkpoint. Returns whether more may be waiting.
+    fn work(&mut self) -> bool {
+        let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else {
+            return false;
+        };
+        let (cx, has_entries) = (&mut self.cx, copy.has_more_to_apply());
+        // The lanes of an earlier epoch have sent their commands again, and want no results for them.
+        copy.apply(cx, |entry, lane, results| match role {
+            Role::Open(open) if entry.epoch == record.epoch => {
+                open.return_results(cx, lane, entry.point.slot, results);
+            }
+            _ => {}
+        });
+        // Results leave first, unless there is a backlog: checkpoints must go on through that, or the log fills.
+        let results_are_waiting = has_entries && !copy.has_more_to_apply();
+        let has_more = results_are_waiting || copy.checkpoints.work(cx, &mut copy.ledger, record);
+        let is_busy = has_more || copy.has_more_to_apply();
+        self.hurry_news();
+        is_busy
     }
 
     /// Counts the time since the last call, leaving out what the process slept through.
@@ -236,21 +262,19 @@ impl Node {
         }
     }
 
-    /// Takes entries as far along as they can go: from the links or a source, into the log, into the ledger.
+    /// Takes entries as far along as they can go: from the links or a source, into the log, to their commit.
     fn move_entries(&mut self) {
         let sources = self.sources();
         let (cx, Some(record)) = (&mut self.cx, &self.record) else { return };
         let mut found: Vec<Divergence> = Vec::new();
         match &mut self.holding {
-            Holding::Recovering => {}
+            Holding::Recovering | Holding::Copy(_, Role::Sealed) => {}
             // A damaged disk's record may be old. A folder born under it would claim to have been there since.
             Holding::Bare(_) if !self.liaison.has_seen_record() => {}
             Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
             Holding::Copy(copy, Role::Joiner(catch_up)) => {
                 catch_up.advance(cx, copy, record.epoch, sources);
-                copy.apply(cx, |_, _, _| {});
             }
-            Holding::Copy(copy, Role::Sealed) => copy.apply(cx, |_, _, _| {}),
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);
                 if found.is_empty() && self.diverged >> cx.shard().0 & 1 == 0 {
@@ -258,13 +282,6 @@ impl Node {
                     found.extend(open.deliver(cx, &mut self.lane));
                     found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));
                 }
-                // The lanes of an earlier epoch have sent their commands again, and want no results for them.
-                copy.apply(cx, |entry, lane, results| {
-                    if entry.epoch == record.epoch {
-                        open.return_results(cx, lane, entry.point.slot, results);
-                    }
-                });
-                found.extend(open.deliver(cx, &mut self.lane));
             }
         }
         found.into_iter().for_each(|divergence| self.diverge(divergence));
