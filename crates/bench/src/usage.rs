@@ -35,6 +35,23 @@ impl fmt::Display for Cores {
     }
 }
 
+/// How long something took. Each figure is a bucket's upper bound, and so up to an eighth too high.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+struct Spread {
+    count: u64,
+    p50_ms: f64,
+    p99_ms: f64,
+    p999_ms: f64,
+    max_ms: f64,
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        write!(f, "p50 {p50_ms:.2}, p99 {p99_ms:.2}, p99.9 {p999_ms:.2}, max {max_ms:.2} ms")
+    }
+}
+
 /// Each figure is over all nodes.
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Usage {
@@ -58,11 +75,10 @@ pub(crate) struct Usage {
     pub datagrams_sent: u64,
     pub datagrams_lost: u64,
     pub repairs_sent: u64,
-    /// The upper bounds of buckets that double.
-    sync_p99_ms: f64,
-    sync_max_ms: f64,
-    core_turn_p99_ms: f64,
-    core_turn_max_ms: f64,
+    sync: Spread,
+    core_turn: Spread,
+    /// How long after a deadline the core thread woke.
+    core_lateness: Spread,
 }
 
 /// Samples in order of time.
@@ -87,20 +103,14 @@ impl<'a> Series<'a> {
         ends.into_iter().map(|(first, last)| counter(last) - first.map_or(0, &counter)).sum()
     }
 
-    /// The 99th percentile and the most, in milliseconds.
-    fn tail_ms(self, histogram: impl Fn(&NodeReport) -> &Histogram) -> [f64; 2] {
-        let bounds = Histogram::default().buckets().into_iter().map(|(bound, _)| bound * 1e3);
-        let count = |bucket: usize| self.growth(|report| histogram(report).buckets()[bucket].1);
-        let buckets: Vec<_> = bounds.enumerate().map(|(bucket, bound)| (bound, count(bucket))).collect();
-        let all: u64 = buckets.iter().map(|(_, count)| count).sum();
-        [all - all / 100, all].map(|rank| {
-            let mut seen = 0;
-            let holds_rank = |&&(_, count): &&(f64, u64)| {
-                seen += count;
-                seen >= rank
-            };
-            buckets.iter().find(holds_rank).map_or(0.0, |&(bound, _)| bound)
-        })
+    fn spread(self, histogram: impl Fn(&NodeReport) -> &Histogram) -> Spread {
+        let (mut all, empty) = (Histogram::default(), Histogram::default());
+        for (first, last) in self.ends(|node| node.report.as_ref()) {
+            all.add_growth(first.map_or(&empty, &histogram), histogram(last));
+        }
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|share| all.quantile(share) * 1e3);
+        Spread { count: all.count(), p50_ms, p99_ms, p999_ms, max_ms }
     }
 
     fn most_by_third(self, level: impl Fn(&Sample) -> u64) -> [u64; 3] {
@@ -135,8 +145,6 @@ impl Usage {
         let wire_bytes = series.growth(|NodeReport { datagrams, status, .. }| {
             datagrams.sent_bytes + status.counters.copied_bytes + status.counters.fetched_bytes
         });
-        let [sync_p99_ms, sync_max_ms] = series.tail_ms(|report| &report.timings.sync);
-        let [core_turn_p99_ms, core_turn_max_ms] = series.tail_ms(|report| &report.timings.turn);
         let mut usage = Self {
             seconds,
             memory_bytes: series.most_by_third(Sample::memory_bytes),
@@ -153,10 +161,9 @@ impl Usage {
             datagrams_sent: series.growth(|report| report.status.counters.datagrams_sent),
             datagrams_lost: series.growth(|report| report.status.counters.datagrams_lost),
             repairs_sent: series.growth(|report| report.status.counters.repairs_sent),
-            sync_p99_ms,
-            sync_max_ms,
-            core_turn_p99_ms,
-            core_turn_max_ms,
+            sync: series.spread(|report| &report.timings.sync),
+            core_turn: series.spread(|report| &report.timings.turn),
+            core_lateness: series.spread(|report| &report.timings.lateness),
             ..Self::default()
         };
         usage.add_processes(series);
@@ -208,9 +215,10 @@ impl Usage {
                 "each      {wire} between nodes, {written} to disk, {remembered} of each copy's memory"
             )?;
         }
-        let Self { evictions, epochs_begun, last_epoch, sync_p99_ms, sync_max_ms, .. } = self;
+        let Self { evictions, epochs_begun, last_epoch, .. } = self;
         write!(f, "nodes     {evictions} evictions, {epochs_begun} new epochs (now {last_epoch}), ")?;
-        write!(f, "{} checkpoints; ", Count(self.checkpoints as f64))?;
-        writeln!(f, "sync p99 under {sync_p99_ms:.1} ms, max under {sync_max_ms:.1} ms")
+        writeln!(f, "{} checkpoints", Count(self.checkpoints as f64))?;
+        writeln!(f, "syncs     {}", self.sync)?;
+        writeln!(f, "core      turns {}; late {}", self.core_turn, self.core_lateness)
     }
 }

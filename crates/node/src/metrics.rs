@@ -184,7 +184,7 @@ impl Page<'_> {
     fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
         let (sum, count) = (histogram.total().as_secs_f64(), histogram.count());
         let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        encoder.encode_histogram::<NoLabelSet>(sum, count, &histogram.buckets(), None)
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &histogram.doublings(), None)
     }
 
     /// One metric for each value of `label`.
