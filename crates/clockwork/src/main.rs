@@ -3,6 +3,8 @@
 mod cluster_file;
 mod commands;
 mod output;
+mod placement;
+mod sizing;
 mod stop;
 mod survey;
 

@@ -1,6 +1,7 @@
 //! What the commands share in how they print.
 
 use comfy_table::{Table, presets};
+use config::Cluster;
 
 /// `println!`, except that a reader who has gone away does not stop the command.
 macro_rules! say {
@@ -36,4 +37,14 @@ pub fn size(bytes: u64) -> String {
 /// A count with its thousands apart.
 pub fn count(count: u64) -> String {
     indicatif::HumanCount(count).to_string()
+}
+
+/// Says what each node of a cluster may use.
+pub fn say_budgets(cluster: &Cluster) {
+    say!(
+        "Each node may use {} for accounts, {} for remembered requests and {} for its log.",
+        size(cluster.settings.account_memory),
+        size(cluster.settings.id_memory),
+        size(cluster.tuning.log_bytes)
+    );
 }

@@ -53,17 +53,15 @@ impl Address {
         found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| unknown(&"it has no address"))
     }
 
-    /// Where to listen. A machine often knows its own name as a loopback address that others cannot reach,
-    /// so a name other than `localhost` means every interface.
+    /// Where to listen. A machine often knows its own name as a loopback address that others cannot reach, or
+    /// starts before its name is published, so a name other than `localhost` means every interface.
     pub fn listen_on(&self) -> io::Result<SocketAddr> {
-        let mut address = self.resolve()?;
-        if self.host != "localhost" && self.host.parse::<IpAddr>().is_err() {
-            address.set_ip(match address {
-                SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-                SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-            });
+        if self.host == "localhost" || self.host.parse::<IpAddr>().is_ok() {
+            return self.resolve();
         }
-        Ok(address)
+        let is_ipv6 = self.resolve().is_ok_and(|address| address.is_ipv6());
+        let any: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        Ok((any, self.port).into())
     }
 }
 

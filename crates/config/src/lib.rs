@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub use address::Address;
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
-pub use resolve::grid;
+pub use resolve::{disk_for, grid};
 pub use size::Size;
 use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
 

@@ -88,22 +88,28 @@ pub(crate) fn no_such_node(grid: Grid, name: &str) -> Mistake {
     Mistake(format!("there is no node `{name}`; this cluster's names run from r0s0 to {last}"))
 }
 
+/// The disk that a node needs for these budgets and this log.
+///
 /// A checkpoint on disk is as large as the memory that it pictures, and a quarter of the accounts again while
 /// they are rewritten. Of the rest, one third is the log. The other two are for the IDs that expire and arrive
 /// while the old checkpoint must still be kept, which the log bounds, and for the file system.
+pub fn disk_for(account_memory: Size, id_memory: Size, log: Size) -> Size {
+    Size(account_memory.0 / 4 * 5 + id_memory.0 + 3 * log.0)
+}
+
 fn log_bytes(file: &File) -> Result<u64, Mistake> {
     match (file.log_bytes, file.disk_budget) {
         (Some(size), _) => size_within("log_bytes", size, LEAST_LOG, TIB),
         (None, None) => Ok(Tuning::default().log_bytes),
         (None, Some(budget)) => {
-            let checkpoints = file.account_memory.0 / 4 * 5 + file.id_memory.0;
-            let least = Size((checkpoints + 3 * LEAST_LOG).next_multiple_of(MIB));
+            let with_log = |log| disk_for(file.account_memory, file.id_memory, Size(log)).0;
+            let least = Size(with_log(LEAST_LOG).next_multiple_of(MIB));
             require!(
                 budget >= least,
                 "disk_budget is {budget}, which leaves no room for the log; \
                  make it well over {least}, or lower account_memory or id_memory"
             );
-            Ok(((budget.0 - checkpoints) / 3 / MIB * MIB).min(MOST_DERIVED_LOG))
+            Ok(((budget.0 - with_log(0)) / 3 / MIB * MIB).min(MOST_DERIVED_LOG))
         }
     }
 }

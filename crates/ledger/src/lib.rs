@@ -20,7 +20,9 @@ mod region;
 mod remembered;
 mod rules;
 
+pub use accounts::ACCOUNT_BYTES;
 pub use image::{Image, Part, PartKey, SnapshotStep};
 pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};
 pub use memory::{Memory, OutOfMemory, Warmer};
+pub use profiles::LABEL_BYTES;

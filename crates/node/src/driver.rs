@@ -180,7 +180,10 @@ impl Driver {
                 let reply = reply.filter(|_| self.has_stream_to(from));
                 self.node.handle_reply(now, call, reply);
             }
-            Input::Address(peer, address) => self.outside.datagrams.set_address(peer, address),
+            Input::Route(peer, route) => {
+                self.outside.datagrams.set_address(peer, route.address);
+                self.node.set_datagram_bytes(peer, route.datagram_bytes);
+            }
             Input::Opener(peer, opener, responder) => {
                 self.outside.datagrams.add_opener(peer, *opener);
                 responder.respond(());

@@ -1,7 +1,6 @@
 //! What other threads tell the core thread.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use storage::{Done, StoreError};
 use trust::{Opener, Sealer};
 use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
 
+use crate::addresses::Route;
 use crate::admin::NodeReport;
 use crate::doorbell::Doorbell;
 
@@ -27,7 +27,7 @@ pub(crate) enum Input {
     Call(NodeId, TransferRequest, Responder<TransferReply>),
     /// How this node's call to a peer ended.
     Reply(NodeId, CallId, Option<TransferReply>),
-    Address(NodeId, SocketAddr),
+    Route(NodeId, Route),
     /// One more key that a peer may send frames under.
     Opener(NodeId, Box<Opener>, Responder<()>),
     /// The key for frames to a peer from now on.

@@ -11,7 +11,6 @@ use storage::{FileDisk, Identity, Store};
 use trust::Credentials;
 use wire::NodeId;
 
-use crate::addresses::Addresses;
 use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
@@ -21,7 +20,7 @@ use crate::keys::Renewer;
 use crate::machine::{self, Machine};
 use crate::ports::Ports;
 use crate::threads::{self, Priority};
-use crate::{NodeError, admin, allocator, monitor};
+use crate::{NodeError, addresses, admin, allocator, monitor};
 
 /// Requests in flight at one node: more than a tenth of a second of the whole peak.
 const DOOR_ROOM: usize = 1 << 19;
@@ -47,9 +46,8 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
     let datagrams = Datagrams::new(ports.frames, cluster.grid.size(), cluster.frame_key_bytes)
         .map_err(NodeError::Resources)?;
-    let addresses = Addresses::look_up(cluster, me);
-    let config = protocol_config(cluster, me, &addresses, &datagrams)?;
-    addresses.keep_fresh(inbox.clone())?;
+    let config = protocol_config(cluster, me, &datagrams)?;
+    addresses::keep_fresh(cluster, me, &inbox)?;
     calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
     admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, inbox.clone())?;
     monitor::serve(ports.metrics, credentials.clone(), inbox.clone())?;
@@ -93,7 +91,6 @@ fn open_store(
 fn protocol_config(
     cluster: &Cluster,
     me: NodeId,
-    addresses: &Addresses,
     datagrams: &Datagrams,
 ) -> Result<protocol::Config, NodeError> {
     Ok(protocol::Config {
@@ -102,7 +99,8 @@ fn protocol_config(
         me,
         settings: cluster.settings,
         tuning: cluster.tuning,
-        datagram_bytes: addresses.datagram_bytes(cluster.mtu),
+        // Nothing is sent to a peer until its route is found, and that brings the real size.
+        datagram_bytes: vec![protocol::Config::MIN_DATAGRAM_BYTES; cluster.grid.size()],
         receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
         seed: rand::random(),
     })

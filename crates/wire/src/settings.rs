@@ -33,6 +33,11 @@ impl Settings {
     pub fn slot(&self) -> Duration {
         Duration::from_micros(self.slot_micros.into())
     }
+
+    /// How long an ID is remembered, at least.
+    pub fn retry_window(&self) -> Duration {
+        Duration::from_millis(self.retry_window_millis)
+    }
 }
 
 impl Default for Settings {

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use config::Override;
 use local::{Layout, LocalCluster};
 
-use crate::output::{say, size, table};
+use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
@@ -94,19 +94,13 @@ impl Args {
 }
 
 fn describe(local: &LocalCluster, is_new: bool) {
-    let cluster = local.cluster();
     say!("{} the cluster of {}", if is_new { "Starting" } else { "Resuming" }, local.file().display());
-    say!(
-        "Each node may use {} for accounts, {} for remembered requests and {} for its log.\n",
-        size(cluster.settings.account_memory),
-        size(cluster.settings.id_memory),
-        size(cluster.tuning.log_bytes)
-    );
+    say_budgets(local.cluster());
     let rows = local.processes().map(|process| {
         let pid = local.pid(process).map(|pid| pid.to_string()).unwrap_or_default();
         [local.name(process).to_owned(), pid, local.log_file(process).display().to_string()]
     });
-    say!("{}\n", table(["PROCESS", "PID", "LOG"], rows));
+    say!("\n{}\n", table(["PROCESS", "PID", "LOG"], rows));
 }
 
 fn suggest(binary: &Path, file: &Path) {

@@ -7,10 +7,12 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, NodeConfig, Override};
 use trust::{Authority, Role};
-use wire::{Epoch, Record};
+use wire::{Epoch, Record, Settings};
 
 use crate::cluster_file::ClusterFile;
-use crate::output::{say, table};
+use crate::output::{say, say_budgets, table};
+use crate::placement::Placement;
+use crate::sizing::{Demand, Spread};
 use crate::survey::survey;
 
 /// Processes on one host are this many ports apart.
@@ -21,10 +23,11 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// A host for each node: all of replica 0, then all of replica 1, and so on. A host may repeat
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required_unless_present = "record")]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter")]
+    #[arg(required_unless_present_any = ["record", "accounts"])]
     hosts: Vec<String>,
     /// The arbiter's host. Give it a machine of its own
-    #[arg(long, value_name = "HOST", required_unless_present = "record")]
+    #[arg(long, value_name = "HOST", requires = "hosts")]
     arbiter: Option<String>,
     /// Full copies of the ledger. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
@@ -42,16 +45,27 @@ pub struct Args {
     #[arg(long, conflicts_with = "record")]
     own_authority: bool,
     /// Only create the record, for an existing file, on its running arbiter
-    #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_record"])]
+    #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_record", "accounts"])]
     record: bool,
+    #[command(flatten)]
+    demand: Option<Demand>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    match &args.arbiter {
-        Some(arbiter_host) => write_file(args, arbiter_host)?,
-        None => create_record(&args.cluster.load()?)?,
+    match (&args.arbiter, &args.demand) {
+        (Some(arbiter_host), _) => write_file(args, arbiter_host)?,
+        (None, Some(demand)) => count_machines(demand, args.replicas)?,
+        (None, None) => create_record(&args.cluster.load()?)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn count_machines(demand: &Demand, replicas: u8) -> anyhow::Result<()> {
+    let shards = demand.fewest_shards(replicas, Settings::default().retry_window())?;
+    let hosts = config::grid(replicas, shards)?.size();
+    say!("This takes {replicas} replicas of {shards} shards: {hosts} machines, besides the arbiter's.");
+    say!("To write the cluster file, run this again with --hosts and --arbiter.");
+    Ok(())
 }
 
 fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
@@ -61,7 +75,7 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
         "{} exists and may name a live cluster; choose another --cluster",
         path.display()
     );
-    let draft = args.draft(arbiter_host)?.with(&args.overrides);
+    let (draft, warnings) = args.fit(args.draft(arbiter_host)?.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     let has_record = !args.no_record && is_on_this_machine(&cluster.arbiter.address);
     let certificates = &cluster.certificates.folder;
@@ -74,6 +88,7 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
     }
 
     say!("Wrote {} for cluster {}.", path.display(), cluster.id);
+    say_budgets(&cluster);
     if has_record {
         say!("Created the arbiter's record in {}.", cluster.arbiter.data_dir.display());
     }
@@ -91,10 +106,31 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
     }
     say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], steps));
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
 }
 
 impl Args {
+    /// Gives the draft the budgets that the demand calls for, and says what is unwise about its hosts.
+    fn fit(&self, draft: Draft) -> anyhow::Result<(Draft, Vec<String>)> {
+        let cluster = draft.check(&self.cluster.path)?;
+        let placement = Placement::of(&cluster);
+        let mut warnings = placement.warnings();
+        let Some(demand) = &self.demand else { return Ok((draft, warnings)) };
+
+        let spread = Spread {
+            shards: cluster.grid.shards,
+            nodes_on_a_machine: placement.most_nodes_on_a_machine(),
+            retry_window: cluster.settings.retry_window(),
+        };
+        let budgets = demand.budgets(spread).or_else(|shortage| {
+            let shards = demand.fewest_shards(self.replicas, spread.retry_window)?;
+            bail!("{shortage}; give each replica {shards} hosts of its own")
+        })?;
+        warnings.extend(demand.lack_of_cores(spread));
+        Ok((draft.with(&budgets.overrides()).with(&self.overrides), warnings))
+    }
+
     fn draft(&self, arbiter_host: &str) -> anyhow::Result<Draft> {
         let (hosts, replicas) = (self.hosts.len(), usize::from(self.replicas));
         ensure!(

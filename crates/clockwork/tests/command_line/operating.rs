@@ -28,6 +28,34 @@ fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
 }
 
 #[test]
+fn init_sizes_the_grid_and_the_budgets_from_the_ledger_and_the_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |more: &str| {
+        let demand =
+            "--accounts 20000000 --profile-bytes 750 --rate 700000 --cores 8 --memory 32GiB --disk 32GiB";
+        clockwork(folder.path(), &format!("init {demand} {more}"))
+    };
+    init("").exits(0).says("2 replicas of 2 shards");
+    init("--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9").fails_with("give each replica 2 hosts");
+    init("--hosts 192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4 --arbiter 192.0.2.9 --set id_memory=3GiB").exits(0);
+    let Cluster { settings, tuning, .. } = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
+    assert!((8_460_000_000..10_000_000_000).contains(&settings.account_memory));
+    assert_eq!(settings.id_memory, 3 << 30);
+    assert!(tuning.log_bytes > 2 << 30);
+}
+
+#[test]
+fn init_warns_of_processes_that_would_fail_together() {
+    let warnings = |hosts: &str, arbiter: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        clockwork(folder.path(), &format!("init --hosts {hosts} --arbiter {arbiter}")).exits(0).stderr
+    };
+    assert_eq!(warnings("192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.2", "192.0.2.9"), "");
+    assert!(warnings("localhost,127.0.0.1", "192.0.2.9").contains("r0s0 and r1s0 are copies of one shard"));
+    assert!(warnings("192.0.2.1,192.0.2.2", "192.0.2.2").contains("the arbiter shares a machine with r1s0"));
+}
+
+#[test]
 fn init_creates_the_record_itself_when_the_arbiter_is_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
     clockwork(folder.path(), "init --hosts localhost,localhost --arbiter localhost").exits(0);

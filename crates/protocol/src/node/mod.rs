@@ -104,6 +104,12 @@ impl Node {
         }
     }
 
+    /// Changes [`Config::datagram_bytes`] for one peer, whose route has been found or has changed.
+    pub fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
+        assert!(bytes >= Config::MIN_DATAGRAM_BYTES, "a head must fit a datagram");
+        self.cx.config.datagram_bytes[peer.index()] = bytes;
+    }
+
     /// Takes a gateway's request. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
     #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {

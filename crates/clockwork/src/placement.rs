@@ -1,0 +1,58 @@
+//! Which processes of a cluster share a machine, and so fail together.
+
+use std::collections::BTreeMap;
+
+use config::{Address, Cluster};
+use wire::{NodeId, NodeSet};
+
+pub struct Placement<'a> {
+    cluster: &'a Cluster,
+    nodes_by_machine: BTreeMap<String, NodeSet>,
+}
+
+impl<'a> Placement<'a> {
+    pub fn of(cluster: &'a Cluster) -> Self {
+        let mut nodes_by_machine = BTreeMap::<_, NodeSet>::new();
+        for node in cluster.grid.nodes().iter() {
+            let nodes = nodes_by_machine.entry(machine(&cluster.node(node).frames)).or_default();
+            *nodes = nodes.with(node);
+        }
+        Self { cluster, nodes_by_machine }
+    }
+
+    pub fn most_nodes_on_a_machine(&self) -> usize {
+        self.nodes_by_machine.values().map(|nodes| nodes.len()).max().expect("a grid has a node")
+    }
+
+    /// One sentence for each way in which the loss of one machine would count as more than one failure.
+    pub fn warnings(&self) -> Vec<String> {
+        let grid = self.cluster.grid;
+        let mut warnings = Vec::new();
+        for &nodes in self.nodes_by_machine.values() {
+            for shard in grid.shard_ids() {
+                let copies = nodes.filter(|node| grid.shard_of(node) == shard);
+                if copies.len() > 1 {
+                    let names = self.names(copies);
+                    warnings.push(format!("{names} are copies of one shard on one machine; move them apart"));
+                }
+            }
+        }
+        if let Some(&nodes) = self.nodes_by_machine.get(&machine(&self.cluster.arbiter.address)) {
+            warnings.push(format!(
+                "the arbiter shares a machine with {}, whose loss would then stop the cluster; give it its own",
+                self.names(nodes)
+            ));
+        }
+        warnings
+    }
+
+    fn names(&self, nodes: NodeSet) -> String {
+        let name = |node: NodeId| self.cluster.grid.name(node);
+        nodes.iter().map(name).collect::<Vec<_>>().join(" and ")
+    }
+}
+
+/// Two names may mean one machine. A name that does not resolve yet can only be compared as written.
+fn machine(address: &Address) -> String {
+    address.resolve().map_or_else(|_| address.host().to_owned(), |found| found.ip().to_string())
+}

@@ -1,0 +1,185 @@
+//! From what a ledger must hold and how fast, to its shards and each node's budgets.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytesize::{ByteSize, MIB};
+use config::{Override, Size};
+use wire::Grid;
+
+use crate::output::{count, size};
+
+/// What a remembered request takes of `id_memory`, and a command of the log.
+const REMEMBERED_BYTES: f64 = 44.0;
+const LOGGED_BYTES: f64 = 40.0;
+
+/// Hashing evens out accounts, but not one account's traffic: any shard may get this much of the whole on top.
+const HOTTEST_ACCOUNT: f64 = 0.05;
+/// The budgets cannot be changed later, so they are this much larger than the need.
+const HEADROOM: f64 = 1.1;
+/// A small ledger's shards are more uneven, and its budgets are used in coarse pieces.
+const LEAST_BUDGET: u64 = 64 * MIB;
+
+/// The rest of the memory is for queues, buffers and the system, and the rest of the disk for the system.
+const MEMORY_FOR_BUDGETS: f64 = 0.75;
+const DISK_FOR_BUDGET: f64 = 0.8;
+
+/// The log must hold what arrives while a joiner copies a checkpoint.
+const LEAST_LOG: Duration = Duration::from_secs(60);
+
+/// Requests a second for each core of a replica. Packets set this, not the ledger, and it leaves a lone replica
+/// room for the gateways of a lost one.
+const RATE_FOR_A_CORE: u64 = 50_000;
+
+/// The ledger and the machines that a cluster is sized for.
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[command(next_help_heading = "Sizing (without --hosts, this only says how many machines it takes)")]
+#[group(requires_all = ["accounts", "rate", "cores", "memory", "disk"])]
+pub struct Demand {
+    /// The most accounts that the ledger will ever have
+    #[arg(long, value_name = "N", required = false)]
+    accounts: u64,
+    /// The size of each account's profile
+    #[arg(long, value_name = "K", default_value_t = 0)]
+    profile_bytes: u16,
+    /// Requests a second at the peak
+    #[arg(long, value_name = "R", required = false)]
+    rate: u64,
+    /// Each machine's cores
+    #[arg(long, value_name = "N", required = false, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: u16,
+    /// Each machine's memory, such as 32GiB
+    #[arg(long, value_name = "SIZE", required = false)]
+    memory: ByteSize,
+    /// Each machine's disk
+    #[arg(long, value_name = "SIZE", required = false)]
+    disk: ByteSize,
+}
+
+/// How a replica is laid out.
+#[derive(Clone, Copy, Debug)]
+pub struct Spread {
+    pub shards: u8,
+    /// The most nodes that share a machine.
+    pub nodes_on_a_machine: usize,
+    pub retry_window: Duration,
+}
+
+/// What each node gets.
+#[derive(Clone, Copy, Debug)]
+pub struct Budgets {
+    account_memory: Size,
+    id_memory: Size,
+    disk_budget: Size,
+}
+
+impl Budgets {
+    pub fn overrides(self) -> [Override; 3] {
+        [
+            Override::new("account_memory", self.account_memory),
+            Override::new("id_memory", self.id_memory),
+            Override::new("disk_budget", self.disk_budget),
+        ]
+    }
+}
+
+impl Demand {
+    /// The fewest shards that carry the demand with a machine for each node.
+    pub fn fewest_shards(&self, replicas: u8, retry_window: Duration) -> anyhow::Result<u8> {
+        let most = Grid::MAX_NODES as u8 / replicas;
+        let is_enough = |&shards: &u8| {
+            let spread = Spread { shards, nodes_on_a_machine: 1, retry_window };
+            self.budgets(spread).is_ok() && self.lack_of_cores(spread).is_none()
+        };
+        (1..=most).find(is_enough).with_context(|| {
+            format!("{most} shards, the most for {replicas} replicas, are too few; take larger machines")
+        })
+    }
+
+    /// Each node's budgets, unless they do not fit its machine.
+    pub fn budgets(&self, spread: Spread) -> anyhow::Result<Budgets> {
+        let shards = f64::from(spread.shards);
+        let profile =
+            if self.profile_bytes == 0 { 0 } else { u64::from(self.profile_bytes) + ledger::LABEL_BYTES };
+        let accounts = self.accounts as f64 / shards * (ledger::ACCOUNT_BYTES + profile) as f64;
+        let rate = self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / shards);
+        let ids = rate * spread.retry_window.as_secs_f64() * REMEMBERED_BYTES;
+        let [account_memory, id_memory] =
+            [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64));
+
+        let for_a_node =
+            |machine: ByteSize, share| whole(machine.0 as f64 * share / spread.nodes_on_a_machine as f64);
+        let (needed, memory) =
+            (account_memory.0.saturating_add(id_memory.0), for_a_node(self.memory, MEMORY_FOR_BUDGETS));
+        if needed > memory.0 {
+            bail!("a node needs {} of memory, and can be given {}", size(needed), size(memory.0));
+        }
+        let disk_budget = for_a_node(self.disk, DISK_FOR_BUDGET);
+        let log = whole(rate * LEAST_LOG.as_secs_f64() * LOGGED_BYTES + LEAST_BUDGET as f64);
+        let needed = config::disk_for(account_memory, id_memory, log);
+        if needed > disk_budget {
+            bail!("a node needs {} of disk, and can be given {}", size(needed.0), size(disk_budget.0));
+        }
+        Ok(Budgets { account_memory, id_memory, disk_budget })
+    }
+
+    /// A warning if the rate is more than the cores are likely to carry.
+    pub fn lack_of_cores(&self, spread: Spread) -> Option<String> {
+        let cores = u64::from(self.cores) * u64::from(spread.shards);
+        let likely = cores * RATE_FOR_A_CORE / spread.nodes_on_a_machine as u64;
+        (self.rate > likely).then(|| {
+            format!(
+                "these cores are planned for {} requests a second; measure the peak, or add hosts",
+                count(likely)
+            )
+        })
+    }
+}
+
+fn whole(bytes: f64) -> Size {
+    Size(bytes as u64 / MIB * MIB)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RETRY_WINDOW: Duration = Duration::from_secs(120);
+    const KESTREL: Demand = Demand {
+        accounts: 80_000_000,
+        profile_bytes: 750,
+        rate: 3_000_000,
+        cores: 8,
+        memory: ByteSize::gib(32),
+        disk: ByteSize::gib(32),
+    };
+
+    #[test]
+    fn whatever_is_scarcest_sets_the_number_of_shards() {
+        let shards = |demand: Demand| demand.fewest_shards(2, RETRY_WINDOW).unwrap();
+        assert_eq!(shards(KESTREL), 8);
+        assert_eq!(shards(Demand { cores: 2, ..KESTREL }), 30);
+        assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 17);
+        assert_eq!(shards(Demand { disk: ByteSize::gib(16), ..KESTREL }), 12);
+        assert_eq!(shards(Demand { accounts: 1_000, rate: 10, ..KESTREL }), 1);
+    }
+
+    #[test]
+    fn a_demand_that_no_grid_carries_is_refused() {
+        for demand in [Demand { accounts: u64::MAX, ..KESTREL }, Demand { rate: u64::MAX, ..KESTREL }] {
+            assert!(
+                demand.fewest_shards(2, RETRY_WINDOW).unwrap_err().to_string().contains("larger machines")
+            );
+        }
+    }
+
+    #[test]
+    fn nodes_on_one_machine_divide_it() {
+        let spread =
+            |nodes_on_a_machine| Spread { shards: 8, nodes_on_a_machine, retry_window: RETRY_WINDOW };
+        KESTREL.budgets(spread(1)).unwrap();
+        assert!(KESTREL.budgets(spread(2)).unwrap_err().to_string().contains("of disk"));
+        assert!(KESTREL.budgets(spread(3)).unwrap_err().to_string().contains("of memory"));
+        assert!(KESTREL.lack_of_cores(spread(2)).is_some());
+    }
+}
