@@ -7,6 +7,9 @@
 //! 2. `replay`: an account's answers, in the order of their positions, are what one ledger would say.
 //! 3. `order`: positions are unique, and agree with real time across all accounts.
 //!
+//! A history too large for one machine is judged a bucket of accounts at a time, with [`check_bucket`]. The buckets'
+//! [`Outline`]s then stand in for them in the third test.
+//!
 //! [`second_opinion`] ignores positions and searches for an order, which only small histories allow.
 //!
 //! This crate depends on no other crate of the workspace, so that it cannot share a mistake with them.
@@ -15,6 +18,7 @@ mod attempts;
 pub mod command;
 mod file;
 mod order;
+mod outline;
 mod partition;
 mod record;
 mod replay;
@@ -26,6 +30,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 
 pub use file::{HistoryError, HistoryFile};
+pub use outline::Outline;
 pub use record::{Class, Kind, Outcome, Position, Record};
 pub use report::{Breach, Promise, Report};
 pub use search::{SecondOpinion, second_opinion};
@@ -80,6 +85,29 @@ pub fn check(history: &[Record], terms: &Terms) -> Result<Report, HistoryError> 
 
 /// Checks histories that together hold every request since the opening, for each account that they name.
 pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, HistoryError> {
+    Ok(judge(histories, terms)?.0)
+}
+
+/// Checks the records, from all histories, of some of the accounts, and adds them to `outline`. The check is
+/// complete when the outlines of all buckets have been merged and checked too.
+pub fn check_bucket(
+    records: &[Record],
+    terms: &Terms,
+    outline: &mut Outline,
+) -> Result<Report, HistoryError> {
+    if records.is_empty() {
+        return Ok(Report::default());
+    }
+    let (report, placed) = judge(&[records], terms)?;
+    placed.iter().flatten().for_each(|placed| outline.note(placed));
+    Ok(report)
+}
+
+/// Returns the decided requests too.
+fn judge<'a>(
+    histories: &[&'a [Record]],
+    terms: &Terms,
+) -> Result<(Report, Vec<Option<Placed<'a>>>), HistoryError> {
     file::validate(histories)?;
     let buckets = partition::by_account(histories);
     let mut placed = Vec::new();
@@ -92,8 +120,8 @@ pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, Histo
         .map(|(bucket, room)| check_accounts(&bucket.sorted(), room, terms))
         .reduce(Report::default, Report::merge);
 
-    order::check(placed, terms, &mut report);
-    Ok(report)
+    order::check(&mut placed, terms, &mut report);
+    Ok((report, placed))
 }
 
 /// Judges each account of one bucket, and leaves its decided requests in `room` for the check of the order.

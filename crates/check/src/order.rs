@@ -12,8 +12,8 @@ use crate::{Class, Position, Promise, Record, Report, Terms};
 #[derive(Clone, Copy)]
 pub(crate) struct Placed<'a> {
     pub position: Position,
-    sent_ns: u64,
-    answered_ns: u64,
+    pub sent_ns: u64,
+    pub answered_ns: u64,
     /// The attempt that was decided first.
     pub record: &'a Record,
     /// Whether an attempt was refused before `sent_ns`. That is a likely reason for too early a position.
@@ -38,7 +38,7 @@ impl<'a> Placed<'a> {
     }
 }
 
-pub(crate) fn check(mut placed: Vec<Option<Placed>>, terms: &Terms, report: &mut Report) {
+pub(crate) fn check(placed: &mut [Option<Placed>], terms: &Terms, report: &mut Report) {
     placed.par_sort_unstable_by_key(|placed| placed.map(|placed| placed.position));
     let mut order = placed.iter().flatten();
     let Some(mut previous) = order.next() else { return };

@@ -2,14 +2,25 @@
 
 use std::fmt;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 const _: () = assert!(size_of::<Record>() == 96 && cfg!(target_endian = "little"));
 
 /// One attempt at a request, and how it ended. Times are Unix nanoseconds.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Serialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+    Serialize,
+    Deserialize,
 )]
 #[repr(C)]
 pub struct Record {
@@ -44,7 +55,7 @@ pub struct Record {
     pub node: u16,
     /// How it ended.
     pub outcome: Outcome,
-    /// 0 for the load, 1 for a retry that settles an `unknown`, [`Record::FINAL_READ`] for the audit.
+    /// 0 for the load, 1 for a retry that settles an `unknown`, then [`Record::FINAL_READ`] and [`Record::FIRST_READ`].
     pub phase: u8,
     /// Zero.
     #[serde(skip)]
@@ -54,6 +65,8 @@ pub struct Record {
 impl Record {
     /// The phase of the reads that end a history.
     pub const FINAL_READ: u8 = 2;
+    /// The phase of reads before a load. If one is an account's first answer, it stands for the opening balance.
+    pub const FIRST_READ: u8 = 3;
 
     /// The whole ID.
     pub fn id(&self) -> u128 {
@@ -104,7 +117,7 @@ impl fmt::Display for Record {
         write!(f, "{} {} on account {}, ID {:032x}: ", self.kind, self.amount, self.account, self.id())?;
         write!(f, "{}", self.outcome)?;
         if self.class() == Class::Decided {
-            write!(f, ", balance {} at slot {} place {:#x}", self.balance, self.slot, self.place)?;
+            write!(f, ", balance {} at {}", self.balance, self.position())?;
         }
         let Self { gateway, node, phase, sent_ns, answered_ns, .. } = self;
         write!(f, " (gateway {gateway}, node {node}, phase {phase}, sent {sent_ns}, answered {answered_ns})")
@@ -112,12 +125,18 @@ impl fmt::Display for Record {
 }
 
 /// A place in the one total order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     /// Compared first.
     pub slot: u64,
     /// Compared within a slot.
     pub place: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "slot {} place {:#x}", self.slot, self.place)
+    }
 }
 
 /// What an outcome says about an attempt's effect.
@@ -135,6 +154,7 @@ macro_rules! named_byte {
     ($(#[$doc:meta])* $type:ident { $($constant:ident = $code:literal, $name:literal;)* }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable, KnownLayout)]
+        #[derive(Deserialize)]
         #[repr(transparent)]
         pub struct $type(pub u8);
 
@@ -151,9 +171,10 @@ macro_rules! named_byte {
             }
         }
 
+        /// People get the name. Only the code is ever read back.
         impl Serialize for $type {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
+                if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
             }
         }
     };

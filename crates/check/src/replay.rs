@@ -69,6 +69,9 @@ impl<'a> Replay<'a> {
 
     /// Demands that `record` found the balance that the answer before it left.
     fn check_continuity(&mut self, record: &Record, found: i128, report: &mut Report) {
+        if self.previous.is_none() && (record.kind, record.phase) == (Kind::READ, Record::FIRST_READ) {
+            return;
+        }
         let left = self.previous.map_or(self.terms.opening_balance, |previous| previous.balance);
         let gap = found - i128::from(left);
         let allowance = if gap < 0 { &mut self.unsettled.debits } else { &mut self.unsettled.credits };

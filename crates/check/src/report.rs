@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Class, Record};
 
@@ -11,7 +11,7 @@ use crate::{Class, Record};
 const SHOWN: usize = 5;
 
 /// What Clockwork promises, as far as a history can show it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     /// No two requests have one position.
@@ -51,7 +51,7 @@ impl fmt::Display for Promise {
 }
 
 /// One broken promise, with the evidence.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Breach {
     /// The promise.
     pub promise: Promise,
@@ -62,7 +62,7 @@ pub struct Breach {
 }
 
 /// What a history holds, and which promises it breaks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// All records.
     pub records: u64,
@@ -115,7 +115,9 @@ impl Report {
         }
     }
 
-    pub(crate) fn merge(mut self, other: Self) -> Self {
+    /// The verdict on the accounts of both.
+    #[must_use]
+    pub fn merge(mut self, other: Self) -> Self {
         self.records += other.records;
         self.decided += other.decided;
         self.refused += other.refused;

@@ -41,6 +41,8 @@ enum Command {
     Request(request::Command),
     /// Send a trace or generated traffic, and report the waits
     Load(load::command::Args),
+    /// Merge the reports of a load that ran in parts
+    Merge(load::merge::Args),
     /// Check histories against the promises
     Check(check::command::Args),
     /// Inject clock, network and disk faults into running nodes
@@ -79,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(args) => status::run(&args),
         Command::Request(command) => request::run(&command),
         Command::Load(args) => load::command::run(args),
+        Command::Merge(args) => load::merge::run(&args),
         Command::Check(args) => check::command::run(args),
         Command::Fault(args) => fault::run(&args),
         Command::Chaos(args) => chaos::command::run(args),

@@ -1,5 +1,7 @@
 //! Opens the accounts, and reads their balances and profiles back.
 
+use std::ops::Range;
+
 use anyhow::{bail, ensure};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -20,21 +22,23 @@ pub(crate) fn write_profile(account: AccountId, profile: &mut [u8]) {
     Xoshiro256PlusPlus::seed_from_u64(account.0).fill_bytes(profile);
 }
 
-/// Accounts `first..=last`.
-pub(crate) fn numbered(first: u32, last: u32) -> impl ExactSizeIterator<Item = AccountId> + Clone {
-    (first - 1..last).map(|before| AccountId(u64::from(before) + 1))
+/// The accounts at these places. Account 1 is at place 0.
+pub(crate) fn numbered(places: Range<u32>) -> impl ExactSizeIterator<Item = AccountId> + Clone {
+    places.map(|place| AccountId(u64::from(place) + 1))
 }
 
-/// `sample` of the accounts `1..=count`, evenly spaced, the last among them.
-fn spread(sample: u32, count: u32) -> impl ExactSizeIterator<Item = AccountId> {
+/// `sample` of the accounts at `places`, evenly spaced, the last among them.
+fn spread(sample: u32, places: Range<u32>) -> impl ExactSizeIterator<Item = AccountId> {
+    let (before, count) = (u64::from(places.start), places.len() as u32);
     let sample = sample.min(count);
-    numbered(1, sample).map(move |step| AccountId(step.0 * u64::from(count) / u64::from(sample)))
+    numbered(0..sample).map(move |step| AccountId(before + step.0 * u64::from(count) / u64::from(sample)))
 }
 
-/// Where to resume, given the lowest probed account that is missing. An opening leaves gaps only within a
-/// window of the furthest account that it reached, and the probe before the missing one was found open.
-fn resume_at(first_missing: u32, count: u32) -> u32 {
-    first_missing.saturating_sub(count.div_ceil(PROBES) + WINDOW as u32).max(1)
+/// What is left to do of `places`, given the lowest probed account that is missing. An opening leaves gaps only
+/// within a window of the furthest account that it reached, and the probe before the missing one was found open.
+fn resume(first_missing: u32, places: Range<u32>) -> Range<u32> {
+    let doubtful = (places.len() as u32).div_ceil(PROBES) + WINDOW as u32;
+    (first_missing - 1).saturating_sub(doubtful).max(places.start)..places.end
 }
 
 const PROBES: u32 = 1024;
@@ -59,15 +63,15 @@ pub(crate) fn was_opened(open: &Exchange) -> anyhow::Result<bool> {
 }
 
 impl Sweeper<'_> {
-    /// The account from which the opening must go on, if any is missing.
-    pub fn first_to_open(&mut self) -> anyhow::Result<Option<u32>> {
-        let count = self.accounts.count;
-        let last_window = numbered(count.saturating_sub(WINDOW as u32) + 1, count);
-        let missing = match self.first_missing(spread(PROBES, count))? {
+    /// The places of this part's accounts that may be missing.
+    pub fn left_to_open(&mut self) -> anyhow::Result<Option<Range<u32>>> {
+        let own = self.part.stretch(self.accounts.count);
+        let last_window = numbered(own.end.saturating_sub(WINDOW as u32).max(own.start)..own.end);
+        let missing = match self.first_missing(spread(PROBES, own.clone()))? {
             None => self.first_missing(last_window)?,
             missing => missing,
         };
-        Ok(missing.map(|missing| resume_at(missing, count)))
+        Ok(missing.map(|missing| resume(missing, own)))
     }
 
     fn first_missing(
@@ -89,7 +93,7 @@ impl Sweeper<'_> {
         let count = self.accounts.count;
         let mut balances = vec![self.accounts.opening_balance; count as usize];
         if opened < count.into() {
-            self.sweep(Stage::ReadingFirst, Question::Read, numbered(1, count), |read, _| {
+            self.sweep(Stage::ReadingFirst, Question::Read, numbered(0..count), |read, _| {
                 balances[read.arrival.account.0 as usize - 1] = read.balance;
                 Ok(())
             })?;
@@ -97,9 +101,9 @@ impl Sweeper<'_> {
         Ok(balances)
     }
 
-    /// Reads back `sample` profiles, and fails at the first that is wrong. Returns how many it read.
+    /// Reads back this part's share of `sample` profiles, and fails at the first that is wrong. Returns how many it read.
     pub fn verify_profiles(&mut self, sample: u32) -> anyhow::Result<u64> {
-        let accounts = spread(sample, self.accounts.count);
+        let accounts = spread(sample.div_ceil(self.part.count()), self.part.stretch(self.accounts.count));
         let verified = accounts.len() as u64;
         let mut expected = vec![0; self.accounts.profile_bytes.into()];
         self.sweep(Stage::VerifyingProfiles, Question::ReadProfile, accounts, |read, profile| {
@@ -128,15 +132,15 @@ mod tests {
             for gap in [1, count / 3 + 1, count - count / 1000, count] {
                 // At worst every later account within the gap's window was opened, and the gap is not probed.
                 let is_missing = |account: &AccountId| account.0 >= u64::from(gap) + WINDOW as u64;
-                let found = spread(PROBES, count).find(is_missing).map_or(gap, |account| account.0 as u32);
-                assert!(resume_at(found, count) <= gap, "{count} accounts, a gap at {gap}");
+                let found = spread(PROBES, 0..count).find(is_missing).map_or(gap, |account| account.0 as u32);
+                assert!(resume(found, 0..count).start < gap, "{count} accounts, a gap at {gap}");
             }
         }
     }
 
     #[test]
     fn a_sample_as_large_as_the_ledger_is_every_account() {
-        assert!(spread(u32::MAX, 500).eq(numbered(1, 500)));
-        assert!(spread(2, 500).eq([250, 500].map(AccountId)));
+        assert!(spread(u32::MAX, 7..500).eq(numbered(7..500)));
+        assert!(spread(2, 0..500).eq([250, 500].map(AccountId)));
     }
 }

@@ -17,6 +17,10 @@ impl Clock {
         Self { origin: Instant::now(), origin_time: UnixTime(0) + since_1970 }
     }
 
+    pub fn advanced_by(self, nanoseconds: i64) -> Self {
+        Self { origin_time: UnixTime(self.origin_time.0.wrapping_add_signed(nanoseconds)), ..self }
+    }
+
     #[inline]
     pub fn now(self) -> UnixTime {
         self.time_of(Instant::now())

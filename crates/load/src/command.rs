@@ -11,12 +11,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use config::Cluster;
+use config::{Address, Cluster};
 use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::traffic::Mix;
-use crate::{Accounts, Counts, Generated, Load, Plan, Progress, Source, Stage};
+use crate::{Accounts, Counts, Generated, Load, Part, Plan, Progress, Report, Sharing, Source, Stage};
 
 /// Opens accounts, then sends a trace or generated traffic, open loop, and reports the waits
 #[derive(Debug, clap::Args)]
@@ -51,10 +51,11 @@ pub struct Args {
     #[arg(long, value_name = "FILE", group = "source", help_heading = "What to send")]
     #[arg(conflicts_with_all = ["seconds", "seed", "hot_share", "mix"])]
     trace: Option<PathBuf>,
-    /// Generate R requests a second, on average
+    /// Generate R requests a second, on average; several, with commas, make a staircase
     #[arg(long, value_name = "R", group = "source", requires = "seconds", help_heading = "What to send")]
-    rate: Option<f64>,
-    /// For this long
+    #[arg(value_delimiter = ',')]
+    rate: Vec<f64>,
+    /// For this long, at each rate
     #[arg(long, value_name = "S", value_parser = seconds, help_heading = "What to send")]
     seconds: Option<Duration>,
     /// Repeat the traffic of an earlier run [default: a fresh seed]
@@ -85,6 +86,16 @@ pub struct Args {
     /// Read back this many profiles at the end, or `all`
     #[arg(long, value_name = "N", default_value = "0", value_parser = count_or_all, help_heading = "Checking")]
     verify_profiles: u32,
+
+    /// Send part I of N, from 0, of the load that the other options describe
+    #[arg(long, value_name = "I/N", requires = "meet", help_heading = "From several machines")]
+    part: Option<Part>,
+    /// Where part 0 listens for the others
+    #[arg(long, value_name = "HOST:PORT", requires = "part", help_heading = "From several machines")]
+    meet: Option<Address>,
+    /// Write this part's histograms and findings here, for `clockwork merge`
+    #[arg(long, value_name = "FILE", requires = "part", help_heading = "From several machines")]
+    report: Option<PathBuf>,
 
     /// A request with no answer after this long is `unknown`
     #[arg(long, value_name = "MS", default_value_t = Plan::DEADLINE_MILLIS, help_heading = "Timing")]
@@ -123,6 +134,11 @@ impl Args {
             history_reserve: 0,
             audit: self.audit,
             verify_profiles: self.verify_profiles,
+            sharing: self.part.zip(self.meet.clone()).map(|(part, meet)| Sharing {
+                part,
+                meet,
+                report: self.report.clone(),
+            }),
         }
     }
 
@@ -130,11 +146,13 @@ impl Args {
         if let Some(path) = &self.trace {
             return open_trace(path).map(Source::Trace);
         }
-        let (rate, duration) =
-            self.rate.zip(self.seconds).context("give --trace, or --rate and --seconds")?;
+        let duration = self.seconds.context("give --trace, or --rate and --seconds")?;
         // Short enough to survive a JSON reader that keeps numbers as doubles.
         let seed = self.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
-        Ok(Source::Generated(Generated { rate, duration, seed, hot_share: self.hot_share, mix: self.mix }))
+        let Self { hot_share, mix, .. } = *self;
+        let step =
+            |(&rate, step)| Generated { rate, duration, seed: seed.wrapping_add(step), hot_share, mix };
+        Ok(Source::Steps(self.rate.iter().zip(0..).map(step).collect()))
     }
 }
 
@@ -161,12 +179,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let load = Load::start(&cluster, args.plan(), source)?;
     watch(&load, &signalled);
-    let report = load.wait()?;
+    print(&load.wait()?, args.json)
+}
 
+/// Prints the report, and fails if it has failures.
+pub(crate) fn print(report: &Report, as_json: bool) -> anyhow::Result<ExitCode> {
     for failure in &report.failures {
         tell(&format!("error: {failure}"));
     }
-    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    let text = if as_json { serde_json::to_string(report)? + "\n" } else { report.to_string() };
     io::stdout().write_all(text.as_bytes())?;
     Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

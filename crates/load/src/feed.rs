@@ -12,6 +12,7 @@ use wire::UnixTime;
 
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader, conveyor};
+use crate::part::Part;
 use crate::trace::{Arrival, TraceError, TraceReader};
 use crate::traffic::{Shape, Traffic};
 
@@ -49,23 +50,24 @@ impl Supply {
 /// What the feed has to tell.
 #[derive(Debug, Default)]
 pub(crate) struct News {
-    /// When the load starts. It is set before the first arrival is dealt.
+    /// When the load starts. The feed sets it before it deals the first arrival, unless it was agreed on.
     pub start: OnceLock<UnixTime>,
     /// Set before the senders learn that nothing more will come.
     pub error: OnceLock<TraceError>,
 }
 
 pub(crate) struct Feed {
-    /// Gateway `g` belongs to sender `g % senders`.
+    part: Part,
+    /// They have the part's gateways in turn.
     senders: Vec<(Loader<Arrival>, Vec<Arrival>)>,
     news: Arc<News>,
 }
 
 impl Feed {
-    pub fn new(senders: usize, news: Arc<News>) -> (Self, Vec<Unloader<Arrival>>) {
+    pub fn new(part: Part, senders: usize, news: Arc<News>) -> (Self, Vec<Unloader<Arrival>>) {
         let ends = (0..senders).map(|_| conveyor(QUEUED_RUNS));
         let (senders, queues) = ends.map(|(loader, queue)| ((loader, Vec::new()), queue)).unzip();
-        (Self { senders, news }, queues)
+        (Self { part, senders, news }, queues)
     }
 
     /// Returns when the supply ends or fails, or the senders have stopped.
@@ -91,7 +93,10 @@ impl Feed {
     fn deal(&mut self, run: &[Arrival], start: UnixTime) -> bool {
         let senders = self.senders.len() as u32;
         for arrival in run {
-            self.senders[(arrival.gateway % senders) as usize].1.push(arrival.starting_at(start));
+            // A trace may hold the other parts' requests too.
+            if let Some(place) = self.part.place_of(arrival.gateway) {
+                self.senders[(place % senders) as usize].1.push(arrival.starting_at(start));
+            }
         }
         self.senders.iter_mut().all(|(loader, hand)| loader.send(hand).is_ok())
     }

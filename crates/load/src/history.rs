@@ -16,6 +16,8 @@ pub enum Phase {
     Settling = 1,
     /// It reads an account after everything else has ended.
     FinalRead = 2,
+    /// It reads an account before the load, for a check that has no earlier history.
+    FirstRead = 3,
 }
 
 /// One request and its answer.

@@ -14,6 +14,7 @@ use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
 use crate::history::Exchange;
+use crate::recorder::History;
 
 /// Whole records and whole pages.
 const BLOCK_BYTES: usize = 8192 * Exchange::BYTES;
@@ -56,14 +57,14 @@ impl HistoryFile {
 
     /// After an error, [`HistoryFile::finish`] tells the cause.
     #[inline]
-    pub fn append(&mut self, exchange: &Exchange) -> io::Result<()> {
+    pub fn append_record(&mut self, record: &[u8; Exchange::BYTES]) -> io::Result<()> {
         if self.block.filled == BLOCK_BYTES {
             let next = self.spare.try_recv().or_else(|_| Block::new())?;
             let full = std::mem::replace(&mut self.block, next);
             self.full.send(full).map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
         let Block { memory, filled } = &mut self.block;
-        memory[*filled..][..Exchange::BYTES].copy_from_slice(&exchange.encode());
+        memory[*filled..][..Exchange::BYTES].copy_from_slice(record);
         *filled += Exchange::BYTES;
         Ok(())
     }
@@ -73,6 +74,13 @@ impl HistoryFile {
         let _ = self.full.send(self.block);
         drop(self.full);
         self.writer.join().expect("the history's writer does not panic")
+    }
+}
+
+impl History for HistoryFile {
+    #[inline]
+    fn append(&mut self, exchange: &Exchange) -> io::Result<()> {
+        self.append_record(&exchange.encode())
     }
 }
 

@@ -7,6 +7,8 @@
 //! Each arrow is a bounded queue between threads. The senders do nothing but send, receive and read the clock,
 //! because any other work there would be counted as the cluster's. Opening the accounts before the load and
 //! reading them after it are closed-loop sweeps, in which only throughput matters.
+//!
+//! Several machines can share one load, each as a [`Part`] of it.
 
 mod accounts;
 mod audit;
@@ -18,6 +20,9 @@ mod feed;
 mod gateways;
 mod history;
 mod history_file;
+pub mod merge;
+mod part;
+mod parts;
 mod plan;
 mod progress;
 mod recorder;
@@ -33,9 +38,11 @@ pub mod traffic;
 pub use accounts::profile;
 pub use audit::Audited;
 pub use history::{Exchange, Phase};
+pub use part::Part;
+pub use parts::{Checked, PartFigures, PartReport, Sharing};
 pub use plan::{Accounts, Generated, Plan, Source};
 pub use progress::{Progress, Stage};
 pub use report::{Report, Wait};
 pub use run::Load;
-pub use statistics::{Counts, Figures, MISSED_MS, Span, Summary, TICK, Timeline};
+pub use statistics::{Counts, Figures, MISSED_MS, Span, Summary, TICK, Tick, Timeline};
 pub use trace::{Arrival, TraceError, TraceReader};

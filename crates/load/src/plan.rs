@@ -5,6 +5,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
+use crate::part::Part;
+use crate::parts::Sharing;
 use crate::traffic::{Mix, Shape};
 
 /// The accounts that a run works on, and how to open those that are missing.
@@ -21,7 +25,7 @@ pub struct Accounts {
 }
 
 /// The choices for generated traffic. See [`Shape`], which adds what the rest of the plan says.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Generated {
     /// Requests a second.
     pub rate: f64,
@@ -41,15 +45,25 @@ impl Generated {
         Self { rate, duration, seed, hot_share: 0.0, mix: Mix::All }
     }
 
-    pub(crate) fn expected_requests(self) -> u64 {
-        (self.rate * self.duration.as_secs_f64()) as u64
+    pub(crate) fn expected_requests(self, part: Part) -> u64 {
+        (self.rate * self.duration.as_secs_f64()) as u64 / u64::from(part.count())
     }
 
     pub(crate) fn shape(self, plan: &Plan) -> Shape {
         let Self { rate, duration, seed, hot_share, mix } = self;
         let Accounts { count, opening_balance, limit, .. } = plan.accounts;
         let funds = opening_balance.abs_diff(limit);
-        Shape { seed, rate, duration, accounts: count, funds, gateways: plan.gateways, hot_share, mix }
+        Shape {
+            seed,
+            rate,
+            duration,
+            accounts: count,
+            funds,
+            gateways: plan.gateways,
+            part: plan.part(),
+            hot_share,
+            mix,
+        }
     }
 }
 
@@ -100,6 +114,8 @@ pub struct Plan {
     pub audit: bool,
     /// How many profiles to read back at the end.
     pub verify_profiles: u32,
+    /// For a load that several processes share. All else in the plan is then about the whole load.
+    pub sharing: Option<Sharing>,
 }
 
 impl Plan {
@@ -121,18 +137,25 @@ impl Plan {
             history_reserve: 0,
             audit: false,
             verify_profiles: 0,
+            sharing: None,
         }
     }
 
+    pub(crate) fn part(&self) -> Part {
+        self.sharing.as_ref().map_or(Part::WHOLE, |sharing| sharing.part)
+    }
+
     /// A trace's `rate` is not known ahead, so it gets all that the tool may take: three cores in eight, as the
-    /// nodes often share the machine.
+    /// nodes often share the machine. A part has its machine to itself, and leaves one core for recording.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
         const RATE_PER_SENDER: f64 = 100_000.0;
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let wanted = rate.map_or(usize::MAX, |rate| (rate / RATE_PER_SENDER).ceil() as usize);
-        let wanted = wanted.max((self.gateways / GATEWAYS_PER_SENDER) as usize);
-        self.threads.map_or(wanted.min(cores * 3 / 8), NonZero::get).clamp(1, self.gateways as usize)
+        let cores = if self.sharing.is_some() { cores - 1 } else { cores * 3 / 8 };
+        let (parts, gateways) = (f64::from(self.part().count()), self.part().among(self.gateways).len());
+        let wanted = rate.map_or(usize::MAX, |rate| (rate / parts / RATE_PER_SENDER).ceil() as usize);
+        let wanted = wanted.max(gateways / GATEWAYS_PER_SENDER as usize);
+        self.threads.map_or(wanted.min(cores), NonZero::get).clamp(1, gateways)
     }
 }

@@ -8,6 +8,8 @@ use crate::statistics::Counts;
 /// The steps of a run, in order. Those that it does not need are skipped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
+    /// Waiting for the other parts of the load.
+    Gathering,
     /// Waiting for a node that serves.
     #[default]
     Waiting,
@@ -25,12 +27,15 @@ pub enum Stage {
     ReadingLast,
     /// Reading profiles back.
     VerifyingProfiles,
+    /// Judging buckets of all parts' histories.
+    Checking,
 }
 
 impl Stage {
     /// A few words for a progress bar.
     pub fn label(self) -> &'static str {
         match self {
+            Self::Gathering => "waiting for the other parts",
             Self::Waiting => "waiting for the cluster",
             Self::Looking => "looking for open accounts",
             Self::Opening => "opening accounts",
@@ -39,6 +44,7 @@ impl Stage {
             Self::Loading => "sending requests",
             Self::ReadingLast => "reading final balances",
             Self::VerifyingProfiles => "verifying profiles",
+            Self::Checking => "checking buckets of accounts",
         }
     }
 }
@@ -70,6 +76,19 @@ impl Control {
 
     pub fn is_stopped(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
+    }
+
+    /// Once the load has started, a stop ends only the sending.
+    pub fn check_not_stopped_before_load(&self) -> anyhow::Result<()> {
+        if self.is_stopped() {
+            let stage = self.progress().stage;
+            let doing = stage.label();
+            anyhow::ensure!(
+                stage >= Stage::Loading,
+                "stopped while {doing}; the same command carries on from there"
+            );
+        }
+        Ok(())
     }
 
     pub fn abandon(&self) {

@@ -9,9 +9,13 @@ use crate::audit::{Audit, Audited};
 use crate::conveyor::Unloader;
 use crate::feed::News;
 use crate::history::{Exchange, Phase, Share};
-use crate::history_file::HistoryFile;
 use crate::progress::Control;
 use crate::statistics::Statistics;
+
+/// Where records go.
+pub(crate) trait History {
+    fn append(&mut self, exchange: &Exchange) -> io::Result<()>;
+}
 
 /// The accounts that a history names and that may exist.
 struct Named {
@@ -45,15 +49,15 @@ impl Named {
     }
 }
 
-pub(crate) struct Recorder {
-    history: Option<HistoryFile>,
+pub(crate) struct Recorder<H> {
+    history: Option<H>,
     share: Share,
     named: Named,
     audit: Option<Audit>,
 }
 
-impl Recorder {
-    pub fn new(accounts: u32, history: Option<HistoryFile>, share: Share, audit: Option<Audit>) -> Self {
+impl<H: History> Recorder<H> {
+    pub fn new(accounts: u32, history: Option<H>, share: Share, audit: Option<Audit>) -> Self {
         let bits = vec![0; accounts as usize / 64 + 1];
         Self {
             history,
@@ -64,7 +68,7 @@ impl Recorder {
     }
 
     /// Runs until every sender has finished. A history that cannot be written stops the load. Returns `None` if
-    /// nothing was sent.
+    /// it never started.
     pub fn follow(
         &mut self,
         senders: &Unloader<Exchange>,
@@ -87,11 +91,11 @@ impl Recorder {
             progress.counts = statistics.counts();
             progress.done = progress.counts.offered;
         }
-        statistics
+        statistics.or_else(|| news.start.get().map(|&start| Statistics::new(start)))
     }
 
     #[inline]
-    fn write(&mut self, exchange: &Exchange) -> io::Result<()> {
+    pub fn write(&mut self, exchange: &Exchange) -> io::Result<()> {
         let account = exchange.arrival.account;
         let Some(history) = self.history.as_mut().filter(|_| self.share.includes(account)) else {
             return Ok(());
@@ -116,12 +120,12 @@ impl Recorder {
         // An account that was opened is recorded even if it has vanished: that is for the checker to see.
         let should_exist = self.named.was_opened(account) || read.outcome != Outcome::UNKNOWN_ACCOUNT;
         if should_exist && self.named.contains(account) {
-            // A failure is told by `finish`.
+            // A failure is told when the history is finished.
             let _ = self.write(read);
         }
     }
 
-    pub fn finish(self) -> (io::Result<()>, Option<Audited>) {
-        (self.history.map_or(Ok(()), HistoryFile::finish), self.audit.map(Audit::finish))
+    pub fn finish(self) -> (Option<H>, Option<Audited>) {
+        (self.history, self.audit.map(Audit::finish))
     }
 }

@@ -5,7 +5,8 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::audit::Audited;
-use crate::statistics::{MISSED_MS, Summary};
+use crate::parts::{Checked, PartFigures};
+use crate::statistics::{Figures, MISSED_MS, Summary};
 
 /// What a run found. It is the JSON object that `clockwork load --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -31,6 +32,10 @@ pub struct Report {
     pub audit: Option<Audited>,
     /// How many profiles were read back and found right.
     pub profiles_verified: u64,
+    /// For a load in parts, the figures of each.
+    pub parts: Vec<PartFigures>,
+    /// For a load in parts with histories, what their check found.
+    pub check: Option<Checked>,
     /// Everything that went wrong once the load had started. Any of these fails the command.
     pub failures: Vec<String>,
 }
@@ -43,6 +48,15 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.0 >= MISSED_MS { f.write_str("missed") } else { write!(f, "{:.2} ms", self.0) }
     }
+}
+
+fn line(figures: &Figures, late_p99_ms: f64, late_max_ms: f64) -> String {
+    let Figures { offered_per_s, decided_per_s, p50_ms, p99_ms, max_ms, .. } = *figures;
+    let [p50, p99, max, late_p99, late_max] = [p50_ms, p99_ms, max_ms, late_p99_ms, late_max_ms].map(Wait);
+    format!(
+        "{decided_per_s:.0} of {offered_per_s:.0}/s; p50 {p50}, p99 {p99}, max {max}; sent late p99 {late_p99}, \
+         max {late_max}"
+    )
 }
 
 impl fmt::Display for Report {
@@ -70,6 +84,16 @@ impl fmt::Display for Report {
             "sent late p99 {p99}, max {max} (the tool's own part of the waits; threads: {})",
             self.threads
         )?;
+        for (step, span) in self.summary.steps.iter().enumerate() {
+            writeln!(f, "step {step:<4} {}", line(&span.figures, span.late_p99_ms, span.late_max_ms))?;
+        }
+        for PartFigures { part, figures, late_p99_ms, late_max_ms, clock_error_ms, .. } in &self.parts {
+            let line = line(figures, *late_p99_ms, *late_max_ms);
+            writeln!(f, "part {part:<4} {line}; clock within {clock_error_ms:.2} ms")?;
+        }
+        if let Some(checked) = &self.check {
+            writeln!(f, "check     {}", checked.report)?;
+        }
         if let Some(Audited { accounts, wrong, in_doubt, .. }) = self.audit {
             writeln!(f, "audit     {accounts} balances compared, {wrong} wrong, {in_doubt} left in doubt")?;
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use client::Endpoints;
 use config::Cluster;
 use crossbeam_channel::bounded;
-use wire::{AccountId, Request};
+use wire::{AccountId, Request, UnixTime};
 
 use crate::accounts::{numbered, was_opened};
 use crate::audit::Audit;
@@ -20,11 +20,13 @@ use crate::feed::{Feed, News, Supply};
 use crate::gateways::{self, Gateways};
 use crate::history::{Exchange, Share};
 use crate::history_file::HistoryFile;
+use crate::part::Part;
 use crate::plan::{Accounts, Generated, Plan, Source};
 use crate::progress::{Control, Progress, Stage};
-use crate::recorder::Recorder;
+use crate::recorder::{History, Recorder};
 use crate::report::Report;
 use crate::sender::Sender;
+use crate::statistics::Statistics;
 use crate::sweep::{Question, Sweeper};
 use crate::trace::{Arrival, TraceReader};
 
@@ -32,6 +34,7 @@ use crate::trace::{Arrival, TraceReader};
 const QUEUED_ANSWER_BATCHES: usize = 1024;
 /// A lane shares its room among gateways, so a sweep needs several to fill it.
 const SWEEPING_GATEWAYS: u32 = 16;
+const SWEEPING_GATEWAYS_OF_ALL_PARTS: u32 = 128;
 
 /// A run, on threads of its own.
 #[derive(Debug)]
@@ -45,18 +48,18 @@ impl Load {
     pub fn start(cluster: &Cluster, plan: Plan, source: Source) -> anyhow::Result<Self> {
         let steps = source.steps().to_vec();
         validate(&plan, &steps)?;
-        gateways::make_room_for(plan.gateways, cluster.grid.replicas)?;
+        gateways::make_room_for(plan.part().among(plan.gateways).len() as u32, cluster.grid.replicas)?;
         let addresses = cluster.nodes.iter().map(|node| &node.gateways);
         let credentials = cluster.credentials_for(client::Role::Issuer)?.watch()?;
-        let endpoints = Endpoints::resolve(credentials, cluster.grid, addresses)?;
+        let endpoints = Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?;
         let retry_window = Duration::from_millis(cluster.settings.retry_window_millis);
-        let supply = match source {
-            Source::Trace(input) => Supply::Trace(TraceReader::new(input, plan.gateways)),
-            _ => Supply::generated(steps.iter().map(|step| step.shape(&plan)).collect()),
-        };
         let control = Arc::new(Control::default());
         let run = Run { endpoints, retry_window, plan, steps, clock: Clock::new(), control: control.clone() };
-        Ok(Self { control, thread: named("load").spawn(move || run.run(supply))? })
+        let thread = named("load").spawn(move || match run.plan.sharing.clone() {
+            Some(sharing) => run.run_as_part(&sharing, credentials, source),
+            None => run.run(source),
+        })?;
+        Ok(Self { control, thread })
     }
 
     /// How far it has come.
@@ -98,6 +101,11 @@ fn validate(plan: &Plan, steps: &[Generated]) -> anyhow::Result<()> {
     let Accounts { count, opening_balance, limit, profile_bytes } = plan.accounts;
     let most = Request::MAX_PROFILE_BYTES;
     ensure!(plan.gateways > 0, "--gateways must be at least 1");
+    ensure!(plan.gateways >= plan.part().count(), "--gateways must be at least the number of parts");
+    ensure!(
+        !plan.audit || plan.sharing.is_none(),
+        "with --part it is --history that audits every balance; drop --audit"
+    );
     ensure!(opening_balance >= limit, "--opening-balance must not be below --limit");
     ensure!(usize::from(profile_bytes) <= most, "--profile-bytes must be at most {most}");
     ensure!(!plan.deadline.is_zero(), "--deadline-ms must be at least 1");
@@ -121,39 +129,57 @@ fn join<T>(ended: thread::Result<T>) -> T {
 /// How many requests were left unknown.
 type Unsettled = io::Result<u64>;
 
-struct Run {
+/// What became of the load itself.
+pub(crate) struct Sent {
+    /// `None` if it was stopped before it had a start.
+    pub statistics: Option<Statistics>,
+    pub unsettled: Unsettled,
+    pub trace_error: Option<String>,
+}
+
+pub(crate) struct Run {
     endpoints: Endpoints,
-    retry_window: Duration,
-    plan: Plan,
+    pub retry_window: Duration,
+    pub plan: Plan,
     /// Empty for a trace.
-    steps: Vec<Generated>,
-    clock: Clock,
-    control: Arc<Control>,
+    pub steps: Vec<Generated>,
+    pub clock: Clock,
+    pub control: Arc<Control>,
 }
 
 impl Run {
-    fn run(&self, supply: Supply) -> anyhow::Result<Report> {
+    fn run(&self, source: Source) -> anyhow::Result<Report> {
         let plan = &self.plan;
         let create = |path| {
             HistoryFile::create(path, plan.history_reserve)
                 .with_context(|| format!("cannot create {}", path.display()))
         };
         let history = plan.history.as_deref().map(create).transpose()?;
+        let opened = self.open_accounts()?;
+        let audit =
+            plan.audit.then(|| self.sweeper(Stage::ReadingFirst)?.starting_balances(opened)).transpose()?;
+        let audit = audit.map(|balances| Audit::new(balances, !self.steps.is_empty()));
+        let mut recorder = Recorder::new(plan.accounts.count, history, Share::new(plan.history_share), audit);
+        let sent = self.load(source, &mut recorder, |connected| connected.map(|()| None))?;
+
+        let stopped_early = self.control.is_stopped();
+        let steps: Vec<_> = self.steps.iter().filter(|_| !stopped_early).map(|step| step.duration).collect();
         let mut report = Report {
+            summary: sent.statistics.map(|statistics| statistics.summary(&steps)).unwrap_or_default(),
             seed: self.steps.first().map(|step| step.seed),
             gateways: plan.gateways,
-            threads: plan.senders(self.steps.iter().map(|step| step.rate).reduce(f64::max)),
-            history_share: history.is_some().then_some(plan.history_share),
+            threads: self.threads(),
+            opened,
+            stopped_early,
+            history_share: plan.history.as_ref().map(|_| plan.history_share),
+            failures: sent.trace_error.into_iter().collect(),
             ..Report::default()
         };
-        let audit = self.prepare_accounts(&mut report)?;
-        let mut recorder = Recorder::new(plan.accounts.count, history, Share::new(plan.history_share), audit);
-        let unsettled = self.load(supply, &mut recorder, &mut report)?;
-        if let Err(error) = self.read_back(unsettled, &mut recorder, &mut report) {
+        if let Err(error) = self.read_back(sent.unsettled, &mut recorder, &mut report) {
             report.failures.push(format!("{error:#}"));
         }
-        let (written, audited) = recorder.finish();
-        if let Err(error) = written {
+        let (history, audited) = recorder.finish();
+        if let Some(Err(error)) = history.map(HistoryFile::finish) {
             report.failures.push(format!("the history is incomplete: {error}"));
         }
         if let Some(audited) = audited.as_ref().filter(|audited| audited.wrong > 0) {
@@ -166,22 +192,29 @@ impl Run {
         Ok(Report { audit: audited, ..report })
     }
 
-    fn sweeper(&self, gateways: u32, patience: Duration) -> anyhow::Result<Sweeper<'_>> {
-        let Self { clock, retry_window, .. } = *self;
-        let gateways = Gateways::new(&self.endpoints, 0..gateways, self.plan.deadline, clock)?;
-        Ok(Sweeper {
-            gateways,
-            accounts: self.plan.accounts,
-            clock,
-            control: &self.control,
-            patience,
-            retry_window,
-        })
+    pub fn threads(&self) -> usize {
+        self.plan.senders(self.steps.iter().map(|step| step.rate).reduce(f64::max))
+    }
+
+    fn sweeper(&self, stage: Stage) -> anyhow::Result<Sweeper<'_>> {
+        let (clock, retry_window, part) = (self.clock, self.retry_window, self.plan.part());
+        let count = (SWEEPING_GATEWAYS_OF_ALL_PARTS / part.count()).clamp(2, SWEEPING_GATEWAYS);
+        let (count, patience) = match stage {
+            // The history names the gateway of each read, so there are no more here than the run has.
+            Stage::ReadingLast | Stage::VerifyingProfiles => {
+                (count.min(self.plan.gateways), self.plan.settle)
+            }
+            _ => (count, self.plan.wait),
+        };
+        let numbers = part.index() * count..(part.index() + 1) * count;
+        let gateways = Gateways::new(&self.endpoints, numbers, self.plan.deadline, clock)?;
+        let (accounts, control) = (self.plan.accounts, &*self.control);
+        Ok(Sweeper { gateways, accounts, part, clock, control, patience, retry_window })
     }
 
     /// Asks each account, on as many threads as their number is worth. `sink` gets the decided exchanges, a batch
     /// at a time, and its first error ends the sweep.
-    fn sweep_together(
+    pub fn sweep_together(
         &self,
         (stage, question): (Stage, Question),
         accounts: impl ExactSizeIterator<Item = AccountId> + Clone + Sync,
@@ -189,11 +222,6 @@ impl Run {
     ) -> anyhow::Result<()> {
         const BATCH: usize = 1024;
         self.control.begin(stage, Some(accounts.len() as u64));
-        let (gateways, patience) = match stage {
-            // The history names the gateway of each read, so there are no more here than the run has.
-            Stage::ReadingLast => (SWEEPING_GATEWAYS.min(self.plan.gateways), self.plan.settle),
-            _ => (SWEEPING_GATEWAYS, self.plan.wait),
-        };
         let sink = Mutex::new(sink);
         let hand_over = |batch: &mut Vec<Exchange>| {
             let mut sink = sink.lock().expect("no sink panics");
@@ -201,89 +229,85 @@ impl Run {
         };
         Crew::for_accounts(accounts.len()).work(|hand: Hand<'_>| {
             let mut batch = Vec::new();
-            self.sweeper(gateways, patience)?.sweep_share(
-                stage,
-                question,
-                hand,
-                accounts.clone(),
-                |exchange, _| {
-                    batch.push(*exchange);
-                    if batch.len() < BATCH { Ok(()) } else { hand_over(&mut batch) }
-                },
-            )?;
+            self.sweeper(stage)?.sweep_share(stage, question, hand, accounts.clone(), |exchange, _| {
+                batch.push(*exchange);
+                if batch.len() < BATCH { Ok(()) } else { hand_over(&mut batch) }
+            })?;
             hand_over(&mut batch)
         })
     }
 
-    fn prepare_accounts(&self, report: &mut Report) -> anyhow::Result<Option<Audit>> {
-        let mut sweeper = self.sweeper(SWEEPING_GATEWAYS, self.plan.wait)?;
+    /// Opens those of this part's accounts that are missing, and returns how many they were.
+    pub fn open_accounts(&self) -> anyhow::Result<u64> {
+        self.control.begin(Stage::Waiting, None);
+        let (mut sweeper, mut opened) = (self.sweeper(Stage::Looking)?, 0);
         sweeper.gateways.wait_until_serving(self.plan.wait, &self.control)?;
-        if let Some(first) = sweeper.first_to_open()? {
-            let missing = numbered(first, self.plan.accounts.count);
-            self.sweep_together((Stage::Opening, Question::Open), missing, |open| {
-                was_opened(open).map(|is_new| report.opened += u64::from(is_new))
+        if let Some(places) = sweeper.left_to_open()? {
+            self.sweep_together((Stage::Opening, Question::Open), numbered(places), |open| {
+                was_opened(open).map(|is_new| opened += u64::from(is_new))
             })?;
         }
-        let balances = self.plan.audit.then(|| sweeper.starting_balances(report.opened)).transpose()?;
-        Ok(balances.map(|balances| Audit::new(balances, !self.steps.is_empty())))
+        Ok(opened)
     }
 
-    /// Connects and sends. The outer error comes before the load starts; the inner result is the senders'.
-    fn load(
+    /// Connects and sends. `begin` is told how the connecting ended, and may name the start. An error comes before
+    /// the load starts.
+    pub fn load(
         &self,
-        supply: Supply,
-        recorder: &mut Recorder,
-        report: &mut Report,
-    ) -> anyhow::Result<Unsettled> {
-        let (clock, control, count) = (self.clock, &*self.control, report.threads);
+        source: Source,
+        recorder: &mut Recorder<impl History>,
+        begin: impl FnOnce(anyhow::Result<()>) -> anyhow::Result<Option<UnixTime>>,
+    ) -> anyhow::Result<Sent> {
+        let (clock, control, count, part) = (self.clock, &*self.control, self.threads(), self.plan.part());
+        let supply = match source {
+            Source::Trace(input) => Supply::Trace(TraceReader::new(input, self.plan.gateways)),
+            _ => Supply::generated(self.steps.iter().map(|step| step.shape(&self.plan)).collect()),
+        };
         control.begin(Stage::Connecting, None);
         let news = Arc::new(News::default());
-        let (statistics, unsettled) = thread::scope(|scope| {
+        thread::scope(|scope| {
             // An early return drops the feed, which ends the senders.
-            let (feed, queues) = Feed::new(count, news.clone());
+            let (feed, queues) = Feed::new(part, count, news.clone());
             let ((to_recorder, answers), (tell, connected)) =
                 (conveyor(QUEUED_ANSWER_BATCHES), bounded(count));
             let spawn = move |(index, queue)| {
                 let (to_recorder, tell) = (to_recorder.clone(), tell.clone());
-                named("load-sender")
-                    .spawn_scoped(scope, move || self.send(index, count, &tell, queue, to_recorder))
+                named("load-sender").spawn_scoped(scope, move || {
+                    self.send(part.split(index as u32, count as u32), &tell, queue, to_recorder)
+                })
             };
             let senders = queues.into_iter().enumerate().map(spawn).collect::<io::Result<Vec<_>>>()?;
-            connected.iter().take(count).collect::<anyhow::Result<()>>()?;
+            if let Some(start) = begin(connected.iter().take(count).collect())? {
+                news.start.get_or_init(|| start);
+            }
 
             control.begin(
                 Stage::Loading,
-                self.steps.iter().map(|step| step.expected_requests()).reduce(u64::saturating_add),
+                self.steps.iter().map(|step| step.expected_requests(part)).reduce(u64::saturating_add),
             );
             // Never joined: when the load is stopped, it may be waiting on a pipe.
             named("load-feed").spawn(move || feed.run(supply, clock))?;
             let statistics = recorder.follow(&answers, &news, control);
-            anyhow::Ok((statistics, senders.into_iter().map(|sender| join(sender.join())).sum()))
-        })?;
-
-        report.stopped_early = control.is_stopped();
-        let planned = self.steps.iter().filter(|_| !report.stopped_early).map(|step| step.duration).sum();
-        report.summary = statistics.map(|it| it.summary(planned)).unwrap_or_default();
-        report.failures.extend(news.error.get().map(ToString::to_string));
-        Ok(unsettled)
+            let unsettled = senders.into_iter().map(|sender| join(sender.join())).sum();
+            Ok(Sent { statistics, unsettled, trace_error: news.error.get().map(ToString::to_string) })
+        })
     }
 
-    /// The life of sender `index` of `count`. It connects before the load starts, so that no wait includes a
+    /// The life of the sender that has `own` of the gateways. It connects before the load starts, so that no wait includes a
     /// handshake, and on its own thread, so that its buffers grow without taking another thread's allocator lock.
     fn send(
         &self,
-        index: usize,
-        count: usize,
+        own: Part,
         connected: &crossbeam_channel::Sender<anyhow::Result<()>>,
         queue: Unloader<Arrival>,
         recorder: Loader<Exchange>,
     ) -> Unsettled {
-        let numbers = (index as u32..self.plan.gateways).step_by(count);
+        let numbers = own.among(self.plan.gateways);
         // Nobody listens if another sender has already failed.
         let tell = |result| drop(connected.send(result));
         let Ok(gateways) = self.connect(numbers).map_err(|error| tell(Err(error))) else { return Ok(0) };
         tell(Ok(()));
-        let sender = Sender::new(gateways, count as u32, self.clock, queue, recorder);
+        let sender = Sender::new(gateways, own.count(), self.clock, queue, recorder);
         sender.run(&self.control, self.plan.settle).inspect_err(|_| self.control.stop())
     }
 
@@ -296,27 +320,34 @@ impl Run {
     fn read_back(
         &self,
         unsettled: Unsettled,
-        recorder: &mut Recorder,
+        recorder: &mut Recorder<HistoryFile>,
         report: &mut Report,
     ) -> anyhow::Result<()> {
         report.unsettled = unsettled.context("the gateways failed")?;
         if self.control.is_abandoned() {
             return Ok(());
         }
-        ensure!(
-            report.unsettled == 0,
-            "{} requests were still unknown {} s after the load; `clockwork status` shows whether the cluster is \
-             serving",
-            report.unsettled,
-            self.plan.settle.as_secs()
-        );
+        self.ensure_settled(report.unsettled)?;
         let accounts = recorder.accounts_to_read();
         self.sweep_together((Stage::ReadingLast, Question::Read), accounts.iter().copied(), |read| {
             recorder.note_final_read(read);
             Ok(())
         })?;
-        let mut sweeper = self.sweeper(SWEEPING_GATEWAYS.min(self.plan.gateways), self.plan.settle)?;
-        report.profiles_verified = sweeper.verify_profiles(self.plan.verify_profiles)?;
+        report.profiles_verified = self.verify_profiles()?;
         Ok(())
+    }
+
+    pub fn ensure_settled(&self, unsettled: u64) -> anyhow::Result<()> {
+        ensure!(
+            unsettled == 0,
+            "{unsettled} requests were still unknown {} s after the load; `clockwork status` shows whether the \
+             cluster is serving",
+            self.plan.settle.as_secs()
+        );
+        Ok(())
+    }
+
+    pub fn verify_profiles(&self) -> anyhow::Result<u64> {
+        self.sweeper(Stage::VerifyingProfiles)?.verify_profiles(self.plan.verify_profiles)
     }
 }

@@ -12,6 +12,7 @@ use crate::clock::Clock;
 use crate::crew::{Crew, Hand};
 use crate::gateways::Gateways;
 use crate::history::{Attempt, Exchange, Phase};
+use crate::part::Part;
 use crate::plan::Accounts;
 use crate::progress::{Control, Stage};
 use crate::trace::Arrival;
@@ -103,6 +104,8 @@ impl Window {
 pub(crate) struct Sweeper<'a> {
     pub gateways: Gateways<u64>,
     pub accounts: Accounts,
+    /// Parts sweep at the same time, each its own stretch of the accounts.
+    pub part: Part,
     pub clock: Clock,
     pub control: &'a Control,
     /// It gives up when nothing has been decided for this long.
@@ -143,7 +146,8 @@ impl Sweeper<'_> {
             let paused = now < window.paused_until;
             if !paused {
                 window.end = hand.slowest() + (WINDOW / hand.crew_size()) as u64;
-                self.send(question, &mut window, &mut accounts, MOST_BYTES_IN_FLIGHT / hand.crew_size(), now);
+                let most_bytes = MOST_BYTES_IN_FLIGHT / hand.crew_size() / self.part.count() as usize;
+                self.send(question, &mut window, &mut accounts, most_bytes, now);
             }
             let first_before = window.first;
             let mut result = Ok(());
@@ -163,9 +167,7 @@ impl Sweeper<'_> {
 
     fn check(&self, stage: Stage, window: &Window, now: UnixTime) -> anyhow::Result<()> {
         let (doing, failure) = (stage.label(), window.last_failure);
-        if stage < Stage::Loading && self.control.is_stopped() {
-            bail!("stopped while {doing}; the same command carries on from there");
-        }
+        self.control.check_not_stopped_before_load()?;
         // The requests themselves are sound, so their IDs must be from the future.
         if failure == Outcome::INVALID {
             bail!("the cluster answered `{failure}` while {doing}; check that this host's clock is right");

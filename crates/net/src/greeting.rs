@@ -22,6 +22,8 @@ pub enum Service {
     Transfer = 2,
     /// A node's status, faults and recovery.
     Admin = 3,
+    /// The parts of one load, which agree on a start and check their histories together.
+    Load = 4,
 }
 
 impl Service {
@@ -31,6 +33,7 @@ impl Service {
             Self::Arbiter => matches!(role, Role::Node | Role::Operator),
             Self::Transfer => role == Role::Node,
             Self::Admin => role == Role::Operator,
+            Self::Load => role == Role::Issuer,
         }
     }
 }
@@ -41,6 +44,7 @@ impl fmt::Display for Service {
             Self::Arbiter => "arbiter",
             Self::Transfer => "transfer",
             Self::Admin => "admin",
+            Self::Load => "load",
         })
     }
 }
@@ -59,7 +63,7 @@ pub fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError> {
     } else if version != VERSION {
         Err(NetError::OtherVersion(version))
     } else if service != ours as u8 {
-        let known = [Service::Arbiter, Service::Transfer, Service::Admin];
+        let known = [Service::Arbiter, Service::Transfer, Service::Admin, Service::Load];
         let meant = known.into_iter().find(|&known| known as u8 == service);
         Err(meant.map_or(NetError::Stranger, NetError::OtherService))
     } else if welcome != 1 {

@@ -5,5 +5,6 @@ mod demo;
 mod dev;
 mod monitoring;
 mod operating;
+mod parts;
 mod requests;
 mod support;

@@ -2,9 +2,13 @@
 //!
 //! Each new request may have sequels: retries, or a reversal. They are planned when it is made, and each takes
 //! the place of a later new request, so that the mean rate is the one asked for.
+//!
+//! A Poisson process splits into independent ones, so a [`Part`] draws only its own gateways' requests. What all
+//! parts must do together, the bursts and the ranking of accounts, comes from random streams that they share.
 
 mod pace;
 mod popularity;
+mod senders;
 #[cfg(test)]
 mod tests;
 
@@ -14,15 +18,18 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
 use wire::{AccountId, Kind, RequestId};
 
 use self::pace::Pace;
 pub use self::popularity::HOTTEST_ACCOUNTS;
 use self::popularity::Popularity;
+use self::senders::Senders;
+use crate::part::Part;
 use crate::trace::Arrival;
 
 /// Which kinds of request are sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Mix {
     /// Mostly authorizations, with reads, credits, retries, reversals and a few unknown accounts
     #[default]
@@ -46,6 +53,8 @@ pub struct Shape {
     pub funds: u64,
     /// How many gateways send it.
     pub gateways: u32,
+    /// Whose gateways' requests to make.
+    pub part: Part,
     /// The share of requests that go to account 1, over and above the Zipf law.
     pub hot_share: f64,
     /// Which kinds of request are sent.
@@ -82,6 +91,7 @@ pub struct Traffic {
     random: Xoshiro256PlusPlus,
     pace: Pace,
     popularity: Popularity,
+    senders: Senders,
     next_new_ns: u64,
     sequels: BinaryHeap<Reverse<Sequel>>,
     /// New requests still to be left out, for sequels that were sent in their place.
@@ -89,18 +99,29 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// The shape needs a positive rate, an account and a gateway.
+    /// The shape needs a positive rate, an account, and a gateway for each part.
     pub fn new(shape: Shape) -> Self {
-        assert!(shape.rate > 0.0 && shape.accounts > 0 && shape.gateways > 0, "no traffic has {shape:?}");
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(shape.seed);
-        let mut pace = Pace::new(shape.rate);
+        assert!(
+            shape.rate > 0.0 && shape.accounts > 0 && shape.gateways >= shape.part.count(),
+            "no traffic has {shape:?}"
+        );
+        // Streams that are whole jumps apart never overlap.
+        let mut source = Xoshiro256PlusPlus::seed_from_u64(shape.seed);
+        let mut stream = |jumps| {
+            (0..jumps).for_each(|_| source.jump());
+            source.clone()
+        };
+        let (bursts, rankings, mut random) = (stream(0), stream(1), stream(1 + shape.part.index()));
+        let senders = Senders::new(shape.gateways, shape.part);
+        let mut pace = Pace::new(shape.rate * senders.share(), bursts);
         Self {
             shape,
             end_ns: u64::try_from(shape.duration.as_nanos()).unwrap_or(u64::MAX),
             next_new_ns: pace.next(&mut random),
             random,
             pace,
-            popularity: Popularity::new(shape.accounts),
+            popularity: Popularity::new(shape.accounts, rankings),
+            senders,
             sequels: BinaryHeap::new(),
             displaced: 0,
         }
@@ -132,7 +153,8 @@ impl Traffic {
         let unique = self.random.random::<u128>() & !SENDINGS_MASK | (1 + sequels.len() as u128);
         let id = RequestId::new(at_ns / 1_000_000, unique);
         let amount = self.draw_amount(account, kind);
-        let first = Arrival { at_ns, id, account, amount, gateway: self.draw_gateway(), kind };
+        let first =
+            Arrival { at_ns, id, account, amount, gateway: self.senders.draw(&mut self.random), kind };
         for &kind in sequels {
             self.plan_sequel(&first, kind);
         }
@@ -160,18 +182,10 @@ impl Traffic {
         if kind == Kind::CREDIT { amount * 8 } else { amount }
     }
 
-    /// Gateway 0 is nine times as busy as the last.
-    #[inline]
-    fn draw_gateway(&mut self) -> u32 {
-        let uniform = self.random.random::<f64>();
-        let skewed = uniform * (0.2 + 0.8 * uniform);
-        ((skewed * f64::from(self.shape.gateways)) as u32).min(self.shape.gateways - 1)
-    }
-
     /// The delay's logarithm is uniform from 10 µs to 1 s, so about half race the first request.
     fn plan_sequel(&mut self, first: &Arrival, kind: Kind) {
         let at_ns = first.at_ns + 10_f64.powf(self.random.random_range(4.0..9.0)) as u64;
-        let gateway = if self.random.random() { first.gateway } else { self.draw_gateway() };
+        let gateway = if self.random.random() { first.gateway } else { self.senders.draw(&mut self.random) };
         let Arrival { id, account, amount, .. } = *first;
         self.sequels.push(Reverse(Sequel { at_ns, id, account, amount, gateway, kind: kind.0 }));
     }

@@ -1,6 +1,7 @@
 //! When requests arrive: a Poisson process with bursts.
 
 use rand::Rng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Each cycle has one burst, and is slower around it by just enough to keep the mean rate.
 const CYCLE_NS: f64 = 250e6;
@@ -19,13 +20,15 @@ struct Stretch {
 pub(super) struct Pace {
     mean_gap_ns: f64,
     now_ns: f64,
+    bursts: Xoshiro256PlusPlus,
     /// What is left of this cycle, the last stretch first.
     stretches: Vec<Stretch>,
 }
 
 impl Pace {
-    pub fn new(per_second: f64) -> Self {
-        Self { mean_gap_ns: 1e9 / per_second, now_ns: 0.0, stretches: Vec::new() }
+    /// Paces with the same `bursts` have them at the same times, whatever their rates.
+    pub fn new(per_second: f64, bursts: Xoshiro256PlusPlus) -> Self {
+        Self { mean_gap_ns: 1e9 / per_second, now_ns: 0.0, bursts, stretches: Vec::new() }
     }
 
     /// The time of the next arrival.
@@ -33,7 +36,7 @@ impl Pace {
     pub fn next(&mut self, random: &mut impl Rng) -> u64 {
         loop {
             let Some(stretch) = self.stretches.last() else {
-                self.begin_cycle(random);
+                self.begin_cycle();
                 continue;
             };
             let next_ns = self.now_ns - (1.0 - random.random::<f64>()).ln() * stretch.mean_gap_ns;
@@ -47,7 +50,8 @@ impl Pace {
         }
     }
 
-    fn begin_cycle(&mut self, random: &mut impl Rng) {
+    fn begin_cycle(&mut self) {
+        let random = &mut self.bursts;
         let (length, height) = (random.random_range(BURST_NS), random.random_range(BURST_HEIGHT));
         let begin = self.now_ns + random.random_range(0.0..CYCLE_NS - length);
         let calm_gap_ns = self.mean_gap_ns * (CYCLE_NS - length) / (CYCLE_NS - length * height);

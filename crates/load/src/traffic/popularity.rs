@@ -1,6 +1,7 @@
 //! Which accounts requests go to: a Zipf law whose ranking is drawn afresh every few seconds.
 
 use rand::Rng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 use wire::AccountId;
 
 /// The hottest account of generated traffic is always one of 1 to this, whatever the seed. A history that
@@ -17,26 +18,29 @@ pub(super) struct Popularity {
     first: u64,
     stride: u64,
     until_ns: u64,
+    rankings: Xoshiro256PlusPlus,
 }
 
 impl Popularity {
-    pub fn new(accounts: u32) -> Self {
+    /// With the same `rankings`, the same accounts are hot at the same times, however often they are drawn.
+    pub fn new(accounts: u32, rankings: Xoshiro256PlusPlus) -> Self {
         let log_of_ranks = (f64::from(accounts) + 1.0).ln();
-        Self { accounts: accounts.into(), log_of_ranks, first: 0, stride: 1, until_ns: 0 }
+        Self { accounts: accounts.into(), log_of_ranks, first: 0, stride: 1, until_ns: 0, rankings }
     }
 
     #[inline]
     pub fn draw(&mut self, at_ns: u64, random: &mut impl Rng) -> AccountId {
-        if at_ns >= self.until_ns {
-            self.rank_again(random);
-            self.until_ns = at_ns + RANKING_LASTS_NS;
+        while at_ns >= self.until_ns {
+            self.rank_again();
+            self.until_ns += RANKING_LASTS_NS;
         }
         // A uniform logarithm gives the k-th rank a weight of ln(1 + 1/k): Zipf's law with exponent 1.
         let rank = (random.random::<f64>() * self.log_of_ranks).exp() as u64 - 1;
         AccountId(1 + (self.first + rank * self.stride) % self.accounts)
     }
 
-    fn rank_again(&mut self, random: &mut impl Rng) {
+    fn rank_again(&mut self) {
+        let random = &mut self.rankings;
         self.first = random.random_range(0..self.accounts.min(HOTTEST_ACCOUNTS));
         // A stride that shares a factor with the number of accounts would never reach some of them.
         self.stride = random.random_range(1..=self.accounts);

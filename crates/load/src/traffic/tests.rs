@@ -10,6 +10,7 @@ fn shape() -> Shape {
         accounts: 100_000,
         funds: 1_000_000,
         gateways: 20,
+        part: Part::WHOLE,
         hot_share: 0.0,
         mix: Mix::All,
     }

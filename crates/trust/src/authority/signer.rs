@@ -70,8 +70,9 @@ impl Signer {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![DigitalSignature];
         params.extended_key_usages = match identity.role() {
-            Role::Node | Role::Arbiter => vec![ClientAuth, ServerAuth],
-            Role::Gateway | Role::Issuer | Role::Operator => vec![ClientAuth],
+            // The parts of a load answer each other as issuers.
+            Role::Node | Role::Arbiter | Role::Issuer => vec![ClientAuth, ServerAuth],
+            Role::Gateway | Role::Operator => vec![ClientAuth],
         };
         let key = new_key()?;
         let certificate: CertificateDer = params.signed_by(&key, &self.issuer)?.into();

@@ -3,14 +3,18 @@
 //! A request belongs to the moment when it was due, and its wait runs from then, so a tool that falls behind
 //! makes the figures worse and never better. A refusal or an unknown is a wait without end.
 
+mod measurements;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use wire::{Class, Kind, Outcome, UnixTime};
 
+pub(crate) use self::measurements::Measurements;
+pub use self::measurements::Tick;
 use crate::history::{Exchange, Phase};
 
 /// Stands for a percentile that falls on a refusal or an unknown. It is a number, so that it fails any limit
@@ -21,6 +25,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 
 const TICKS_PER_SECOND: usize = (1000 / TICK.as_millis()) as usize;
 const WINDOW_SECONDS: usize = 10;
+/// Steps of 4 µs keep a tick's histogram to a few kilobytes.
+const GRAIN_NS: u64 = 4096;
 
 /// What became of the requests that were due in some span of time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -65,16 +71,45 @@ pub struct Counts {
 }
 
 /// Spans of time, kept to within 1%, and rounded up.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "PackedWaits", from = "PackedWaits")]
 struct Waits {
     nanoseconds: Histogram<u64>,
     longest_ns: u64,
 }
 
+/// Only the steps that were recorded, each as its distance from the one before, in grains, and its count.
+#[derive(Serialize, Deserialize)]
+struct PackedWaits {
+    steps: Vec<(u32, u64)>,
+    longest_ns: u64,
+}
+
+impl From<Waits> for PackedWaits {
+    fn from(Waits { nanoseconds, longest_ns }: Waits) -> Self {
+        let steps = nanoseconds.iter_recorded().scan(0, |before, step| {
+            let grains = step.value_iterated_to() / GRAIN_NS;
+            Some(((grains - std::mem::replace(before, grains)) as u32, step.count_at_value()))
+        });
+        Self { steps: steps.collect(), longest_ns }
+    }
+}
+
+impl From<PackedWaits> for Waits {
+    fn from(PackedWaits { steps, longest_ns }: PackedWaits) -> Self {
+        let (mut waits, mut nanoseconds) = (Self { longest_ns, ..Self::default() }, 0_u64);
+        for (distance, count) in steps {
+            nanoseconds = nanoseconds.saturating_add(u64::from(distance) * GRAIN_NS);
+            waits.nanoseconds.record_n(nanoseconds, count).expect("the histogram grows as needed");
+        }
+        waits
+    }
+}
+
 impl Default for Waits {
     fn default() -> Self {
-        // Steps of 4 µs keep a tick's histogram to a few kilobytes.
-        let mut nanoseconds = Histogram::new_with_bounds(4096, 8192, 2).expect("the bounds are valid");
+        let mut nanoseconds =
+            Histogram::new_with_bounds(GRAIN_NS, 2 * GRAIN_NS, 2).expect("the bounds are valid");
         nanoseconds.auto(true);
         Self { nanoseconds, longest_ns: 0 }
     }
@@ -107,7 +142,7 @@ impl Waits {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Tally {
     /// Of the decided requests.
     waits: Waits,
@@ -120,16 +155,19 @@ struct Tally {
 }
 
 impl Tally {
+    fn add(&mut self, other: &Self) {
+        self.waits.add(&other.waits);
+        self.lateness.add(&other.lateness);
+        self.approved += other.approved;
+        self.answered += other.answered;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+    }
+
     fn sum(parts: &[Tally]) -> Self {
-        parts.iter().fold(Self::default(), |mut sum, part| {
-            sum.waits.add(&part.waits);
-            sum.lateness.add(&part.lateness);
-            sum.approved += part.approved;
-            sum.answered += part.answered;
-            sum.refused += part.refused;
-            sum.unknown += part.unknown;
-            sum
-        })
+        let mut sum = Self::default();
+        parts.iter().for_each(|part| sum.add(part));
+        sum
     }
 
     fn late_ms(&self, thousandths: u64) -> f64 {
@@ -180,6 +218,18 @@ pub struct Span {
     pub late_max_ms: f64,
 }
 
+impl Span {
+    fn of(seconds: &[Tally], length: Duration) -> Self {
+        let whole = Tally::sum(seconds);
+        Self {
+            figures: whole.figures(length, length),
+            worst_10s_p99_ms: worst_p99_ms(seconds),
+            late_p99_ms: whole.late_ms(990),
+            late_max_ms: whole.late_ms(1000),
+        }
+    }
+}
+
 impl Timeline {
     /// The requests that were due between these times from the start, widened to whole [`TICK`]s.
     pub fn span(&self, times: Range<Duration>) -> Span {
@@ -187,13 +237,7 @@ impl Timeline {
         let count = (times.end.as_nanos().div_ceil(TICK.as_nanos()) as usize).saturating_sub(first);
         let ticks = self.0.get(first..self.0.len().min(first + count)).unwrap_or_default();
         let seconds: Vec<_> = ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
-        let (whole, length) = (Tally::sum(&seconds), TICK * count as u32);
-        Span {
-            figures: whole.figures(length, length),
-            worst_10s_p99_ms: worst_p99_ms(&seconds),
-            late_p99_ms: whole.late_ms(990),
-            late_max_ms: whole.late_ms(1000),
-        }
+        Span::of(&seconds, TICK * count as u32)
     }
 }
 
@@ -221,7 +265,11 @@ pub struct Summary {
     pub duration_s: f64,
     /// Each second from the start. Its rates are plain counts, even if the run ended partway through it.
     pub seconds: Vec<Figures>,
-    /// Each [`TICK`] from the start.
+    /// Each step, if the load had several. They are widened to whole seconds.
+    pub steps: Vec<Span>,
+    /// Each [`TICK`] from the start, in brief: the time line of a failover.
+    pub each_100ms: Vec<Tick>,
+    /// Each [`TICK`] from the start, in full. A load in parts does not have this, nor the next.
     #[serde(skip)]
     pub ticks: Vec<Figures>,
     /// For the figures of any other span.
@@ -297,31 +345,11 @@ impl Statistics {
         self.counts
     }
 
-    /// `planned` is how long the load was meant to last, as far as is known. Rates are taken over the time that
-    /// sending or deciding really took, if that was longer.
-    pub fn summary(self, planned: Duration) -> Summary {
-        let offering = planned.max(self.last_sent - self.start);
-        let deciding = offering.max(self.last_decided - self.start);
-        let mut seconds: Vec<_> = self.ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
-        let whole = Tally::sum(&seconds);
-        // The last answers spill into a second in which nothing was due.
-        seconds.truncate(self.tick_index(self.last_due) / TICKS_PER_SECOND + 1);
-        let outcomes = (0..=u8::MAX).map(Outcome).zip(self.outcomes).filter(|&(_, count)| count > 0);
-        let each = |tallies: &[Tally], span| tallies.iter().map(|tally| tally.figures(span, span)).collect();
-        Summary {
-            figures: whole.figures(offering, deciding),
-            offered: self.counts.offered,
-            decided: self.counts.decided,
-            outcomes: outcomes.map(|(outcome, count)| (outcome.to_string(), count)).collect(),
-            worst_10s_p99_ms: worst_p99_ms(&seconds),
-            late_p99_ms: whole.late_ms(990),
-            late_max_ms: whole.late_ms(1000),
-            started_ns: self.start.0,
-            duration_s: offering.as_secs_f64(),
-            seconds: each(&seconds, Duration::from_secs(1)),
-            ticks: each(&self.ticks, TICK),
-            timeline: Timeline(self.ticks),
-        }
+    /// See [`Measurements::summary`].
+    pub fn summary(self, steps: &[Duration]) -> Summary {
+        let brief = self.measurements().summary(steps);
+        let ticks = self.ticks.iter().map(|tick| tick.figures(TICK, TICK)).collect();
+        Summary { ticks, timeline: Timeline(self.ticks), ..brief }
     }
 }
 
@@ -341,7 +369,7 @@ mod tests {
             change(number, &mut exchange);
             statistics.note(&exchange);
         }
-        statistics.summary(Duration::from_secs(seconds))
+        statistics.summary(&[Duration::from_secs(seconds)])
     }
 
     #[test]
