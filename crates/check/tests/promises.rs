@@ -301,7 +301,7 @@ fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
         Record::default(),
         Record { answer_padding: [1; 4], ..good },
         Record { outcome: Outcome(200), ..good },
-        Record { phase: 3, ..good },
+        Record { phase: 4, ..good },
         good.during(2, 1),
     ] {
         assert!(matches!(judge([good, bad].as_bytes()), Err(HistoryError::Malformed { record: 2, .. })));

@@ -45,7 +45,7 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
             let read = clockwork(&folder, "balance --account 1 --json");
             (read.code == Some(0) && read.json()["balance"] != 100_000).then_some(())
         });
-        fixture.local.kill(R1S0).unwrap();
+        fixture.local.kill(R1S0);
     };
     let [whole, others @ ..] =
         in_three_parts(&folder, options, kill_under_load).map(|ran| ran.exits(0).json());

@@ -92,3 +92,37 @@ fn retries_and_reversals_come_in_every_order_and_their_id_counts_them() {
     };
     assert!(families.values().any(races_through_another_gateway));
 }
+
+fn parts() -> impl Iterator<Item = Traffic> {
+    (0..4).map(|index| Traffic::new(Shape { part: Part::new(index, 4).unwrap(), ..shape() }))
+}
+
+#[test]
+fn the_parts_together_give_each_gateway_its_rate_and_never_share_an_id() {
+    let whole = count_by(Traffic::new(shape()), |arrival| arrival.gateway);
+    let together = count_by(parts().flatten(), |arrival| arrival.gateway);
+    assert!(
+        whole.iter().all(|(gateway, &count)| count.abs_diff(together[gateway]) < count / 20),
+        "{together:?}"
+    );
+    assert!((0..).zip(parts()).all(|(index, mut part)| part.all(|arrival| arrival.gateway % 4 == index)));
+    let ids = |arrivals: &mut dyn Iterator<Item = Arrival>| count_by(arrivals, |arrival| arrival.id).len();
+    assert_eq!(ids(&mut parts().flatten()), parts().map(|mut part| ids(&mut part)).sum::<usize>());
+}
+
+#[test]
+fn the_parts_have_the_same_hot_accounts_and_burst_together() {
+    let hottest = |traffic: Traffic| {
+        let counts = count_by(traffic, |arrival| (arrival.at_ns / 3_000_000_000, arrival.account));
+        let mut keys: Vec<_> = counts.keys().copied().collect();
+        keys.sort_by_key(|key| Reverse(counts[key]));
+        keys[..4].iter().copied().collect::<std::collections::BTreeSet<_>>()
+    };
+    assert!(parts().all(|part| hottest(part) == hottest(Traffic::new(shape()))));
+
+    let hundredth = |arrival: Arrival| arrival.at_ns / 10_000_000;
+    let (whole, together) =
+        (count_by(Traffic::new(shape()), hundredth), count_by(parts().flatten(), hundredth));
+    let bursts: Vec<_> = whole.iter().filter(|&(_, &count)| count > 800).collect();
+    assert!(!bursts.is_empty() && bursts.iter().all(|(time, _)| together[time] > 700));
+}

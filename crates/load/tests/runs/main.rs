@@ -1,6 +1,7 @@
 //! Whole runs, through the real client, with each history checked.
 
 mod node;
+mod parts;
 
 use std::collections::{BTreeSet, HashSet};
 use std::io::{Cursor, Write};

@@ -21,6 +21,10 @@ pub enum Treatment {
     ApplyInSilence,
     /// Slips in a debit that nobody asked for.
     DebitTwice,
+    /// Answers a debit, and then gives the money back.
+    Forget,
+    /// Applies it rightly, and answers wrongly.
+    Distort(fn(&mut Answer)),
 }
 
 type Policy = Box<dyn FnMut(&Request) -> Treatment + Send>;
@@ -98,6 +102,14 @@ impl State {
             Treatment::Answer => self.apply(request, |answer| outbox.push(tag, &answer)),
             Treatment::Refuse(outcome) => outbox.push(tag, &Answer::undecided(outcome)),
             Treatment::ApplyInSilence => self.apply(request, |_| {}),
+            Treatment::Distort(distort) => self.apply(request, |mut answer| {
+                distort(&mut answer);
+                outbox.push(tag, &answer);
+            }),
+            Treatment::Forget => {
+                self.apply(request, |answer| outbox.push(tag, &answer));
+                self.apply(Request { kind: Kind::REVERSE, ..request }, |_| {});
+            }
             Treatment::DebitTwice => {
                 self.apply(request, |answer| outbox.push(tag, &answer));
                 let id = wire::RequestId(request.id.0 ^ 1 << 70);
