@@ -1,8 +1,9 @@
 //! Measures one shard on one core: opening, payments, a snapshot under load, and loading it.
 //!
-//! `cargo run --release --example ledger_speed -- [ACCOUNTS] [PROFILE_BYTES] [WARMERS]`
+//! `cargo run --release --example ledger_speed -- [ACCOUNTS] [PROFILE_BYTES] [WARMERS] [AHEAD] [ID_GIB]`
 //!
-//! With no warmers the ledger uses ordinary pages and takes its own faults.
+//! With no warmers the ledger uses ordinary pages and takes its own faults. With AHEAD it keeps that many
+//! entries applied ahead, with their undo records.
 
 #![allow(
     clippy::disallowed_methods,
@@ -17,11 +18,11 @@ use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, SnapshotStep};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
-use wire::{AccountId, Entry, Epoch, Kind, NodeId, Request, RequestId, Settings, ShardId, UnixTime};
+use wire::{AccountId, Entry, Epoch, Kind, NodeId, Point, Request, RequestId, Settings, ShardId, UnixTime};
 
 const COMMANDS_IN_SLOT: u64 = 3_000;
 const START_MILLIS: u64 = 1_800_000_000_000;
-/// Enough to fill the memory for IDs once and a half.
+/// Enough to fill one GiB of memory for IDs once and a half.
 const PAYMENT_SLOTS: u64 = 12_000;
 
 /// The processor time that this thread has used, faults included. Other work on the machine disturbs it less
@@ -57,6 +58,8 @@ impl Calls {
 struct Run {
     ledger: Ledger,
     accounts: u64,
+    most_ahead: usize,
+    last: Point,
     random: Xoshiro256PlusPlus,
 }
 
@@ -68,7 +71,7 @@ impl Run {
         payload: &[u8],
         orders: impl Iterator<Item = (u64, u64)>,
     ) {
-        let last = self.ledger.applied();
+        let last = self.last;
         let millis = START_MILLIS + last.slot.0;
         let (mut commands, mut body) = (Vec::new(), Vec::new());
         for (account, amount) in orders {
@@ -79,8 +82,16 @@ impl Run {
         Entry::push_frame(&mut body, NodeId(1), &commands);
         let entry =
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
+        self.last = entry.point;
+        let check = |_, results: &[u8]| assert!(results[0] < 64, "a command was refused");
         calls.time(|| {
-            self.ledger.apply(&entry, |_, results| assert!(results[0] < 64, "a command was refused"))
+            if self.most_ahead == 0 {
+                return self.ledger.apply(&entry, check);
+            }
+            if self.ledger.ahead() == self.most_ahead {
+                self.ledger.keep();
+            }
+            self.ledger.apply_ahead(&entry, check);
         });
     }
 
@@ -133,14 +144,26 @@ fn main() -> Result<(), Box<dyn Error>> {
     for warmer in std::iter::repeat_n(warmer, warmers as usize) {
         std::thread::spawn(|| warmer.run());
     }
-    let settings = Settings { account_memory: 64 << 30, retry_window_millis: 5_000, ..Settings::default() };
+    let (most_ahead, id_gib) = (argument(4, 0)? as usize, argument(5, 1)?);
+    let settings = Settings {
+        account_memory: 64 << 30,
+        id_memory: id_gib << 30,
+        retry_window_millis: 5_000,
+        ..Settings::default()
+    };
     let ledger = Ledger::new(ShardId(0), &settings, &memory)?;
-    let mut run = Run { ledger, accounts, random: Xoshiro256PlusPlus::seed_from_u64(1) };
+    let mut run = Run {
+        ledger,
+        accounts,
+        most_ahead,
+        last: Point::default(),
+        random: Xoshiro256PlusPlus::seed_from_u64(1),
+    };
     run.open(profile_bytes as usize);
 
     let mut calls = Calls::default();
-    (0..PAYMENT_SLOTS).for_each(|_| run.pay(&mut calls));
-    calls.report("payments", PAYMENT_SLOTS * COMMANDS_IN_SLOT, "commands");
+    (0..PAYMENT_SLOTS * id_gib).for_each(|_| run.pay(&mut calls));
+    calls.report("payments", PAYMENT_SLOTS * id_gib * COMMANDS_IN_SLOT, "commands");
     println!(
         "{:.1} bytes of id_memory for each ID",
         settings.id_memory as f64 / run.ledger.stats().remembered as f64

@@ -16,6 +16,7 @@ use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::profiles::ProfileRow;
 use crate::region::{Address, BATCH, Region, prefetch_batch};
+use crate::undo::{Array, Turn, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What an account is charged of `account_memory`: its cache line and its share of the index.
@@ -74,9 +75,9 @@ impl AccountKey {
 }
 
 pub struct Accounts {
-    rows: Region<Account>,
+    rows: Array<Region<Account>>,
     index: Index,
-    table: Table,
+    table: Value<Table>,
     segment_cells: usize,
     scan: Scan,
 }
@@ -87,8 +88,15 @@ impl Accounts {
         let segment_cells = power_of_two_within(capacity / 16, 64, 4096);
         // Over twice what it needs, as address space is free.
         let mut index = Index::new(capacity * 4 / segment_cells + 8, segment_cells, capacity, memory)?;
-        let table = index.new_table();
-        Ok(Self { rows: Region::new(capacity, memory)?, index, table, segment_cells, scan: Scan::default() })
+        let (rows, table) = (Array::new(Region::new(capacity, memory)?), Value::new(index.new_table()));
+        Ok(Self { rows, index, table, segment_cells, scan: Scan::default() })
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        let Self { rows, index, table, segment_cells: _, scan: _ } = self;
+        rows.turn(turn);
+        index.turn(turn);
+        table.turn(turn);
     }
 
     pub fn count(&self) -> u64 {
@@ -125,19 +133,23 @@ impl Accounts {
         &self.rows[row.0]
     }
 
+    /// The one way to change an account. The stamp comes first, so that an undo does not take it back.
     #[inline]
-    pub fn set_balance(&mut self, row: Row, balance: i64) {
-        let account = &mut self.rows[row.0];
-        if self.scan.unvisited.contains(&row.0) && account.stamp != self.scan.stamp {
-            account.stamp = self.scan.stamp;
-            self.scan.write(account);
+    fn edit(&mut self, row: Row) -> &mut Account {
+        if self.scan.unvisited.contains(&row.0) && self.rows[row.0].stamp != self.scan.stamp {
+            self.rows.edit_for_good(row.0).stamp = self.scan.stamp;
+            self.scan.write(&self.rows[row.0]);
         }
-        account.balance = balance;
+        self.rows.edit(row.0)
     }
 
-    /// A snapshot need not be told: profiles name their accounts, and not the other way round.
+    #[inline]
+    pub fn set_balance(&mut self, row: Row, balance: i64) {
+        self.edit(row).balance = balance;
+    }
+
     pub fn set_profile(&mut self, row: Row, profile: ProfileRow) {
-        self.rows[row.0].profile = profile.0 + 1;
+        self.edit(row).profile = profile.0 + 1;
     }
 
     /// Adds an account that does not exist yet. `None` if there is no room.

@@ -13,6 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::group::{GROUP_CELLS, Group};
 use crate::region::{Address, Region};
+use crate::undo::{Array, Turn, Value};
 use crate::{Memory, OutOfMemory};
 
 /// How many bits deeper a directory may be than a balanced one. Only keys that were made to collide go
@@ -41,7 +42,7 @@ impl KeyHash {
 }
 
 /// One hash table. Its cells are in the [`Index`] that made it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Table {
     directory: Vec<u32>,
     segments: usize,
@@ -86,15 +87,15 @@ struct Head {
 
 /// The pool of segments, and the operations on tables that are made of them.
 pub struct Index {
-    groups: Region<Group>,
-    heads: Region<Head>,
+    groups: Array<Region<Group>>,
+    heads: Array<Region<Head>>,
     /// A segment has two to the power of this many groups.
     group_bits: u32,
     /// A cell is the first bits of a hash, a value, and a one. These many bits are not the hash's.
     value_bits: u32,
     hash_mask: u64,
-    used_segments: usize,
-    last_recycled: u32,
+    used_segments: Value<usize>,
+    last_recycled: Value<u32>,
     /// For a split: the segment's cells, and how many each group of its two halves has so far.
     moving: Vec<u64>,
     taken: Vec<u8>,
@@ -111,24 +112,42 @@ impl Index {
         let value_bits = value_limit.max(1).ilog2() + 2;
         let segment_groups = segment_cells / GROUP_CELLS;
         Ok(Self {
-            groups: Region::new(segments * segment_groups, memory)?,
-            heads: Region::new(segments, memory)?,
+            groups: Array::new(Region::new(segments * segment_groups, memory)?),
+            heads: Array::new(Region::new(segments, memory)?),
             group_bits: segment_groups.ilog2(),
             value_bits,
             hash_mask: u64::MAX << value_bits,
-            used_segments: 0,
-            last_recycled: 0,
+            used_segments: Value::new(0),
+            last_recycled: Value::new(0),
             moving: vec![0; segment_cells],
             taken: vec![0; 2 * segment_groups],
         })
     }
 
+    pub fn turn(&mut self, turn: Turn) {
+        let Self {
+            groups,
+            heads,
+            used_segments,
+            last_recycled,
+            group_bits: _,
+            value_bits: _,
+            hash_mask: _,
+            moving: _,
+            taken: _,
+        } = self;
+        groups.turn(turn);
+        heads.turn(turn);
+        used_segments.turn(turn);
+        last_recycled.turn(turn);
+    }
+
     pub fn used_segments(&self) -> usize {
-        self.used_segments
+        *self.used_segments
     }
 
     pub fn free_segments(&self) -> usize {
-        self.heads.capacity() - self.used_segments
+        self.heads.capacity() - *self.used_segments
     }
 
     /// Has memory warmed for this many segments.
@@ -145,11 +164,11 @@ impl Index {
     pub fn recycle(&mut self, table: Table) -> u64 {
         let mut values = 0;
         for places in table.directory.chunk_by(|left, right| left == right) {
-            let head = &mut self.heads[places[0] as usize];
-            head.next_recycled = std::mem::replace(&mut self.last_recycled, places[0]);
+            let head = self.heads.edit(places[0] as usize);
+            head.next_recycled = std::mem::replace(&mut *self.last_recycled, places[0]);
             values += u64::from(head.values);
         }
-        self.used_segments -= table.segments;
+        *self.used_segments -= table.segments;
         values
     }
 
@@ -196,9 +215,9 @@ impl Index {
     /// Adds a value without searching again.
     #[inline]
     pub fn fill(&mut self, vacancy: Vacancy, hash: KeyHash, value: usize) {
-        let group = &mut self.groups[vacancy.group];
+        let group = self.groups.edit(vacancy.group);
         group.set(group.taken(), hash.0 & self.hash_mask | (value as u64) << 1 | 1);
-        self.heads[vacancy.group >> self.group_bits].values += 1;
+        self.heads.edit(vacancy.group >> self.group_bits).values += 1;
     }
 
     /// What inserting the key would take. `None` if no amount of splitting makes room.
@@ -258,7 +277,7 @@ impl Index {
         let first = table.place_of(hash) & !(places - 1);
         table.directory[first + places / 2..first + places].fill(upper);
         table.segments += 1;
-        self.heads[lower].depth += 1;
+        self.heads.edit(lower).depth += 1;
         self.share_out([lower, upper as usize], depth);
     }
 
@@ -267,10 +286,12 @@ impl Index {
     /// Every value is moved about twice in its life. Counting beside the groups is much faster than reading
     /// a group back just after writing to it.
     fn share_out(&mut self, halves: [usize; 2], depth: u16) {
-        let (lower, group_bits, value_bits) = (self.groups_of(halves[0]), self.group_bits, self.value_bits);
-        let (groups, moving, taken) = (&mut *self.groups, &mut self.moving[..], &mut self.taken[..]);
+        let (group_bits, value_bits) = (self.group_bits, self.value_bits);
+        // The upper half was the last to be edited, so in this order it is not saved twice.
+        let [upper, lower] = self.groups.edit_spans([self.groups_of(halves[1]), self.groups_of(halves[0])]);
+        let (groups, moving, taken) = ([lower, upper], &mut self.moving[..], &mut self.taken[..]);
         let mut count = 0;
-        for group in &mut groups[lower] {
+        for group in &mut *groups[0] {
             moving[count..count + GROUP_CELLS].copy_from_slice(&group.to_array());
             count += group.taken();
             *group = Group::default();
@@ -283,26 +304,26 @@ impl Index {
             while usize::from(taken[2 * group + half]) >= GROUP_CELLS {
                 group = (group + 1) & last_group;
             }
-            groups[halves[half] << group_bits | group].set(taken[2 * group + half].into(), cell);
+            groups[half][group].set(taken[2 * group + half].into(), cell);
             taken[2 * group + half] += 1;
             in_upper += half;
         }
-        self.heads[halves[0]].values = (count - in_upper) as u16;
-        self.heads[halves[1]].values = in_upper as u16;
+        self.heads.edit(halves[0]).values = (count - in_upper) as u16;
+        self.heads.edit(halves[1]).values = in_upper as u16;
     }
 
     fn take_segment(&mut self, depth: u16) -> u32 {
         let head = Head { depth, ..Head::default() };
-        self.used_segments += 1;
-        if self.used_segments > self.heads.len() {
+        *self.used_segments += 1;
+        if *self.used_segments > self.heads.len() {
             self.heads.push(head);
-            self.groups.grow_to(self.used_segments << self.group_bits);
-            return self.used_segments as u32 - 1;
+            self.groups.grow_to(*self.used_segments << self.group_bits);
+            return *self.used_segments as u32 - 1;
         }
-        let segment = self.last_recycled as usize;
-        self.last_recycled = std::mem::replace(&mut self.heads[segment], head).next_recycled;
+        let segment = *self.last_recycled as usize;
+        *self.last_recycled = std::mem::replace(self.heads.edit(segment), head).next_recycled;
         let groups = self.groups_of(segment);
-        self.groups[groups].fill(Group::default());
+        self.groups.edit_span(groups).fill(Group::default());
         segment as u32
     }
 

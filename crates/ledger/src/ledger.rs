@@ -1,16 +1,18 @@
 //! The ledger as its users see it: entries go in, results and snapshots come out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId};
+use wire::planted::Bug;
+use wire::{Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId, Slot};
 
 use crate::image::{Sums, Totals};
 use crate::index::SEARCH_LINES;
 use crate::region::{BATCH, prefetch_batch};
 use crate::remembered::{Framed, Remembered};
 use crate::rules::{Command, State};
+use crate::undo::Turn;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
 /// A snapshot takes about 12 bytes for an account. With twice that much log between two snapshots, accounts
@@ -35,14 +37,23 @@ pub struct Stats {
     pub horizon_millis: u64,
 }
 
+/// Where a ledger stands after an entry.
+#[derive(Clone, Copy)]
+struct Reached {
+    point: Point,
+    epoch: Epoch,
+    bytes_since_checkpoint: u64,
+    checkpoint_is_due: bool,
+}
+
 /// One shard's accounts and remembered requests.
 pub struct Ledger {
     pub(crate) state: State,
-    applied: Point,
-    applied_epoch: Epoch,
+    /// The last committed entry that the state has.
+    applied: Reached,
+    /// The entries after it that the state has too, and that can still be undone. The caller bounds them.
+    ahead: VecDeque<Reached>,
     checkpoint_every: u64,
-    bytes_since_checkpoint: u64,
-    checkpoint_is_due: bool,
     /// The running snapshot's image, as yet without its parts and digest.
     snapshot: Option<Image>,
     /// Stored parts that the next snapshot must do without.
@@ -65,11 +76,14 @@ impl Ledger {
     ) -> Result<Self, OutOfMemory> {
         Ok(Self {
             state: State::new(shard, settings, memory)?,
-            applied: image.applied,
-            applied_epoch: image.applied_epoch,
+            applied: Reached {
+                point: image.applied,
+                epoch: image.applied_epoch,
+                bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
+                checkpoint_is_due: false,
+            },
+            ahead: VecDeque::new(),
             checkpoint_every: settings.checkpoint_every,
-            bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
-            checkpoint_is_due: false,
             snapshot: None,
             rotten: BTreeSet::new(),
             results: Vec::new(),
@@ -78,8 +92,46 @@ impl Ledger {
 
     /// Applies a committed entry, and calls `results` for each of its frames, in order, with the encoded
     /// answers to the frame's commands.
-    pub fn apply(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) {
-        assert!(entry.point.slot > self.applied.slot, "entries are applied in order, and once");
+    pub fn apply(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+        assert!(self.ahead.is_empty(), "what follows an uncommitted entry is not committed");
+        self.applied = self.execute(entry, results);
+    }
+
+    /// The same for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
+    pub fn apply_ahead(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+        self.state.turn(Turn::Begin);
+        let reached = self.execute(entry, results);
+        self.ahead.push_back(reached);
+    }
+
+    /// How many entries are applied ahead.
+    pub fn ahead(&self) -> usize {
+        self.ahead.len()
+    }
+
+    /// Takes note that the oldest of them is committed.
+    pub fn keep(&mut self) {
+        self.applied = self.ahead.pop_front().expect("an entry is applied ahead");
+        self.state.turn(Turn::Keep);
+    }
+
+    /// Undoes those of them that lie past `slot`, and returns how many that was.
+    pub fn undo_after(&mut self, slot: Slot) -> usize {
+        let undone = self.ahead.iter().filter(|reached| reached.point.slot > slot).count();
+        for _ in 0..undone {
+            self.ahead.pop_back();
+            self.state.turn(if Bug::NoUndo.is_planted() { Turn::Keep } else { Turn::Undo });
+        }
+        undone
+    }
+
+    fn newest(&self) -> Reached {
+        *self.ahead.back().unwrap_or(&self.applied)
+    }
+
+    fn execute(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) -> Reached {
+        let last = self.newest();
+        assert!(entry.point.slot > last.point.slot, "entries are applied in order, and once");
         for (lane, commands) in entry.frames() {
             self.apply_frame(
                 Framed { slot: entry.point.slot, lane, index: 0 },
@@ -88,13 +140,13 @@ impl Ledger {
             );
             results(lane, &self.results);
         }
-        (self.applied, self.applied_epoch) = (entry.point, entry.epoch);
 
         let interval =
             (self.state.accounts.count() * INTERVAL_BYTES_PER_ACCOUNT).max(SHORTEST_INTERVAL_BYTES);
-        let bytes = self.bytes_since_checkpoint + entry.body.len() as u64;
-        self.checkpoint_is_due = bytes >= interval.min(self.checkpoint_every);
-        self.bytes_since_checkpoint = if self.checkpoint_is_due { 0 } else { bytes };
+        let bytes = last.bytes_since_checkpoint + entry.body.len() as u64;
+        let checkpoint_is_due = bytes >= interval.min(self.checkpoint_every);
+        let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
+        Reached { point: entry.point, epoch: entry.epoch, bytes_since_checkpoint, checkpoint_is_due }
     }
 
     /// Finding an account is two cache misses, one after the other. A batch takes each of them for all its
@@ -130,24 +182,27 @@ impl Ledger {
         }
     }
 
-    /// The last entry that was applied, or that the loaded checkpoint had.
+    /// The last committed entry that was applied or kept, or that the loaded checkpoint had.
     pub fn applied(&self) -> Point {
-        self.applied
+        self.applied.point
     }
 
     /// That entry's epoch.
     pub fn applied_epoch(&self) -> Epoch {
-        self.applied_epoch
+        self.applied.epoch
     }
 
-    /// Whether the entry just applied ended a checkpoint interval. Every copy says so at the same slots.
+    /// Whether that entry ended a checkpoint interval. Every copy says so at the same slots.
     pub fn checkpoint_is_due(&self) -> bool {
-        self.checkpoint_is_due
+        self.applied.checkpoint_is_due
     }
 
-    /// Starts a snapshot of the ledger as it is now, in parts of about `part_bytes`. None may be running.
+    /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running.
+    ///
+    /// Whatever is applied ahead is undone first, and may then be applied again.
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
+        self.ahead.drain(..).for_each(|_| self.state.turn(Turn::Undo));
         let State { accounts, profiles, remembered, .. } = &mut self.state;
         for key in std::mem::take(&mut self.rotten) {
             match key {
@@ -159,7 +214,7 @@ impl Ledger {
         accounts.begin_snapshot(part_bytes);
         profiles.begin_snapshot(part_bytes);
         remembered.pages.begin_snapshot();
-        let (applied, applied_epoch) = (self.applied, self.applied_epoch);
+        let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot = Some(Image { applied, applied_epoch, totals: self.totals(), ..Image::empty() });
     }
 
@@ -191,7 +246,7 @@ impl Ledger {
         self.rotten.insert(key);
     }
 
-    /// How big it is.
+    /// How big it is, with whatever is applied ahead.
     pub fn stats(&self) -> Stats {
         let State { accounts, profiles, remembered, .. } = &self.state;
         Stats {
@@ -204,7 +259,8 @@ impl Ledger {
         }
     }
 
-    /// The digest that a snapshot begun now would have. It takes a pass over the accounts and the memos.
+    /// The digest of the state, with whatever is applied ahead: that of a snapshot there. It takes a pass
+    /// over the accounts and the memos.
     pub fn state_digest(&self) -> Digest {
         let State { accounts, profiles, remembered, .. } = &self.state;
         self.totals().digest(Sums {
@@ -220,13 +276,13 @@ impl Ledger {
             profiles: self.state.profiles.count(),
             profile_size: self.state.profiles.size() as u64,
             horizon_millis: self.state.remembered.horizon_millis(),
-            bytes_since_checkpoint: self.bytes_since_checkpoint,
+            bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
         }
     }
 }
 
 impl fmt::Debug for Ledger {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Ledger").field("applied", &self.applied).field("stats", &self.stats()).finish()
+        f.debug_struct("Ledger").field("applied", &self.applied()).field("stats", &self.stats()).finish()
     }
 }

@@ -4,6 +4,8 @@
 //! each memory budget are functions of the log and the shared settings alone, so copies agree whether they
 //! applied the whole log or loaded a checkpoint on the way.
 //!
+//! It can also apply entries ahead of their commit, and undo them without a trace.
+//!
 //! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again.
 
@@ -19,6 +21,7 @@ mod profiles;
 mod region;
 mod remembered;
 mod rules;
+mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
 pub use image::{Image, Part, PartKey, SnapshotStep};

@@ -17,6 +17,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::accounts::ACCOUNT_BYTES;
 use crate::image::{STEP_BYTES, Sum, part_buffer};
 use crate::region::Region;
+use crate::undo::{Store, Trail, Turn};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What a profile is charged of `account_memory`, besides its own bytes.
@@ -58,6 +59,8 @@ pub struct Profiles {
     last_part: u32,
     sum: Sum,
     scan: Scan,
+    /// Each row that was written, and the profile that it had if it was not new.
+    overwritten: Trail<(ProfileRow, Option<Vec<u8>>)>,
 }
 
 /// The profiles' side of the running snapshot, or of the last one.
@@ -89,7 +92,30 @@ impl Profiles {
             last_part: NO_HOME,
             sum: Sum::default(),
             scan: Scan::default(),
+            overwritten: Trail::default(),
         })
+    }
+
+    /// Homes cannot be put back, as a snapshot may have changed them since. So an undo is one more write.
+    pub fn turn(&mut self, turn: Turn) {
+        for (row, before) in self.overwritten.turn(turn).into_iter().rev() {
+            let account = AccountId(self.labels[row.0 as usize].account);
+            match before {
+                Some(profile) => _ = self.store(Some(row), account, &profile),
+                None => self.remove_last(account),
+            }
+        }
+    }
+
+    /// The row is newer than the last snapshot's beginning, so it has no home.
+    fn remove_last(&mut self, account: AccountId) {
+        let row = self.labels.len() - 1;
+        self.sum -= digest(account.0, &self.bytes[self.span(row)]);
+        self.labels.set_length(row);
+        self.bytes.set_length(row * self.size);
+        if row == 0 {
+            self.size = 0;
+        }
     }
 
     pub fn count(&self) -> u64 {
@@ -117,6 +143,13 @@ impl Profiles {
 
     /// Replaces the profile in `row`, or adds one, and returns where it is.
     pub fn write(&mut self, row: Option<ProfileRow>, account: AccountId, profile: &[u8]) -> ProfileRow {
+        let (new_row, span) =
+            (ProfileRow(self.labels.len() as u32), row.map(|row| self.span(row.0 as usize)));
+        self.overwritten.save(|| (row.unwrap_or(new_row), span.map(|span| self.bytes[span].to_vec())));
+        self.store(row, account, profile)
+    }
+
+    fn store(&mut self, row: Option<ProfileRow>, account: AccountId, profile: &[u8]) -> ProfileRow {
         self.size = profile.len();
         let label = Label { account: account.0, home: NO_HOME, stamp: self.scan.stamp };
         let row = row.map_or(self.labels.len(), |row| row.0 as usize);

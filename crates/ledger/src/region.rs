@@ -12,6 +12,7 @@ use std::sync::Arc;
 use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
 
 /// How many commands, or loaded records, have their memory fetched together.
@@ -50,7 +51,7 @@ impl Mapping {
     }
 }
 
-/// An array that only grows, up to a fixed capacity. New items are all zeros.
+/// An array of a fixed capacity. An item is all zeros until it is first written.
 pub struct Region<T> {
     mapping: Arc<Mapping>,
     memory: Memory,
@@ -110,6 +111,20 @@ impl<T: FromBytes + IntoBytes> Region<T> {
         let place = self.length;
         self.grow_to(place + 1);
         self[place] = item;
+    }
+}
+
+impl<T: FromBytes + IntoBytes + Clone> Store for Region<T> {
+    type Cell = T;
+
+    #[inline]
+    fn set_length(&mut self, length: usize) {
+        self.length = self.length.min(length);
+        self.grow_to(length);
+    }
+
+    fn expect(&mut self, length: usize) {
+        Region::expect(self, length);
     }
 }
 

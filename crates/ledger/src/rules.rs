@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::remembered::{Framed, Memo, Recalled, Remembered, RequestKey};
+use crate::undo::Turn;
 use crate::{Memory, OutOfMemory};
 
 /// How far ahead of ledger time an ID may be.
@@ -95,6 +96,13 @@ impl State {
             profiles: Profiles::new(settings.account_memory, memory)?,
             remembered: Remembered::new(settings, memory)?,
         })
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        let Self { accounts, profiles, remembered, shard: _, account_memory: _ } = self;
+        accounts.turn(turn);
+        profiles.turn(turn);
+        remembered.turn(turn);
     }
 
     /// How much of `account_memory` is taken.

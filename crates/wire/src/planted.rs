@@ -24,6 +24,8 @@ pub enum Bug {
     RestartKeepsMembership,
     /// Rule 9: a joiner does not trim its log by the cuts.
     NoTrimming,
+    /// Rule 9: what was applied ahead of a cut is not undone.
+    NoUndo,
     /// Rule 10: a cold start does not wait for every copy of the last epoch.
     ColdStartFromAnyDisk,
     /// Rule 11: corruption in the log is taken for a torn tail.

@@ -7,12 +7,11 @@
 //! the next minute. So a bucket gets its table only when it has enough IDs, and until then they are *strays*
 //! in one shared tree. That depends on how many IDs it has and not on their order, as a loader needs.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use wire::{AccountId, Malformed, RequestId};
 
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, Vacancy, power_of_two_within};
 use crate::region::{Address, prefetch_batch};
+use crate::undo::{Array, Map, Turn, Value};
 use crate::{Memory, OutOfMemory};
 
 /// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
@@ -74,18 +73,18 @@ pub struct Need {
 
 pub struct Buckets {
     budget: usize,
-    strays: BTreeSet<Stray>,
+    strays: Map<Stray, ()>,
     strays_in_bucket: usize,
     index: Index,
     segment_bytes: usize,
     width_bits: u32,
-    tables: Vec<Table>,
-    vacant: Vec<usize>,
+    tables: Array<Vec<Table>>,
+    vacant: Value<Vec<usize>>,
     /// Each bucket's place in `tables`.
-    places: BTreeMap<Bucket, usize>,
+    places: Map<Bucket, usize>,
     /// The same for the buckets that were last written to, without a walk through the tree.
     recent: [Option<(Bucket, usize)>; RECENT],
-    count: u64,
+    count: Value<u64>,
 }
 
 impl Buckets {
@@ -105,21 +104,46 @@ impl Buckets {
         let buckets_in_window = (segments / 4).clamp(4, 8192);
         Ok(Self {
             budget,
-            strays: BTreeSet::new(),
+            strays: Map::new(),
             strays_in_bucket: segment_cells / CELLS_PER_STRAY,
             index: Index::new(segments, segment_cells, offset_limit, memory)?,
             segment_bytes,
             width_bits: (window_millis / buckets_in_window).min(1 << 32).next_power_of_two().ilog2(),
-            tables: Vec::new(),
-            vacant: Vec::new(),
-            places: BTreeMap::new(),
+            tables: Array::new(Vec::new()),
+            vacant: Value::default(),
+            places: Map::new(),
             recent: [None; RECENT],
-            count: 0,
+            count: Value::new(0),
         })
     }
 
+    pub fn turn(&mut self, turn: Turn) {
+        let Self {
+            strays,
+            index,
+            tables,
+            vacant,
+            places,
+            recent,
+            count,
+            budget: _,
+            strays_in_bucket: _,
+            segment_bytes: _,
+            width_bits: _,
+        } = self;
+        strays.turn(turn);
+        index.turn(turn);
+        tables.turn(turn);
+        vacant.turn(turn);
+        places.turn(turn);
+        count.turn(turn);
+        if turn == Turn::Undo {
+            *recent = [None; RECENT];
+        }
+    }
+
     pub fn count(&self) -> u64 {
-        self.count
+        *self.count
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -138,7 +162,8 @@ impl Buckets {
 
     /// A millisecond of the oldest bucket.
     pub fn oldest(&self) -> Option<u64> {
-        let firsts = [self.places.keys().next().copied(), self.strays.first().map(|stray| stray.bucket)];
+        let firsts =
+            [self.places.keys().next().copied(), self.strays.keys().next().map(|stray| stray.bucket)];
         firsts.into_iter().flatten().min().map(|bucket| bucket.0 << self.width_bits)
     }
 
@@ -169,7 +194,10 @@ impl Buckets {
     #[cold]
     fn strays_beside(&self, key: &RequestKey) -> impl Iterator<Item = &Stray> {
         let bucket = self.bucket_of(key.id.millis());
-        self.strays.range(Stray::start_of(bucket)..).take_while(move |stray| stray.bucket == bucket)
+        self.strays
+            .range(Stray::start_of(bucket)..)
+            .map(|(stray, ())| stray)
+            .take_while(move |stray| stray.bucket == bucket)
     }
 
     /// Where the search for a key starts, if its bucket is a recent one.
@@ -201,7 +229,7 @@ impl Buckets {
     #[inline]
     pub fn fill(&mut self, vacancy: Vacancy, key: &RequestKey, offset: usize) {
         self.index.fill(vacancy, key.hash, offset);
-        self.count += 1;
+        *self.count += 1;
     }
 
     /// What inserting the key would take. `None` if nothing makes room for it.
@@ -229,17 +257,17 @@ impl Buckets {
     #[inline]
     pub fn insert(&mut self, key: &RequestKey, offset: usize) {
         let bucket = self.bucket_of(key.id.millis());
-        self.count += 1;
+        *self.count += 1;
         let place = match self.place_of(key) {
             Some(place) => place,
             None if self.strays_beside(key).count() == self.strays_in_bucket => self.open_table(bucket),
             None => {
-                self.strays.insert(Stray { bucket, hash: key.hash, offset });
+                self.strays.insert(Stray { bucket, hash: key.hash, offset }, ());
                 return;
             }
         };
         self.recent[bucket.0 as usize % RECENT] = Some((bucket, place));
-        self.index.insert(&mut self.tables[place], key.hash, offset);
+        self.index.insert(self.tables.edit(place), key.hash, offset);
     }
 
     /// Moves the bucket's strays into a new table, and returns its place.
@@ -247,12 +275,12 @@ impl Buckets {
     fn open_table(&mut self, bucket: Bucket) -> usize {
         let mut table = self.index.new_table();
         let of_bucket = Stray::start_of(bucket)..Stray::start_of(Bucket(bucket.0 + 1));
-        for stray in self.strays.extract_if(of_bucket, |_| true) {
+        for (stray, ()) in self.strays.extract(of_bucket) {
             self.index.insert(&mut table, stray.hash, stray.offset);
         }
         let place = self.vacant.pop().unwrap_or(self.tables.len());
-        self.tables.resize_with(self.tables.len().max(place + 1), Table::default);
-        self.tables[place] = table;
+        self.tables.grow_to(place + 1);
+        *self.tables.edit(place) = table;
         self.places.insert(bucket, place);
         place
     }
@@ -275,13 +303,12 @@ impl Buckets {
     /// Drops every bucket that ends by `millis`.
     pub fn forget_before(&mut self, millis: u64) {
         let first_kept = self.bucket_of(millis);
-        while let Some(oldest) = self.places.first_entry().filter(|oldest| *oldest.key() < first_kept) {
-            let (bucket, place) = oldest.remove_entry();
+        for (bucket, place) in self.places.extract(..first_kept) {
             self.recent[bucket.0 as usize % RECENT].take_if(|(recent, _)| *recent == bucket);
-            let table = std::mem::take(&mut self.tables[place]);
-            self.count -= self.index.recycle(table);
+            let table = std::mem::take(self.tables.edit(place));
+            *self.count -= self.index.recycle(table);
             self.vacant.push(place);
         }
-        self.count -= self.strays.extract_if(..Stray::start_of(first_kept), |_| true).count() as u64;
+        *self.count -= self.strays.extract(..Stray::start_of(first_kept)).count() as u64;
     }
 }

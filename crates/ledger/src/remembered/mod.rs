@@ -25,6 +25,7 @@ use pages::{Pages, Stream};
 use crate::image::Sum;
 use crate::index::Vacancy;
 use crate::region::{Address, BATCH};
+use crate::undo::{Turn, Value};
 use crate::{Memory, OutOfMemory};
 
 /// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
@@ -56,7 +57,7 @@ pub struct Remembered {
     pub pages: Pages,
     buckets: Buckets,
     /// IDs from before this millisecond are too old.
-    horizon_millis: u64,
+    horizon_millis: Value<u64>,
     retry_window_millis: u64,
 }
 
@@ -67,7 +68,14 @@ impl Remembered {
         let retry_window_millis = settings.retry_window_millis;
         let pages = Pages::new(budget.saturating_sub(for_buckets), memory)?;
         let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
-        Ok(Self { pages, buckets, horizon_millis: 0, retry_window_millis })
+        Ok(Self { pages, buckets, horizon_millis: Value::new(0), retry_window_millis })
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        let Self { pages, buckets, horizon_millis, retry_window_millis: _ } = self;
+        pages.turn(turn);
+        buckets.turn(turn);
+        horizon_millis.turn(turn);
     }
 
     pub fn count(&self) -> u64 {
@@ -79,7 +87,7 @@ impl Remembered {
     }
 
     pub fn horizon_millis(&self) -> u64 {
-        self.horizon_millis
+        *self.horizon_millis
     }
 
     /// Where the search for a key starts.
@@ -108,7 +116,7 @@ impl Remembered {
 
     #[inline]
     fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
-        if key.id.millis() < self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
+        if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
     }
 
     /// Makes room for one memo with this key, or returns the refusal.
@@ -153,13 +161,13 @@ impl Remembered {
 
     /// The nearest horizon that forgets `millis`, unless it is within the retry window.
     fn horizon_past(&self, millis: u64, now_millis: u64) -> Option<u64> {
-        let horizon = self.buckets.end_of(millis).max(self.horizon_millis);
+        let horizon = self.buckets.end_of(millis).max(*self.horizon_millis);
         (horizon <= now_millis.saturating_sub(self.retry_window_millis)).then_some(horizon)
     }
 
     fn move_horizon(&mut self, horizon: u64) {
         if !Bug::ForgetWithoutHorizon.is_planted() {
-            self.horizon_millis = horizon;
+            *self.horizon_millis = horizon;
         }
         self.buckets.forget_before(horizon);
         self.pages.forget_before(horizon);
@@ -176,7 +184,7 @@ impl Remembered {
 
     /// Prepares to load this many pages, taken at this horizon.
     pub fn expect(&mut self, pages: usize, horizon_millis: u64) {
-        self.horizon_millis = horizon_millis;
+        *self.horizon_millis = horizon_millis;
         let page_bytes = self.pages.expect(pages);
         self.buckets.expect(page_bytes / PAGES_SHARE * BUCKETS_SHARE);
     }
@@ -185,7 +193,7 @@ impl Remembered {
     pub fn load(&mut self, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |memo, offset| {
-            if memo.id.millis() >= self.horizon_millis {
+            if memo.id.millis() >= *self.horizon_millis {
                 batch.push((RequestKey::new(memo.account, memo.id), offset));
             }
             if batch.len() == BATCH { buckets.load(&mut batch) } else { Ok(()) }

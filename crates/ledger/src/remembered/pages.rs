@@ -6,7 +6,7 @@
 //! A page can be forgotten only when its newest ID can. So IDs from the future fill pages of their own, and
 //! pages are forgotten in the order of their newest IDs, whenever they were filled.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::num::Wrapping;
 
 use wire::{Digest, Malformed, Reader};
@@ -15,6 +15,7 @@ use super::memo::{Memo, Origin};
 use crate::image::{STEP_BYTES, Sum};
 use crate::index::power_of_two_within;
 use crate::region::{Address, Region};
+use crate::undo::{Array, Map, Turn, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// A page is `stream u8 | origin | memos`.
@@ -45,19 +46,19 @@ struct Page {
 
 /// A page's number is the same on every copy. Its *place* in the pool is not.
 pub struct Pages {
-    bytes: Region<u8>,
+    bytes: Array<Region<u8>>,
     page_bytes: usize,
     page_count: usize,
     /// By place.
-    pages: Vec<Page>,
+    pages: Array<Vec<Page>>,
     /// The places of the pages that are not forgotten, by number.
-    live: BTreeMap<u64, usize>,
+    live: Map<u64, usize>,
     /// The place of each stream's last page, which is never forgotten.
-    filling: [Option<usize>; STREAMS.len()],
+    filling: Value<[Option<usize>; STREAMS.len()]>,
     /// The places of the other live pages, in the order of forgetting: by newest time and number.
-    full: BTreeMap<(u64, u64), usize>,
+    full: Map<(u64, u64), usize>,
     /// The places of forgotten pages, in the order of their next use.
-    vacant: VecDeque<usize>,
+    vacant: Value<VecDeque<usize>>,
     scan: Scan,
 }
 
@@ -92,16 +93,27 @@ impl Pages {
         let page_bytes = power_of_two_within(budget / 64, 256, 2 << 20);
         let page_count = (budget / page_bytes).max(4);
         Ok(Self {
-            bytes: Region::new(page_count * page_bytes, memory)?,
+            bytes: Array::new(Region::new(page_count * page_bytes, memory)?),
             page_bytes,
             page_count,
-            pages: Vec::new(),
-            live: BTreeMap::new(),
-            filling: [None; _],
-            full: BTreeMap::new(),
-            vacant: VecDeque::new(),
+            pages: Array::new(Vec::new()),
+            live: Map::new(),
+            filling: Value::default(),
+            full: Map::new(),
+            vacant: Value::default(),
             scan: Scan::default(),
         })
+    }
+
+    /// An undo may take back a snapshot's note that a page is stored. The next snapshot then writes it again.
+    pub fn turn(&mut self, turn: Turn) {
+        let Self { bytes, pages, live, filling, full, vacant, page_bytes: _, page_count: _, scan: _ } = self;
+        bytes.turn(turn);
+        pages.turn(turn);
+        live.turn(turn);
+        filling.turn(turn);
+        full.turn(turn);
+        vacant.turn(turn);
     }
 
     /// Every offset is below this.
@@ -129,8 +141,8 @@ impl Pages {
 
     /// Lets go of the full pages whose IDs are all from before `millis`.
     pub fn forget_before(&mut self, millis: u64) {
-        for ((_, number), place) in self.full.extract_if(..(millis, 0), |_, _| true) {
-            self.live.remove(&number);
+        for ((_, number), place) in self.full.extract(..(millis, 0)) {
+            self.live.remove(number);
             self.vacant.push_back(place);
         }
     }
@@ -141,10 +153,10 @@ impl Pages {
         let place = self
             .place_with_room(stream)
             .unwrap_or_else(|| self.turn_page(stream, self.next_number(), Origin::of(memo)));
-        let page = &mut self.pages[place];
+        let page = self.pages.edit(place);
         let offset = place * self.page_bytes + page.length;
         Address::of(&self.bytes[offset]).lines_on(PREFETCH_LINES).prefetch();
-        page.length += memo.encode(page.origin, &mut self.bytes[offset..offset + Memo::ROOM]);
+        page.length += memo.encode(page.origin, self.bytes.edit_span(offset..offset + Memo::ROOM));
         page.newest_millis = page.newest_millis.max(memo.id.millis());
         offset
     }
@@ -161,8 +173,9 @@ impl Pages {
             self.full.insert((self.pages[last].newest_millis, self.pages[last].number), last);
         }
         self.live.insert(number, place);
-        self.pages[place] = Page { number, origin, length: HEADER_BYTES, ..Page::default() };
-        let header = &mut self.bytes[place * self.page_bytes..][..HEADER_BYTES];
+        *self.pages.edit(place) = Page { number, origin, length: HEADER_BYTES, ..Page::default() };
+        let start = place * self.page_bytes;
+        let header = self.bytes.edit_span(start..start + HEADER_BYTES);
         header[0] = stream as u8;
         origin.encode(&mut header[1..]);
         place
@@ -198,7 +211,7 @@ impl Pages {
     /// Makes the snapshot that is about to begin write a page again.
     pub fn give_up_part(&mut self, number: u64) {
         if let Some(&place) = self.live.get(&number) {
-            self.pages[place].stored = None;
+            self.pages.edit(place).stored = None;
         }
     }
 
@@ -243,7 +256,7 @@ impl Pages {
         copied.extend_from_slice(piece);
         *digest = digest.then(piece);
         if copied.len() == length {
-            let page = &mut self.pages[place];
+            let page = self.pages.edit(place);
             page.stored = Some((length, *digest));
             self.scan.sum += digest.0;
             let bytes = std::mem::take(copied);
@@ -284,7 +297,7 @@ impl Pages {
         let origin = Origin::decode(&mut reader)?;
         let place = self.turn_page(stream, number, origin);
         let end = place * self.page_bytes + bytes.len();
-        self.bytes[end - bytes.len()..end].copy_from_slice(bytes);
+        self.bytes.edit_span(end - bytes.len()..end).copy_from_slice(bytes);
         let mut newest_millis = 0;
         while !reader.is_empty() {
             let offset = end - reader.rest().len();
@@ -293,7 +306,8 @@ impl Pages {
             found(&memo, offset)?;
         }
         let (length, digest) = (bytes.len(), digest_of(number, bytes));
-        self.pages[place] = Page { number, origin, length, newest_millis, stored: Some((length, digest)) };
+        *self.pages.edit(place) =
+            Page { number, origin, length, newest_millis, stored: Some((length, digest)) };
         Ok(Wrapping(digest.0))
     }
 }

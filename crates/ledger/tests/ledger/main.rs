@@ -6,3 +6,4 @@ mod model;
 mod outcomes;
 mod snapshots;
 mod support;
+mod undoing;

@@ -1,14 +1,15 @@
 //! Random logs against a naive model that never forgets.
 //!
-//! Two copies apply the same log. One is left alone. The other takes snapshots at random, loses parts to rot
-//! and is reloaded, and must still give the same answers and digests. The model cannot know when a budget is
-//! full, so it takes the ledger's word for `too_old` and `overloaded`, and checks that they were allowed.
+//! Two copies apply the same log. One is left alone. The other takes snapshots at random, loses parts to rot,
+//! is reloaded, and applies entries ahead, some of which it undoes. It must still give the same answers and
+//! digests. The model cannot know when a budget is full, so it takes the ledger's word for `too_old` and
+//! `overloaded`, and checks that they were allowed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use wire::{Digest, Kind, NodeId, Outcome, Position, RequestId, Settings};
+use wire::{Digest, Entry, Kind, NodeId, Outcome, Position, RequestId, Settings};
 
 use crate::support::{Ask, Reply, SHARD, Shard};
 
@@ -146,7 +147,12 @@ enum Step {
         wait_millis: u64,
         drafts: Vec<Draft>,
         lanes: usize,
+        is_ahead: bool,
     },
+    /// The oldest entry that is applied ahead turns out to be committed.
+    Keep,
+    /// Entries that the log will never have are applied ahead, with polls of the snapshot between, and undone.
+    Detour(Vec<(u64, Vec<Draft>, usize)>),
     /// Begins a snapshot if none is running, and polls it.
     Snapshot {
         part_bytes: usize,
@@ -189,10 +195,12 @@ fn draft() -> impl Strategy<Value = Draft> {
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let drafts =
-        prop_oneof![8 => prop::collection::vec(draft(), 1..8), 1 => prop::collection::vec(draft(), 30..70)];
+    let drafts = || prop_oneof![8 => prop::collection::vec(draft(), 1..8), 1 => prop::collection::vec(draft(), 30..70)];
     prop_oneof![
-        12 => (0..15u64, drafts, 1..4usize).prop_map(|(wait_millis, drafts, lanes)| Step::Apply { wait_millis, drafts, lanes }),
+        12 => (0..15u64, drafts(), 1..4usize, any::<bool>())
+            .prop_map(|(wait_millis, drafts, lanes, is_ahead)| Step::Apply { wait_millis, drafts, lanes, is_ahead }),
+        2 => Just(Step::Keep),
+        2 => prop::collection::vec((0..60u64, drafts(), 0..10usize), 1..4).prop_map(Step::Detour),
         8 => (1..150usize, 0..30usize).prop_map(|(part_bytes, polls)| Step::Snapshot { part_bytes, polls }),
         1 => any::<Index>().prop_map(Step::Rot),
         1 => Just(Step::Reload),
@@ -204,6 +212,10 @@ struct World {
     steady: Shard,
     troubled: Shard,
     sent: Vec<Ask>,
+    /// The log's entries that the troubled copy has applied ahead.
+    ahead: VecDeque<Entry>,
+    /// The digest of the state before each of them.
+    digests_before: VecDeque<Digest>,
     /// The digest that the running snapshot must come to.
     running: Option<Digest>,
     /// Parts that are gone by the time that the next snapshot begins.
@@ -211,6 +223,19 @@ struct World {
 }
 
 impl World {
+    fn new(settings: Settings) -> Self {
+        Self {
+            model: Model::default(),
+            steady: Shard::new(settings),
+            troubled: Shard::new(settings),
+            sent: Vec::new(),
+            ahead: VecDeque::new(),
+            digests_before: VecDeque::new(),
+            running: None,
+            rotten: Vec::new(),
+        }
+    }
+
     fn complete(&mut self, draft: Draft) -> Option<Ask> {
         let recent = &self.sent[self.sent.len().saturating_sub(150)..];
         let ask = match draft {
@@ -226,14 +251,23 @@ impl World {
         Some(ask)
     }
 
-    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, lanes: usize) {
+    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, lanes: usize, is_ahead: bool) {
         self.steady.now_millis += wait_millis;
         self.troubled.now_millis += wait_millis;
         let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
         let frames: Vec<&[Ask]> = asks.chunks(asks.len() / lanes + 1).collect();
         let horizon_before = self.steady.ledger.stats().horizon_millis;
+        let troubled_replies = if is_ahead {
+            let entry = self.steady.entry_after(self.steady.ledger.applied(), &frames);
+            self.digests_before.push_back(self.steady.ledger.state_digest());
+            self.ahead.push_back(entry.clone());
+            self.troubled.apply_ahead(&entry)
+        } else {
+            self.keep(usize::MAX);
+            self.troubled.apply_frames(&frames)
+        };
         let replies = self.steady.apply_frames(&frames);
-        assert_eq!(self.troubled.apply_frames(&frames), replies);
+        assert_eq!(troubled_replies, replies);
 
         let (slot, mut replies) = (self.steady.ledger.applied().slot, replies.into_iter());
         for (lane, frame) in (0..).zip(frames) {
@@ -250,14 +284,45 @@ impl World {
         assert_eq!(stats.remembered, remembered.count() as u64);
     }
 
+    fn keep(&mut self, most: usize) {
+        for entry in self.ahead.drain(..most.min(self.ahead.len())) {
+            self.digests_before.pop_front();
+            self.troubled.ledger.keep();
+            assert_eq!(self.troubled.ledger.applied(), entry.point);
+        }
+    }
+
+    fn detour(&mut self, entries: Vec<(u64, Vec<Draft>, usize)>) {
+        let (cut, count) = (self.steady.ledger.applied(), entries.len());
+        let mut last = cut;
+        for (wait_millis, drafts, polls) in entries {
+            self.troubled.now_millis += wait_millis;
+            let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
+            let entry = self.troubled.entry_after(last, &[&asks]);
+            self.troubled.apply_ahead(&entry);
+            last = entry.point;
+            self.poll(polls);
+        }
+        self.troubled.now_millis = self.steady.now_millis;
+        assert_eq!(self.troubled.ledger.undo_after(cut.slot), count);
+        assert_eq!(self.troubled.ledger.state_digest(), self.steady.ledger.state_digest());
+        assert_eq!(self.troubled.ledger.stats(), self.steady.ledger.stats());
+    }
+
     fn snapshot(&mut self, part_bytes: usize, polls: usize) {
         if self.running.is_none() {
             self.troubled.parts.retain(|key, _| !self.rotten.contains(key));
             self.rotten.clear();
             self.troubled.ledger.begin_snapshot(part_bytes);
-            self.running = Some(self.steady.ledger.state_digest());
+            self.running =
+                Some(self.digests_before.front().copied().unwrap_or(self.steady.ledger.state_digest()));
+            self.ahead.iter().for_each(|entry| _ = self.troubled.apply_ahead(entry));
         }
-        if (0..polls).any(|_| self.troubled.poll().is_some()) {
+        self.poll(polls);
+    }
+
+    fn poll(&mut self, polls: usize) {
+        if self.running.is_some() && (0..polls).any(|_| self.troubled.poll().is_some()) {
             assert_eq!(self.running.take(), Some(self.troubled.image.digest));
             assert_eq!(self.troubled.load().unwrap().state_digest(), self.troubled.image.digest);
         }
@@ -265,7 +330,11 @@ impl World {
 
     fn take(&mut self, step: Step) {
         match step {
-            Step::Apply { wait_millis, drafts, lanes } => self.apply(wait_millis, drafts, lanes),
+            Step::Apply { wait_millis, drafts, lanes, is_ahead } => {
+                self.apply(wait_millis, drafts, lanes, is_ahead)
+            }
+            Step::Keep => self.keep(1),
+            Step::Detour(entries) => self.detour(entries),
             Step::Snapshot { part_bytes, polls } => self.snapshot(part_bytes, polls),
             Step::Rot(_) if self.troubled.image.parts.is_empty() => {}
             Step::Rot(part) => {
@@ -274,6 +343,7 @@ impl World {
                 self.rotten.push(key);
             }
             Step::Reload => {
+                self.keep(usize::MAX);
                 self.snapshot(100, usize::MAX);
                 self.snapshot(100, usize::MAX);
                 self.troubled.ledger = self.troubled.load().unwrap();
@@ -284,14 +354,13 @@ impl World {
 
 proptest! {
     #[test]
-    fn copies_agree_with_the_model_whatever_their_snapshots(
+    fn copies_agree_with_the_model_whatever_they_snapshot_and_undo(
         id_memory in select(vec![4_096, 6_000, 12_000]),
         account_memory in 1_000..5_000u64,
         steps in prop::collection::vec(step(), 1..400),
     ) {
         let settings = Settings { id_memory, account_memory, retry_window_millis: WINDOW_MILLIS, ..Settings::default() };
-        let (steady, troubled) = (Shard::new(settings), Shard::new(settings));
-        let mut world = World { model: Model::default(), steady, troubled, sent: Vec::new(), running: None, rotten: Vec::new() };
+        let mut world = World::new(settings);
         steps.into_iter().for_each(|step| world.take(step));
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use wire::{
-    AccountId, Entry, Epoch, Kind, NodeId, Outcome, Position, Request, RequestId, Results, Settings, ShardId,
-    UnixTime,
+    AccountId, Entry, Epoch, Kind, NodeId, Outcome, Point, Position, Request, RequestId, Requests, Results,
+    Settings, ShardId, UnixTime,
 };
 
 pub const SHARD: ShardId = ShardId(3);
@@ -77,6 +77,15 @@ impl Shard {
 
     /// Applies one slot with a frame from each of the first lanes.
     pub fn apply_frames(&mut self, frames: &[&[Ask]]) -> Vec<Reply> {
+        let entry = self.entry_after(self.ledger.applied(), frames);
+        self.replies_to(&entry, |ledger, results| ledger.apply(&entry, results))
+    }
+
+    pub fn apply_ahead(&mut self, entry: &Entry) -> Vec<Reply> {
+        self.replies_to(entry, |ledger, results| ledger.apply_ahead(entry, results))
+    }
+
+    pub fn entry_after(&self, last: Point, frames: &[&[Ask]]) -> Entry {
         let mut body = Vec::new();
         for (lane, asks) in frames.iter().enumerate() {
             let mut commands = Vec::new();
@@ -85,12 +94,24 @@ impl Shard {
             }
             Entry::push_frame(&mut body, NodeId(lane as u8), &commands);
         }
-        let (last, time) = (self.ledger.applied(), UnixTime(self.now_millis * 1_000_000));
-        let entry = Entry::new(last.digest, Epoch(1), last.slot.next(), time, body.into());
-        let mut replies = Vec::new();
-        self.ledger.apply(&entry, |lane, bytes| {
+        Entry::new(
+            last.digest,
+            Epoch(1),
+            last.slot.next(),
+            UnixTime(self.now_millis * 1_000_000),
+            body.into(),
+        )
+    }
+
+    fn replies_to(
+        &mut self,
+        entry: &Entry,
+        apply: impl FnOnce(&mut Ledger, &mut dyn FnMut(NodeId, &[u8])),
+    ) -> Vec<Reply> {
+        let (mut frames, mut replies) = (entry.frames(), Vec::new());
+        apply(&mut self.ledger, &mut |lane, bytes| {
             let mut results = Results::new(Position::new(entry.point.slot, lane, SHARD, 0), bytes);
-            for _ in frames[lane.index()] {
+            for _ in Requests::new(frames.next().unwrap().1) {
                 let wire::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 replies.push(Reply { outcome, position, balance, payload: payload.to_vec() });
             }

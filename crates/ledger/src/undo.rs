@@ -1,0 +1,277 @@
+//! Containers that can take their changes back, so that an entry may be applied before it is committed.
+//!
+//! While an entry's record is open, each container saves what a change is about to overwrite. None can be
+//! changed in any other way, so a rule need not know that undo exists. Undoing puts the saved cells back, newest
+//! first, which restores even the layout of the tables: a copy that undid an entry goes on exactly like one that
+//! never saw it.
+//!
+//! Whatever is made of these containers passes each [`Turn`] on to all its fields. It takes itself apart without
+//! `..` to do so, and a new field then does not compile until someone has decided how it is undone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut, Range, RangeBounds};
+
+/// How many emptied records keep their memory for the next entries.
+const SPARE_RECORDS: usize = 4;
+
+/// What happens to the records of the entries that are applied ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// One more entry is about to be applied.
+    Begin,
+    /// The oldest is committed.
+    Keep,
+    /// The newest is taken back.
+    Undo,
+}
+
+/// One container's records: for each entry that is applied ahead, what was saved, oldest first.
+pub struct Trail<T> {
+    earlier: VecDeque<Vec<T>>,
+    newest: Option<Vec<T>>,
+    spare: Vec<Vec<T>>,
+}
+
+impl<T> Default for Trail<T> {
+    fn default() -> Self {
+        Self { earlier: VecDeque::new(), newest: None, spare: Vec::new() }
+    }
+}
+
+impl<T> Trail<T> {
+    /// Saves something, if a record is open.
+    #[inline]
+    pub fn save(&mut self, before: impl FnOnce() -> T) {
+        if let Some(record) = &mut self.newest {
+            record.push(before());
+        }
+    }
+
+    /// Returns what must be put back, which is nothing unless the turn is an undo.
+    #[must_use]
+    pub fn turn(&mut self, turn: Turn) -> Vec<T> {
+        match turn {
+            Turn::Begin => self.earlier.extend(self.newest.replace(self.spare.pop().unwrap_or_default())),
+            Turn::Keep => {
+                let oldest = self.earlier.pop_front().or_else(|| self.newest.take());
+                let mut record = oldest.expect("a record is open");
+                record.clear();
+                self.spare.extend((self.spare.len() < SPARE_RECORDS).then_some(record));
+            }
+            Turn::Undo => {
+                return std::mem::replace(&mut self.newest, self.earlier.pop_back())
+                    .expect("a record is open");
+            }
+        }
+        Vec::new()
+    }
+}
+
+/// Something small, which is saved whole the first time that an entry changes it.
+#[derive(Default)]
+pub struct Value<T> {
+    value: T,
+    trail: Trail<T>,
+}
+
+impl<T> Value<T> {
+    pub fn new(value: T) -> Self {
+        Self { value, trail: Trail::default() }
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        if let Some(before) = self.trail.turn(turn).pop() {
+            self.value = before;
+        }
+    }
+}
+
+impl<T> Deref for Value<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Clone> DerefMut for Value<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut T {
+        if let Some(record) = self.trail.newest.as_mut().filter(|record| record.is_empty()) {
+            record.push(self.value.clone());
+        }
+        &mut self.value
+    }
+}
+
+/// An ordered map, which saves each pair that changes.
+pub struct Map<K, V> {
+    map: BTreeMap<K, V>,
+    trail: Trail<(K, Option<V>)>,
+}
+
+impl<K: Ord + Copy, V: Copy> Map<K, V> {
+    pub fn new() -> Self {
+        Self { map: BTreeMap::new(), trail: Trail::default() }
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        let before = self.map.insert(key, value);
+        self.trail.save(|| (key, before));
+    }
+
+    /// Removes the pairs within `keys`, as far as the iterator is taken.
+    pub fn extract(&mut self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (K, V)> {
+        let Self { map, trail } = self;
+        map.extract_if(keys, |_, _| true).inspect(|&(key, value)| trail.save(|| (key, Some(value))))
+    }
+
+    pub fn remove(&mut self, key: K) {
+        let before = self.map.remove(&key);
+        self.trail.save(|| (key, before));
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        for (key, before) in self.trail.turn(turn).into_iter().rev() {
+            match before {
+                Some(value) => self.map.insert(key, value),
+                None => self.map.remove(&key),
+            };
+        }
+    }
+}
+
+impl<K, V> Deref for Map<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    #[inline]
+    fn deref(&self) -> &BTreeMap<K, V> {
+        &self.map
+    }
+}
+
+/// Where an [`Array`] has its cells.
+pub trait Store: DerefMut<Target = [Self::Cell]> {
+    type Cell: Clone;
+
+    /// Drops the cells past `length`, or adds blank ones up to it.
+    fn set_length(&mut self, length: usize);
+
+    /// Prepares to grow to `length`.
+    fn expect(&mut self, length: usize);
+}
+
+impl<T: Clone + Default> Store for Vec<T> {
+    type Cell = T;
+
+    fn set_length(&mut self, length: usize) {
+        self.resize(length, T::default());
+    }
+
+    fn expect(&mut self, length: usize) {
+        self.reserve(length.saturating_sub(self.len()));
+    }
+}
+
+/// An array that only grows, and saves each run of cells that changes.
+pub struct Array<S: Store> {
+    store: S,
+    length: Value<usize>,
+    spans: Trail<Range<usize>>,
+    /// What was in those spans, one after the other.
+    cells: Trail<S::Cell>,
+}
+
+impl<S: Store> Array<S> {
+    pub fn new(store: S) -> Self {
+        Self { length: Value::new(store.len()), store, spans: Trail::default(), cells: Trail::default() }
+    }
+
+    /// Prepares to grow to `length`.
+    pub fn expect(&mut self, length: usize) {
+        self.store.expect(length);
+    }
+
+    /// Makes it at least `length` cells long.
+    #[inline]
+    pub fn grow_to(&mut self, length: usize) {
+        *self.length = length.max(*self.length);
+        self.store.set_length(*self.length);
+    }
+
+    #[inline]
+    pub fn push(&mut self, cell: S::Cell) {
+        let place = *self.length;
+        self.grow_to(place + 1);
+        *self.edit(place) = cell;
+    }
+
+    #[inline(always)]
+    pub fn edit(&mut self, place: usize) -> &mut S::Cell {
+        let cell = &mut self.store[place];
+        if let (Some(spans), Some(cells)) = (&mut self.spans.newest, &mut self.cells.newest)
+            && spans.last().is_none_or(|last| !last.contains(&place))
+        {
+            spans.push(place..place + 1);
+            cells.push(cell.clone());
+        }
+        cell
+    }
+
+    /// The spans must not overlap.
+    #[inline]
+    pub fn edit_spans<const N: usize>(&mut self, wanted: [Range<usize>; N]) -> [&mut [S::Cell]; N] {
+        wanted.iter().for_each(|span| self.save(span.clone()));
+        self.store.get_disjoint_mut(wanted).expect("the spans are apart, and within the array")
+    }
+
+    #[inline]
+    pub fn edit_span(&mut self, span: Range<usize>) -> &mut [S::Cell] {
+        self.save(span.clone());
+        &mut self.store[span]
+    }
+
+    /// A span that goes on from the last one only lengthens it, so appending saves each cell once.
+    #[inline]
+    fn save(&mut self, span: Range<usize>) {
+        let (Some(spans), Some(cells)) = (&mut self.spans.newest, &mut self.cells.newest) else { return };
+        let unsaved = match spans.last_mut().filter(|last| (last.start..=last.end).contains(&span.start)) {
+            Some(last) => {
+                let end = last.end.max(span.end);
+                std::mem::replace(&mut last.end, end)..end
+            }
+            None => {
+                spans.push(span.clone());
+                span
+            }
+        };
+        cells.extend_from_slice(&self.store[unsaved]);
+    }
+
+    /// For a snapshot's own note in a cell, which an undo must leave alone. No open record may have that cell.
+    #[inline]
+    pub fn edit_for_good(&mut self, place: usize) -> &mut S::Cell {
+        &mut self.store[place]
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        let mut cells = self.cells.turn(turn);
+        for span in self.spans.turn(turn).into_iter().rev() {
+            let start = cells.len() - span.len();
+            self.store[span].swap_with_slice(&mut cells[start..]);
+            cells.truncate(start);
+        }
+        self.length.turn(turn);
+        self.store.set_length(*self.length);
+    }
+}
+
+impl<S: Store> Deref for Array<S> {
+    type Target = S;
+
+    #[inline]
+    fn deref(&self) -> &S {
+        &self.store
+    }
+}
