@@ -78,6 +78,8 @@ keys! {
         news_at_once: bool = Tuning::default().news_at_once,
         /// How many more times each datagram between nodes is sent, ahead of need.
         repeats: u8 = Tuning::default().repeats,
+        /// Whether to apply commands while they are synced, and undo them if they are cut off. It saves a hop.
+        apply_on_arrival: bool = Tuning::default().apply_on_arrival,
         /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
         crash_after: u32 = Tuning::default().crash_after,
         /// A sync that takes this many slots marks the disk as hung.

@@ -131,6 +131,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         loss_bound,
         news_at_once: file.news_at_once,
         repeats: within("repeats", file.repeats, 0..=8)?,
+        apply_on_arrival: file.apply_on_arrival,
         crash_after,
         hung_after,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,

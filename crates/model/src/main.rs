@@ -8,7 +8,9 @@
 //! [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
 //! fetches from or how it takes up a record must be made here too**.
 //!
-//! Within an epoch, Rules 1 and 2 are taken as given: all copies of a shard merge the same entries.
+//! Within an epoch, Rules 1 and 2 are taken as given: all copies of a shard merge the same entries. Every
+//! member applies on arrival, and an entry counts as answered with its last confirmation. To wait for the commit
+//! is only to do less.
 
 mod bounds;
 mod model;

@@ -20,6 +20,8 @@ const SLOTS: u64 = 2;
 pub enum Flaw {
     /// A sealed copy goes on confirming.
     ConfirmAfterSeal,
+    /// A copy returns the results that it worked out on arrival before the entry is on its disk.
+    ResultsBeforeSync,
     /// A joiner that is short of the cut is admitted, and the cut made to fit it.
     JoinerLowersCut,
     /// An epoch starts after the lowest cut, and not the highest.
@@ -192,6 +194,7 @@ impl Model for Protocol {
             role: Role::Open,
             memory,
             disk: memory,
+            ledger: Log::EMPTY,
             born_in: Epoch(0),
             has_yet_to_see: None,
         };

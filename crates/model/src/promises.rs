@@ -15,6 +15,9 @@ pub fn all() -> Vec<Property<Protocol>> {
         Property::always("a command sent after an answer has a later position", |_, world: &World| {
             answered(world).all(|(_, entry)| !entry.is_out_of_order)
         }),
+        Property::always("a ledger is at a beginning of its copy's log", |_, world: &World| {
+            world.nodes.iter().all(|node| world.tree.begins_with(node.memory.log, node.ledger))
+        }),
         Property::always("no node stops as forked", |_, world: &World| !world.has_forked),
         Property::always("nodes that lost no disk can always agree on another epoch", has_a_way_on),
         Property::sometimes("failover", |_, world| {

@@ -168,9 +168,14 @@ impl Turn<'_> {
         self.hold(longer);
     }
 
-    /// `OpenEpoch::hold`.
+    /// `OpenEpoch::hold`, and `ShardCopy::apply_ahead`. Results count as a confirmation, and leave with it.
     fn hold(&mut self, log: Log) {
-        self.append(log);
+        if self.protocol.has(Flaw::ResultsBeforeSync) {
+            self.node.memory.log = log;
+        } else {
+            self.append(log);
+        }
+        self.node.ledger = log;
         let entry = self.world.tree.last_of_mut(log);
         entry.confirmed = entry.confirmed.with(self.me);
     }
@@ -186,6 +191,9 @@ impl Turn<'_> {
         while let Some(next) = tree.first_after(tree.up_to(memory.log, slot), tree.slot(memory.committed)) {
             tree.last_of_mut(next).was_applied = true;
             memory.committed = next;
+        }
+        if tree.begins_with(memory.committed, self.node.ledger) {
+            self.node.ledger = memory.committed;
         }
     }
 
@@ -228,6 +236,9 @@ impl Turn<'_> {
         match trim(&record, shard, mark(committed), tree.slot(committed), tail.into_iter()) {
             Ok(trimmed) => {
                 self.node.memory.log = Log::at(trimmed.keep);
+                if !Bug::NoUndo.is_planted() {
+                    self.node.ledger = tree.up_to(self.node.ledger, trimmed.keep.slot);
+                }
                 self.commit(trimmed.committed);
             }
             Err(_) => self.world.has_forked = true,
@@ -251,6 +262,7 @@ impl Turn<'_> {
     /// `Node::resume`.
     fn resume(&mut self, disk: Contents) {
         (self.node.role, self.node.memory, self.node.disk) = (Role::Joiner, disk, disk);
+        self.node.ledger = disk.committed;
         self.adopt(disk.record);
     }
 
@@ -260,7 +272,15 @@ impl Turn<'_> {
 
     fn lose_disk(&mut self, record: Shared) {
         let (role, memory, born_in) = (Role::Bare, Contents::empty(record), Epoch(0));
-        self.node = Node { role, memory, disk: memory, born_in, has_yet_to_see: None, ..self.node };
+        self.node = Node {
+            role,
+            memory,
+            disk: memory,
+            ledger: Log::EMPTY,
+            born_in,
+            has_yet_to_see: None,
+            ..self.node
+        };
         self.world.bad_disks += 1;
         self.world.damaged = self.world.damaged.with(self.me);
     }

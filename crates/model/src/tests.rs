@@ -71,6 +71,8 @@ caught! {
     assuming_that_a_swap_won_is_caught: bug = Bug::AssumeSwapWon, PAIR;
     keeping_membership_through_a_restart_is_caught: bug = Bug::RestartKeepsMembership, PAIR;
     not_trimming_is_caught: bug = Bug::NoTrimming, PAIR;
+    not_undoing_is_caught: bug = Bug::NoUndo, PAIR;
+    returning_results_before_the_sync_is_caught: flaw = Flaw::ResultsBeforeSync, PAIR;
     a_cold_start_from_any_disk_is_caught: bug = Bug::ColdStartFromAnyDisk, PAIR;
     confirming_after_a_seal_is_caught: flaw = Flaw::ConfirmAfterSeal, PAIR;
     a_joiner_lowering_a_cut_is_caught: flaw = Flaw::JoinerLowersCut, PAIR;

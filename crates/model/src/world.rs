@@ -48,7 +48,7 @@ pub enum Role {
 pub struct Contents {
     pub record: Shared,
     pub log: Log,
-    /// The beginning of the log that is known to be committed. It is applied at once.
+    /// The beginning of the log that is known to be committed. It is applied for good at once.
     pub committed: Log,
 }
 
@@ -65,6 +65,8 @@ pub struct Node {
     pub memory: Contents,
     /// An entry or a seal is synced at once. A record, a trim or a commit mark waits for the next write.
     pub disk: Contents,
+    /// What its ledger has applied, ahead of the commit or not.
+    pub ledger: Log,
     pub born_in: Epoch,
     /// The arbiter's epoch when this process began, for as long as it has only its disk's older record.
     pub has_yet_to_see: Option<Epoch>,

@@ -118,7 +118,7 @@ impl Checkpoints {
         !matches!(self.stage, Stage::Idle)
     }
 
-    /// Begins a checkpoint of the ledger as it is now, unless one is still under way.
+    /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
         if matches!(self.stage, Stage::Idle) {
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);

@@ -6,8 +6,11 @@
 //!             `------------------------------ tail -----------------------------'
 //! ```
 //!
-//! Only what is known to be committed is applied, so the ledger never has to undo anything, and a cut only
-//! ever shortens the tail. Members and joiners differ in where entries come from, not in what happens to them.
+//! Only what is known to be committed is applied for good, so a cut only ever shortens the tail. Members and
+//! joiners differ in where entries come from, not in what happens to them.
+//!
+//! With `apply_on_arrival` a member also applies the first entries of the tail *ahead*. The ledger keeps each
+//! when it is committed, and undoes those that a cut drops. Until then they count as applied for nothing else.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +26,9 @@ use crate::{Event, Fatal};
 
 /// Entries are applied about this many bytes at a time, so that a backlog never delays a slot boundary.
 const APPLY_BYTES: usize = 96 * 1024;
+/// How far a copy applies ahead, which bounds the undo records. Beyond it, entries wait for the commit.
+const AHEAD_ENTRIES: usize = 16;
+const AHEAD_BYTES: usize = 2 << 20;
 /// A log that is fuller than this asks the lanes to slow down.
 const THROTTLE_FROM: f64 = 0.7;
 /// The most times that a copy asks the lanes to halve their frames.
@@ -101,19 +107,35 @@ impl ShardCopy {
         self.tail.front().is_some_and(|entry| entry.point.slot <= self.committed)
     }
 
-    /// Applies some of the committed entries, and hands over each lane's results.
+    /// Applies some of the committed entries, and hands over each lane's results unless that was done ahead.
     pub fn apply(&mut self, cx: &Context, mut results: impl FnMut(&Entry, NodeId, &[u8])) {
         let mut bytes = 0;
         while bytes < APPLY_BYTES
             && let Some(entry) = self.tail.pop_front_if(|entry| entry.point.slot <= self.committed)
         {
-            self.ledger.apply(&entry, |lane, answers| results(&entry, lane, answers));
+            self.tail_bytes -= entry.body.len();
+            if self.ledger.ahead() > 0 {
+                self.ledger.keep();
+            } else {
+                self.ledger.apply(&entry, |lane, answers| results(&entry, lane, answers));
+                bytes += entry.body.len();
+            }
             if self.ledger.checkpoint_is_due() {
                 self.checkpoints.begin(cx, &mut self.ledger, &self.log);
             }
-            bytes += entry.body.len();
         }
-        self.tail_bytes -= bytes;
+    }
+
+    /// Applies one more entry ahead of its commit, if there is one within the bounds. Returns whether it did.
+    pub fn apply_ahead(&mut self, mut results: impl FnMut(&Entry, NodeId, &[u8])) -> bool {
+        let ahead = self.ledger.ahead();
+        let bytes: usize = self.tail.iter().take(ahead + 1).map(|entry| entry.body.len()).sum();
+        let Some(entry) = self.tail.get(ahead).filter(|_| ahead < AHEAD_ENTRIES && bytes <= AHEAD_BYTES)
+        else {
+            return false;
+        };
+        self.ledger.apply_ahead(entry, |lane, answers| results(entry, lane, answers));
+        true
     }
 
     /// Once the log is synced, what it holds is final for `epoch`.
@@ -122,7 +144,7 @@ impl ShardCopy {
         self.is_blocked = false;
     }
 
-    /// Rule 9: drops what lies past the record's cuts, and commits what lies within them.
+    /// Rule 9: drops and undoes what lies past the record's cuts, and commits what lies within them.
     pub fn trim(&mut self, cx: &mut Context, record: &Record) -> Result<(), Fatal> {
         if record.epoch > self.logged_epoch {
             self.log.append_record(record);
@@ -134,7 +156,8 @@ impl ShardCopy {
         let Trimmed { keep, committed } = trim(record, cx.shard(), applied, self.committed, tail)?;
         let kept = self.tail.partition_point(|entry| entry.point.slot <= keep.slot);
         if kept < self.tail.len() {
-            cx.tell(Event::Trimmed { keep: keep.slot, entries: self.tail.len() - kept });
+            let undone = self.ledger.undo_after(keep.slot);
+            cx.tell(Event::Trimmed { keep: keep.slot, entries: self.tail.len() - kept, undone });
             self.tail_bytes -= self.tail.drain(kept..).map(|entry| entry.body.len()).sum::<usize>();
             self.log.append_trim(keep);
         }

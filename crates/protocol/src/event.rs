@@ -143,8 +143,8 @@ pub enum Event {
     Began { epoch: Epoch, members: Names },
     #[error("left out of epoch {epoch}, whose members are {members}; rejoining")]
     Evicted { epoch: Epoch, members: Names },
-    #[error("dropped {entries} uncommitted entries after slot {keep}")]
-    Trimmed { keep: Slot, entries: usize },
+    #[error("dropped {entries} uncommitted entries after slot {keep}, and undid {undone} of them")]
+    Trimmed { keep: Slot, entries: usize, undone: usize },
     #[error(
         "copying the checkpoint at slot {slot} from {from}: {bytes} bytes, {reused} of them here already"
     )]

@@ -33,6 +33,7 @@ pub mod plan;
 mod status;
 pub mod trim;
 mod watch;
+mod withheld;
 
 pub use event::{Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};
 pub use io::{Action, CallId, Config, Now, Stretch, TransferReply, TransferRequest};

@@ -4,13 +4,16 @@
 //! and confirms it once it is on disk. When all copies have confirmed the same digest the entry is committed:
 //! they apply it and return the results, which the lane compares before it answers.
 //!
+//! With `apply_on_arrival` a copy applies the entry while its disk syncs it, and returns the results together
+//! with its confirmation. The lane's comparison is then the commit, one hop sooner than the copies learn of it.
+//!
 //! A node's messages to itself take a link too, so there is one path and not two. Sealing drops this whole
 //! value, and with it every means to hold, confirm or answer anything more in the epoch.
 
 use std::collections::VecDeque;
 
 use wire::planted::Bug;
-use wire::{Digest, Entry, NodeId, NodeSet, Point, Record, ShardId, Slot};
+use wire::{Entry, NodeId, NodeSet, Point, Record, ShardId, Slot};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -18,6 +21,7 @@ use crate::copy::ShardCopy;
 use crate::lane::Lane;
 use crate::link::{Link, Message};
 use crate::merge::Merge;
+use crate::withheld::{Withheld, Withholding};
 
 /// A lane that fell behind fills at most this many of the slots that it closes at once.
 const MAX_SLOTS_FILLED: u64 = 8;
@@ -38,6 +42,7 @@ pub struct OpenEpoch {
     unconfirmed: VecDeque<Point>,
     /// For each copy of this node's shard, what it has confirmed and is not yet committed.
     confirmed: Vec<(NodeId, VecDeque<Point>)>,
+    withheld: Withheld,
 }
 
 impl OpenEpoch {
@@ -54,6 +59,7 @@ impl OpenEpoch {
             merge: Merge::new(members, closed),
             unconfirmed: VecDeque::new(),
             confirmed: copies.iter().map(|copy| (copy, VecDeque::new())).collect(),
+            withheld: Withheld::default(),
         }
     }
 
@@ -127,8 +133,8 @@ impl OpenEpoch {
                             copy.ok_or(Disagreement::Protocol("a node confirmed another shard's slot"));
                         (cx.shard(), copy.map(|(_, confirmed)| confirmed.push_back(point)))
                     }
-                    Message::Results(slot, bytes) => {
-                        (theirs, lane.handle_results((from, theirs), slot, digest_of(bytes), Some(bytes)))
+                    Message::Results(Point { slot, digest }, bytes) => {
+                        (theirs, lane.handle_results((from, theirs), slot, digest.then(bytes), Some(bytes)))
                     }
                     Message::ResultsDigest(slot, digest) => {
                         (theirs, lane.handle_results((from, theirs), slot, digest, None))
@@ -155,6 +161,9 @@ impl OpenEpoch {
         while let Some(point) = self.unconfirmed.pop_front_if(|point| point.slot <= copy.held().slot) {
             self.send(self.copies_of(cx, cx.shard()), Message::Held(point));
         }
+        while let Some(Withholding { lane, point, results }) = self.withheld.release(copy.held()) {
+            self.send_results(cx, lane, point, &results);
+        }
     }
 
     /// Commits each entry that every copy has confirmed with the same digest.
@@ -174,20 +183,24 @@ impl OpenEpoch {
         Ok(())
     }
 
-    /// Returns what the ledger made of `lane`'s commands in a slot of this epoch. The copy in the lane's own
-    /// replica, or else the first, sends the results, and the others send a digest.
-    pub fn return_results(&mut self, cx: &Context, lane: NodeId, slot: Slot, results: &[u8]) {
+    /// Returns what the ledger made of `lane`'s commands in an entry of this epoch.
+    pub fn return_results(&mut self, cx: &Context, lane: NodeId, point: Point, results: &[u8]) {
+        if cx.config.tuning.apply_on_arrival {
+            self.withheld.push(lane, point, results);
+        } else {
+            self.send_results(cx, lane, point, results);
+        }
+    }
+
+    /// The copy in the lane's own replica, or else the first, sends the results, and the others send a digest.
+    fn send_results(&mut self, cx: &Context, lane: NodeId, point: Point, results: &[u8]) {
         let copies = self.copies_of(cx, cx.shard());
         let nearest = cx.grid().node(cx.grid().replica_of(lane), cx.shard());
         let sender = if copies.contains(nearest) { Some(nearest) } else { copies.iter().next() };
         let message = match sender == Some(cx.me()) {
-            true => Message::Results(slot, results),
-            false => Message::ResultsDigest(slot, digest_of(results)),
+            true => Message::Results(point, results),
+            false => Message::ResultsDigest(point.slot, point.digest.then(results)),
         };
         self.send(NodeSet::only(lane), message);
     }
-}
-
-fn digest_of(results: &[u8]) -> Digest {
-    Digest::default().then(results)
 }

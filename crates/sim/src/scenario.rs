@@ -208,6 +208,7 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
         loss_bound,
         news_at_once: true,
         repeats: 0,
+        apply_on_arrival: dice.one_in(2),
         crash_after,
         hung_after: if is_roomy { 1_000 } else { dice.spread(u64::from(crash_after) + 10..=400) as u32 },
         skew_bound_micros: slot.as_micros() as u32 * dice.pick(&[1, 2, 2, 5]),

@@ -1,4 +1,4 @@
-//! Bugs planted on purpose, one for each rule of the protocol, to prove that the checkers would notice.
+//! Bugs planted on purpose, at least one for each rule of the protocol, to prove that the checkers would notice.
 //!
 //! Without the `planted-bugs` feature [`Bug::is_planted`] is the constant `false`, and the code that it
 //! guards is not compiled in. Only the simulator and the model ask for the feature.

@@ -64,6 +64,8 @@ pub struct Tuning {
     pub news_at_once: bool,
     /// How many more times each datagram is sent, ahead of need.
     pub repeats: u8,
+    /// Whether a member applies an entry while its disk syncs it, and not only after the commit.
+    pub apply_on_arrival: bool,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
@@ -92,6 +94,7 @@ impl Default for Tuning {
             loss_bound: 3,
             news_at_once: true,
             repeats: 0,
+            apply_on_arrival: false,
             crash_after: 50,
             hung_after: 1_000,
             skew_bound_micros: 2_000,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
-use wire::{Answer, Epoch, Moment, NodeId, NodeSet, Outcome, Record, Request, ShardId, Ticket};
+use wire::{Answer, Entry, Epoch, Moment, NodeId, NodeSet, Outcome, Record, Request, ShardId, Ticket};
 
 use crate::checkpoints::SCRUB_READER;
 use crate::clock::SlotClock;
@@ -243,15 +243,18 @@ impl Node {
             return false;
         };
         let (cx, has_entries) = (&mut self.cx, copy.has_more_to_apply());
+        let goes_ahead = cx.config.tuning.apply_on_arrival && matches!(role, Role::Open(_));
         // The lanes of an earlier epoch have sent their commands again, and want no results for them.
-        copy.apply(cx, |entry, lane, results| match role {
+        let mut return_results = |entry: &Entry, lane, results: &[u8]| match role {
             Role::Open(open) if entry.epoch == record.epoch => {
-                open.return_results(cx, lane, entry.point.slot, results);
+                open.return_results(cx, lane, entry.point, results)
             }
             _ => {}
-        });
+        };
+        copy.apply(cx, &mut return_results);
+        let went_ahead = goes_ahead && !copy.has_more_to_apply() && copy.apply_ahead(return_results);
         // Results leave first, unless there is a backlog: checkpoints must go on through that, or the log fills.
-        let results_are_waiting = has_entries && !copy.has_more_to_apply();
+        let results_are_waiting = (has_entries || went_ahead) && !copy.has_more_to_apply();
         let has_more = results_are_waiting || copy.checkpoints.work(cx, &mut copy.ledger, record);
         let is_busy = has_more || copy.has_more_to_apply();
         self.hurry_news();

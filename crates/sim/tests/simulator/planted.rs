@@ -70,6 +70,11 @@ fn rule_9_joining_without_trimming_is_caught() {
 }
 
 #[test]
+fn rule_9_trimming_without_undoing_is_caught() {
+    demand_caught(Bug::NoUndo, Profile::Storm, &[Check::Alarms, Check::Copies, Check::History]);
+}
+
+#[test]
 fn rule_10_a_cold_start_from_any_disk_is_caught() {
     demand_caught(Bug::ColdStartFromAnyDisk, Profile::Storm, LOSS);
 }
