@@ -1,6 +1,7 @@
 //! The project's chores, run as `cargo xtask NAME`.
 
 mod dependencies;
+mod etcd;
 mod fuzz;
 mod test;
 
@@ -16,7 +17,7 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
-    /// Runs every test, doc tests included.
+    /// Runs every test, doc tests included. It fetches Debian's etcd if the machine has none.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use crate::{cargo, finish};
+use crate::{cargo, etcd, finish};
 
 /// A test of real processes keeps a whole cluster and its load on a 1 ms schedule.
 const CORES_PER_CLUSTER: usize = 4;
@@ -18,10 +18,11 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let etcd = etcd::obtain()?;
     let test = |packages: &[&str], threads: usize| {
         let mut command = cargo();
         command.args(["test", "--no-fail-fast"]).args(packages).args(&args.filter);
-        finish(command.env("RUST_TEST_THREADS", threads.to_string()))
+        finish(command.env(etcd::VARIABLE, &etcd).env("RUST_TEST_THREADS", threads.to_string()))
     };
     let libraries = test(&["--workspace", "--exclude", BINARY], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));

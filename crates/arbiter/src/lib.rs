@@ -5,57 +5,87 @@
 //!
 //! A forgotten swap would let two records claim one epoch. So nothing is shown before it is on disk, and a
 //! record that is lost stays [missing](ArbiterReply::Missing) until an operator creates one.
+//!
+//! There are two backends: one process of our own, and [`etcd`], which outlives the loss of a machine.
 
-mod client;
-mod folder;
-mod message;
-mod server;
+mod built_in;
+pub mod etcd;
+mod stored;
 
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use config::{Address, Cluster};
+pub use built_in::serve;
+use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
-pub use server::serve;
 use trust::{Credentials, TrustError};
-use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Record};
+use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Record, UnixTime};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Whoever keeps a cluster's record. Every method blocks for at most [`CALL_TIMEOUT`], and reconnects.
+/// Whoever keeps a cluster's record. Every method reconnects by itself. After an error a change may still have
+/// been made, or may be made later.
 pub trait Arbiter: Send {
-    /// Reads or swaps, for a node.
-    fn call(&mut self, request: &ArbiterRequest) -> ArbiterReply;
+    /// Reads or swaps, within [`CALL_TIMEOUT`].
+    fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError>;
 
-    /// Reads, for an operator, who also wants to know why it failed.
-    fn report(&mut self) -> Result<Report, ArbiterError>;
+    /// Stores `record` if there is none.
+    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError>;
 
-    /// Stores `record` if there is none. It succeeds also if that very record is already there.
-    fn create(&mut self, record: &Record) -> Result<(), ArbiterError>;
+    /// From now on, does between calls whatever makes the next one quick.
+    fn keep_warm(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Reads.
+    fn report(&mut self) -> Result<Report, ArbiterError> {
+        self.ask(&ArbiterRequest::Read)
+    }
+
+    /// Offers `record`, and fails unless that very record is then there.
+    fn create(&mut self, record: &Record) -> Result<(), ArbiterError> {
+        match self.offer(record)?.record {
+            Some(stored) if stored != *record => Err(ArbiterError::Exists(stored.epoch)),
+            _ => Ok(()),
+        }
+    }
 }
 
-/// What an arbiter tells an operator.
+/// What an arbiter held after a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// The record, unless it is missing.
     pub record: Option<Record>,
-    /// The process that keeps it.
-    pub pid: u32,
+    /// A time that the wall clock of the machine that replied had reached.
+    pub clock: UnixTime,
+    /// The built-in arbiter's process.
+    pub pid: Option<u32>,
 }
 
-/// The arbiter that the cluster file names. Nothing is sent until the first call.
+impl From<Report> for ArbiterReply {
+    fn from(Report { record, clock, .. }: Report) -> Self {
+        record.map_or(Self::Missing, |record| Self::Current { record, clock })
+    }
+}
+
+/// The arbiter that the cluster file names. Nothing is sent until the first call. etcd has certificates of its
+/// own, and no use for `credentials`.
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
-    Box::new(client::BuiltIn::new(cluster, credentials))
+    match &cluster.arbiter.backend {
+        Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster.id, address, credentials)),
+        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster.id, config)),
+    }
 }
 
-/// Creates a new cluster's record in the built-in arbiter's folder on this machine, before that runs.
+/// Creates a new cluster's record: in etcd, or in the built-in arbiter's folder on this machine before that runs.
 pub fn initialize(cluster: &Cluster) -> Result<(), ArbiterError> {
-    let mut folder = folder::Folder::open(&cluster.arbiter.data_dir, cluster.id)?;
-    match folder.record() {
-        None => folder.store(Record::genesis(cluster.id, cluster.settings)),
-        Some(stored) => Err(ArbiterError::Exists(stored.epoch)),
+    match &cluster.arbiter.backend {
+        Backend::BuiltIn(_) => built_in::initialize(cluster),
+        Backend::Etcd(config) => {
+            etcd::Etcd::new(cluster.id, config).create(&Record::genesis(cluster.id, cluster.settings))
+        }
     }
 }
 
@@ -75,6 +105,27 @@ pub enum ArbiterError {
     /// A call failed.
     #[error("cannot reach the arbiter at {0}: {1}; see that `clockwork arbiter` runs there")]
     Unreachable(Address, NetError),
+    /// No member of etcd replied, each for the reason given.
+    #[error("cannot reach etcd ({0}); see that most of its members run and reach each other")]
+    EtcdUnreachable(String),
+    /// The URLs do not lead to one etcd.
+    #[error("arbiter.etcd names members of separate etcds; name only those of one")]
+    SeparateEtcds,
+    /// The value of this key in etcd is damaged, or was written by a later release.
+    #[error(
+        "etcd's key {0} holds no record that this release can read; run the release that wrote it, or delete it \
+         and run `clockwork recover rebuild-record`"
+    )]
+    UnreadableKey(String),
+    /// The built-in arbiter was asked for, and the cluster has etcd.
+    #[error("this cluster's arbiter is etcd; to run one of its members, add --member and its number")]
+    NotBuiltIn,
+    /// The cluster file has no such member of etcd.
+    #[error("arbiter.etcd has no https URL number {0}; they count from 0")]
+    NoSuchMember(usize),
+    /// A member of etcd cannot have its address.
+    #[error("members of etcd talk on the port after their URL's, and {0}")]
+    PeerPort(#[from] Mistake),
     /// There is a record already, of this epoch.
     #[error("the arbiter already has a record, of epoch {0}, and it was left as it is")]
     Exists(Epoch),
@@ -82,7 +133,7 @@ pub enum ArbiterError {
     #[error(transparent)]
     Certificate(#[from] TrustError),
     /// Its port could not be opened.
-    #[error("cannot listen on {0}: {1}; free that port, or change arbiter.address in the cluster file")]
+    #[error("cannot listen on {0}: {1}; free that port, or change it in [arbiter] in the cluster file")]
     Listen(Address, io::Error),
     /// Another process holds its folder.
     #[error("another process is using {0}; stop it first, as one folder can have only one arbiter")]

@@ -1,4 +1,4 @@
-//! The built-in arbiter, called over loopback.
+//! What only the built-in arbiter does. What both backends must do is tested with the command line.
 
 use std::convert::Infallible;
 use std::net::TcpListener;
@@ -9,7 +9,7 @@ use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
 use trust::Authority;
-use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Grid, Record, Slot};
+use wire::{ArbiterRequest, ClusterId, Epoch, Grid, Record};
 
 fn lay_out() -> (TempDir, Cluster) {
     let folder = tempfile::tempdir().unwrap();
@@ -36,64 +36,18 @@ fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
     server
 }
 
-fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
-    Record { epoch: Epoch(epoch), first_slot: Slot(mark), ..Record::genesis(cluster.id, cluster.settings) }
-}
-
-/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
-fn ask(cluster: &Cluster, request: &ArbiterRequest) -> Option<Record> {
-    loop {
-        match connect_as("r0s0", cluster).call(request) {
-            ArbiterReply::Current { record, .. } => return Some(record),
-            ArbiterReply::Missing => return None,
-            ArbiterReply::Unreachable => {}
-        }
-    }
+fn record(cluster: &Cluster, epoch: u64) -> Record {
+    Record { epoch: Epoch(epoch), ..Record::genesis(cluster.id, cluster.settings) }
 }
 
 #[test]
-fn of_many_proposals_for_one_epoch_all_learn_the_same_winner() {
+fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
     let (_folder, cluster) = lay_out();
-    initialize(&cluster).unwrap();
     start(&cluster);
-    for epoch in 1..=20 {
-        let cluster = &cluster;
-        let propose = |mark| ask(cluster, &ArbiterRequest::Swap(record(cluster, epoch, mark))).unwrap();
-        let winners = thread::scope(|scope| {
-            [1, 2, 3, 4].map(|mark| scope.spawn(move || propose(mark))).map(|rival| rival.join().unwrap())
-        });
-        assert!(winners.iter().all(|winner| winner.epoch == Epoch(epoch) && *winner == winners[0]));
-    }
-}
-
-#[test]
-fn only_the_very_next_epoch_of_the_same_cluster_is_stored() {
-    let (_folder, cluster) = lay_out();
-    initialize(&cluster).unwrap();
-    start(&cluster);
-    let foreign = Record { cluster: ClusterId(!cluster.id.0), ..record(&cluster, 1, 0) };
-    for wrong in [record(&cluster, 0, 9), record(&cluster, 2, 0), foreign] {
-        assert_eq!(ask(&cluster, &ArbiterRequest::Swap(wrong)), Some(record(&cluster, 0, 0)));
-    }
+    assert!(connect_as("r0s0", &cluster).create(&record(&cluster, 6)).is_err());
+    assert!(connect_as("operator", &cluster).ask(&ArbiterRequest::Swap(record(&cluster, 1))).is_err());
     let stranger = Cluster { id: ClusterId(!cluster.id.0), ..cluster };
-    assert_eq!(connect_as("r0s0", &stranger).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
-}
-
-#[test]
-fn a_record_comes_only_from_an_explicit_create_which_never_overwrites() {
-    let (_folder, cluster) = lay_out();
-    start(&cluster);
-    assert_eq!(ask(&cluster, &ArbiterRequest::Swap(record(&cluster, 1, 0))), None);
-    assert!(connect_as("r0s0", &cluster).create(&record(&cluster, 6, 0)).is_err(), "only an operator may");
-    let create = |record| loop {
-        match connect_as("operator", &cluster).create(&record) {
-            Err(ArbiterError::Unreachable(..)) => {}
-            outcome => return outcome,
-        }
-    };
-    create(record(&cluster, 7, 0)).unwrap();
-    assert!(matches!(create(record(&cluster, 8, 0)), Err(ArbiterError::Exists(Epoch(7)))));
-    assert_eq!(ask(&cluster, &ArbiterRequest::Read), Some(record(&cluster, 7, 0)));
+    assert!(connect_as("r0s0", &stranger).report().is_err());
 }
 
 #[test]
@@ -103,9 +57,8 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let server = start(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
     while !server.is_finished() {
-        let reply = connect_as("r0s0", &cluster).call(&ArbiterRequest::Swap(record(&cluster, 1, 0)));
-        assert_eq!(reply, ArbiterReply::Unreachable);
+        assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(record(&cluster, 1))).is_err());
     }
     assert!(matches!(server.join().unwrap(), Err(ArbiterError::Disk(..))));
-    assert_eq!(connect_as("r0s0", &cluster).call(&ArbiterRequest::Read), ArbiterReply::Unreachable);
+    assert!(connect_as("r0s0", &cluster).report().is_err());
 }

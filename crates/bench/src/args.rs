@@ -16,6 +16,9 @@ pub struct Args {
     /// For `pause`: how long the replica is stopped
     #[arg(long, value_name = "MS", default_value_t = 40)]
     pub(crate) pause_ms: u64,
+    /// For `kill` and `freeze`: etcd's leader goes together with the replica
+    #[arg(long, requires = "etcd")]
+    pub(crate) with_etcd_leader: bool,
     /// For `loss`: the share of datagrams between nodes that is lost
     #[arg(long, value_name = "PERCENT", default_value = "1%", value_parser = percentage)]
     pub(crate) loss: f64,
@@ -29,6 +32,9 @@ pub struct Args {
     /// Nodes in each replica [default: one for each 8 cores, up to 4]
     #[arg(long, value_name = "P", help_heading = "Cluster")]
     pub(crate) shards: Option<u8>,
+    /// Keep the record in three members of etcd, in place of the built-in arbiter
+    #[arg(long, help_heading = "Cluster")]
+    pub(crate) etcd: bool,
     /// Set any key of the cluster file. Sizes otherwise fit this machine, as for `dev`
     #[arg(long = "set", value_name = "KEY=VALUE", help_heading = "Cluster")]
     pub(crate) overrides: Vec<Override>,

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use load::{Figures, Wait};
+use local::Process;
 use node::admin;
 use serde::Serialize;
 
@@ -138,10 +139,13 @@ fn until_the_end(trial: &Trial<'_>, run: &Run, from: Instant) -> Range<Instant> 
 
 fn take_away(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     trial.sleep_until(trial.instant_at(FAULT_AT))?;
-    let (victims, at) = (trial.setup.victims(), Instant::now());
+    let leader =
+        trial.setup.with_etcd_leader.then(|| trial.local.etcd_leader().context("etcd has no leader"));
+    let victims = leader.transpose()?.into_iter().chain(trial.setup.victims().iter().map(Process::Node));
+    let at = Instant::now();
     match trial.setup.scenario {
-        Scenario::Freeze => victims.iter().for_each(|node| trial.local.pause(node)),
-        _ => trial.local.kill_together(victims.iter()),
+        Scenario::Freeze => victims.for_each(|process| trial.local.pause(process)),
+        _ => trial.local.kill_together(victims),
     }
     let run = trial.finish()?;
     let afterwards = run.span(until_the_end(trial, &run, at + AFTER)).figures;

@@ -41,6 +41,8 @@ pub(crate) struct Step {
 pub(crate) struct Setup {
     pub scenario: Scenario,
     pub grid: Grid,
+    pub etcd: bool,
+    pub with_etcd_leader: bool,
     pub accounts: u32,
     pub profile_bytes: u16,
     pub gateways: u32,
@@ -69,6 +71,10 @@ impl Setup {
             args.rates.is_empty() || scenario == Scenario::Steady,
             "`{scenario}` takes --rate, not --rates"
         );
+        ensure!(
+            !args.with_etcd_leader || matches!(scenario, Scenario::Kill | Scenario::Freeze),
+            "--with-etcd-leader is for `kill` and `freeze`"
+        );
 
         let [memory, disk] = [machine.memory, machine.disk].map(|bytes| bytes as f64 / f64::from(replicas));
         let scale = [machine.cores as f64 / PEAK_CORES, memory / PEAK_MEMORY, disk / PEAK_DISK];
@@ -79,6 +85,8 @@ impl Setup {
         Ok(Self {
             scenario,
             grid,
+            etcd: args.etcd,
+            with_etcd_leader: args.with_etcd_leader,
             accounts: args.accounts.unwrap_or(rounded(accounts)),
             profile_bytes,
             gateways: args.gateways.unwrap_or(rounded(PEAK_GATEWAYS * scale)),
@@ -180,7 +188,12 @@ fn rounded(value: f64) -> u32 {
 impl fmt::Display for Setup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { scenario, grid: Grid { replicas, shards }, gateways, seconds, seed, .. } = self;
-        write!(f, "{scenario:<9} {replicas}x{shards} nodes, {} accounts", Count(self.accounts.into()))?;
+        let etcd = match (self.etcd, self.with_etcd_leader) {
+            (false, _) => "",
+            (true, false) => " and etcd",
+            (true, true) => " and etcd (its leader goes too)",
+        };
+        write!(f, "{scenario:<9} {replicas}x{shards} nodes{etcd}, {} accounts", Count(self.accounts.into()))?;
         if self.profile_bytes > 0 {
             write!(f, " of {}", Bytes(self.profile_bytes.into()))?;
         }

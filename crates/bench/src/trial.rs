@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use load::{Load, Plan, Progress, Source, Span, Stage};
-use local::{Layout, LocalCluster, Process};
+use local::{Keeper, Layout, LocalCluster, Process};
 use tempfile::TempDir;
 use wire::NodeSet;
 
@@ -70,7 +70,8 @@ impl<'a> Trial<'a> {
     ) -> Result<Self> {
         let folder = TempDir::with_prefix_in("clockwork-bench-", args.parent())?;
         let layout = Layout::filling(setup.grid, node::usable_memory(), folder.path())?.with(&args.overrides);
-        let local = LocalCluster::create(binary, folder.path(), &layout)?;
+        let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };
+        let local = LocalCluster::create(binary, folder.path(), &layout.kept_by(keeper))?;
         let (began, opening) = (Instant::now(), Duration::ZERO);
         Ok(Self {
             setup,

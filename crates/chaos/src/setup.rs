@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use config::{Override, Size};
-use local::Layout;
+use local::{Keeper, Layout};
 use wire::{Grid, Settings, Tuning};
 
 const KIB: u64 = 1 << 10;
@@ -17,6 +17,7 @@ pub(crate) struct Setup {
     pub accounts: load::Accounts,
     /// How long a gateway tries a request before it is unknown.
     pub deadline: Duration,
+    keeper: Keeper,
     overrides: Vec<Override>,
 }
 
@@ -32,6 +33,7 @@ pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
         rate: 4_000,
         accounts,
         deadline: Duration::from_secs(2),
+        keeper: Keeper::BuiltIn,
         overrides: Vec::new(),
     }
     .set("crash_after", 700)
@@ -44,6 +46,11 @@ impl Setup {
     pub fn set(mut self, key: &str, value: impl fmt::Display) -> Self {
         self.overrides.push(Override::new(key, value));
         self
+    }
+
+    /// With three members of etcd in place of the built-in arbiter.
+    pub fn with_etcd(self) -> Self {
+        Self { keeper: Keeper::OwnEtcd, ..self }
     }
 
     pub fn at_rate(self, rate: u32) -> Self {
@@ -85,6 +92,7 @@ impl Setup {
         let rate = u64::from(self.rate) / u64::from(self.grid.shards);
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
+            .kept_by(self.keeper.clone())
             .set("fault_seed", seed >> 1) // The file's integers are signed.
             .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))
             .set("log_bytes", Size((16 * rate * COMMAND_BYTES).next_multiple_of(MIB).max(32 * MIB)))

@@ -33,7 +33,7 @@ enum Command {
     Certificate(certificate::Args),
     /// Run one node
     Node(node::Args),
-    /// Run the built-in arbiter
+    /// Run the built-in arbiter, or one member of etcd
     Arbiter(arbiter::Args),
     /// Show what every node is doing
     Status(status::Args),

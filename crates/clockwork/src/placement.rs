@@ -1,6 +1,6 @@
 //! Which processes of a cluster share a machine, and so fail together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use config::{Address, Cluster};
 use wire::{NodeId, NodeSet};
@@ -37,13 +37,26 @@ impl<'a> Placement<'a> {
                 }
             }
         }
-        if let Some(&nodes) = self.nodes_by_machine.get(&machine(&self.cluster.arbiter.address)) {
-            warnings.push(format!(
-                "the arbiter shares a machine with {}, whose loss would then stop the cluster; give it its own",
-                self.names(nodes)
-            ));
-        }
+        warnings.extend(self.arbiter_warnings());
         warnings
+    }
+
+    fn arbiter_warnings(&self) -> Vec<String> {
+        let Cluster { arbiter, grid, .. } = self.cluster;
+        let machines: Vec<_> = arbiter.addresses().into_iter().map(machine).collect();
+        let beside = machines.iter().filter_map(|machine| self.nodes_by_machine.get(machine));
+        let beside = self.names(beside.fold(NodeSet::EMPTY, |all, &nodes| all | nodes));
+        let is_crowded = machines.iter().collect::<BTreeSet<_>>().len() < machines.len();
+        let warnings = [
+            (!beside.is_empty() && machines.len() < 3).then(|| {
+                format!("the arbiter shares a machine with {beside}, whose loss would then stop the cluster; give it its own")
+            }),
+            (!beside.is_empty() && machines.len() == 3 && grid.replicas > 2).then(|| {
+                format!("etcd shares machines with {beside}, so losing two could stop the cluster; give it its own")
+            }),
+            is_crowded.then(|| "members of etcd share a machine; move them apart".to_owned()),
+        ];
+        warnings.into_iter().flatten().collect()
     }
 
     fn names(&self, nodes: NodeSet) -> String {

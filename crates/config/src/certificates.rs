@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use trust::{Credentials, Folder, Identity, Role, TrustError};
 use wire::NodeId;
 
-use crate::Cluster;
+use crate::{Cluster, Etcd};
 
 /// Where a cluster's certificates are.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,6 +42,12 @@ impl Cluster {
     /// to say.
     pub fn credentials_for(&self, role: Role) -> Result<Credentials, TrustError> {
         Ok(self.load_credentials(role.name())?.1)
+    }
+
+    /// The etcd, if its certificates are in the cluster's folder and not somebody else's affair.
+    pub fn own_etcd(&self) -> Option<&Etcd> {
+        let is_own = |etcd: &&Etcd| etcd.files == self.certificates.folder.etcd_client();
+        self.arbiter.etcd().filter(is_own).filter(|etcd| !etcd.secure_hosts().is_empty())
     }
 
     fn load_credentials(&self, usual_name: &str) -> Result<(PathBuf, Credentials), TrustError> {

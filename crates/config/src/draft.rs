@@ -9,7 +9,7 @@ use toml::{Table, Value};
 use wire::{ClusterId, Grid, NodeId};
 
 use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};
-use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, Size, folder_of, invalid, resolve};
+use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, folder_of, invalid, resolve};
 
 const OPENING: &str = "\
 # A Clockwork cluster. Every node, the arbiter and every tool reads the same file.
@@ -36,6 +36,12 @@ impl Override {
     pub fn new(key: &str, value: impl Display) -> Self {
         let text = value.to_string();
         Self { key: key.to_owned(), value: text.parse().unwrap_or(Value::String(text)) }
+    }
+
+    /// Sets the URLs of etcd's members.
+    pub fn etcd(urls: &[EtcdUrl]) -> Self {
+        let urls: Vec<_> = urls.iter().map(EtcdUrl::to_string).collect();
+        Self { key: "arbiter.etcd".into(), value: urls.into() }
     }
 }
 
@@ -78,6 +84,13 @@ impl Draft {
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
         let text = crate::read(path)?;
         text.parse().map(Self).map_err(|error| invalid(path, file::locate(&error, &text)))
+    }
+
+    /// Has the etcd at `urls` keep the record, in place of the built-in arbiter.
+    #[must_use]
+    pub fn with_etcd(mut self, urls: &[EtcdUrl]) -> Self {
+        self.0.remove("arbiter");
+        self.with(&[Override::etcd(urls)])
     }
 
     /// Applies each override in turn.

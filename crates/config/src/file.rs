@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use wire::{Settings, Tuning};
 
+use crate::arbiter::ArbiterTable;
 use crate::{Address, Mistake, NodeConfig, Size};
 
 pub(crate) const ADDRESS_KEYS: [&str; NodeConfig::PORTS] =
@@ -111,13 +112,6 @@ keys! {
         /// Seeds the clock and network layers.
         fault_seed: u64 = 0,
     }
-}
-
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct ArbiterTable {
-    pub address: Address,
-    pub data_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -4,6 +4,7 @@
 //! nobody else repeats them.
 
 mod address;
+mod arbiter;
 mod certificates;
 mod draft;
 mod file;
@@ -14,6 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use address::Address;
+pub use arbiter::{ArbiterConfig, Backend, Etcd, EtcdMember, EtcdUrl};
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
 pub use resolve::{disk_for, grid};
@@ -24,6 +26,8 @@ use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
 pub const FILE_VARIABLE: &str = "CLOCKWORK_CLUSTER";
 /// The one that names a certificate to use in place of a command's usual one.
 pub const IDENTITY_VARIABLE: &str = "CLOCKWORK_IDENTITY";
+/// The one that names the program for a member of etcd, in place of the `etcd` on the path.
+pub const ETCD_VARIABLE: &str = "CLOCKWORK_ETCD";
 /// What the cluster file is called unless someone says otherwise.
 pub const FILE_NAME: &str = "cluster.toml";
 
@@ -40,7 +44,7 @@ pub struct Cluster {
     pub tuning: Tuning,
     /// Every node of the grid, by `NodeId`.
     pub nodes: Vec<NodeConfig>,
-    /// The built-in arbiter.
+    /// Who keeps the record.
     pub arbiter: ArbiterConfig,
     /// Where the certificates are.
     pub certificates: Certificates,
@@ -91,15 +95,6 @@ impl NodeConfig {
     pub fn metrics_url(&self) -> String {
         format!("http://{}/metrics", self.metrics)
     }
-}
-
-/// Where the built-in arbiter listens and keeps the record.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ArbiterConfig {
-    /// For nodes and operators.
-    pub address: Address,
-    /// The record's folder. The path is absolute.
-    pub data_dir: PathBuf,
 }
 
 /// Why a cluster file cannot be used.

@@ -10,7 +10,7 @@ use trust::Folder;
 use wire::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::File;
-use crate::{ArbiterConfig, Certificates, Cluster, Mistake, NodeConfig, Size};
+use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};
 
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
@@ -46,14 +46,16 @@ pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
     if let Some(name) = file.nodes.keys().find(|name| grid.find(name).is_none()) {
         return Err(no_such_node(grid, name));
     }
+    let certificates = Folder(folder.join(&file.certificates));
+    let arbiter = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
     let cluster = Cluster {
         id,
         grid,
         settings: settings(file, grid, tuning.log_bytes)?,
         tuning,
         nodes: grid.nodes().iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()?,
-        arbiter: arbiter(file, folder)?,
-        certificates: Certificates { folder: Folder(folder.join(&file.certificates)), chosen: None },
+        arbiter: arbiter.resolve(folder, &certificates)?,
+        certificates: Certificates { folder: certificates, chosen: None },
         frame_key_bytes: size_within("frame_key_bytes", file.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
         door_threads: file.door_threads.map(|count| within("door_threads", count, 1..=64)).transpose()?,
@@ -172,16 +174,8 @@ fn frame_bytes(file: &File, grid: Grid, log_bytes: u64) -> Result<u32, Mistake> 
     Ok(size_within("frame_bytes", size, 64, most)? as u32)
 }
 
-fn data_dir(folder: &Path, written: Option<&Path>, name: &str) -> PathBuf {
+pub(crate) fn data_dir(folder: &Path, written: Option<&Path>, name: &str) -> PathBuf {
     folder.join(written.unwrap_or(Path::new(name))).components().collect()
-}
-
-fn arbiter(file: &File, folder: &Path) -> Result<ArbiterConfig, Mistake> {
-    let table = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
-    Ok(ArbiterConfig {
-        address: table.address.clone(),
-        data_dir: data_dir(folder, table.data_dir.as_deref(), "arbiter"),
-    })
 }
 
 fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig, Mistake> {
@@ -213,8 +207,12 @@ fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig
 
 fn check_nothing_is_shared(cluster: &Cluster) -> Result<(), Mistake> {
     let arbiter = &cluster.arbiter;
-    let mut ports = BTreeMap::from([(&arbiter.address, "arbiter.address".to_owned())]);
-    let mut folders = BTreeMap::from([((arbiter.address.host(), &arbiter.data_dir), "the arbiter")]);
+    let key = if arbiter.etcd().is_some() { "arbiter.etcd" } else { "arbiter.address" };
+    let (mut ports, mut folders) = (BTreeMap::new(), BTreeMap::new());
+    for address in arbiter.addresses() {
+        require!(ports.insert(address, key.to_owned()).is_none(), "{key} has {address} twice; remove one");
+        folders.insert((address.host(), &arbiter.data_dir), "the arbiter");
+    }
     for node in &cluster.nodes {
         let name = &node.name;
         for (key, address) in node.addresses() {

@@ -197,7 +197,7 @@ impl Cluster {
         if let Some(next) = arbiter::decide(&self.record, request) {
             self.record = next.clone();
         }
-        let reply = ArbiterReply::Current { record: self.record.clone(), clock: Some(self.now.wall) };
+        let reply = ArbiterReply::Current { record: self.record.clone(), clock: self.now.wall };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),
             None => reply,

@@ -3,23 +3,24 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::iter;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use config::{Cluster, Draft, Override};
+use config::{Cluster, Draft, EtcdMember, Override};
 use rustix::process::{Pid, Signal, kill_process};
 use trust::Authority;
 use wire::NodeId;
 
 use crate::ports::Ports;
-use crate::{Layout, LocalError, spawner};
+use crate::{Keeper, Layout, LocalError, etcd, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Process {
     /// The built-in arbiter. It sorts first, so that it is the first to start and to stop.
     Arbiter,
+    /// A member of the cluster's own etcd, by its place in the cluster file.
+    Etcd(usize),
     /// A node.
     Node(NodeId),
 }
@@ -39,6 +40,7 @@ pub struct LocalCluster {
     binary: PathBuf,
     folder: PathBuf,
     cluster: Cluster,
+    arbiters: Vec<Process>,
     /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
     children: BTreeMap<Process, Child>,
     _ports: Ports,
@@ -46,23 +48,38 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Lays out a new cluster in `folder`, to be run by the `clockwork` at `binary`. Nothing is started.
+    /// Lays out a new cluster in `folder`, to be run by the `clockwork` at `binary`. Nothing is left running.
     pub fn create(binary: &Path, folder: &Path, layout: &Layout) -> Result<Self, LocalError> {
         let (folder, lock) = lock_folder(folder)?;
         let path = Self::file_in(&folder);
         if path.exists() {
             return Err(LocalError::Exists(folder));
         }
-        let ports = Ports::reserve(layout.grid)?;
-        let draft = ports.draft(layout.grid).with(&layout.overrides);
-        // The file comes last, so whoever sees it finds a whole cluster.
+        let mut ports = Ports::reserve(layout.grid)?;
+        let draft = match &layout.keeper {
+            Keeper::BuiltIn => ports.draft(layout.grid),
+            Keeper::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
+            Keeper::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
+        };
+        let draft = draft.with(&layout.overrides);
+        // The file comes last, so whoever sees it finds a whole cluster. Only etcd's own members need it sooner.
         let cluster = draft.check(&path)?;
-        arbiter::initialize(&cluster)?;
-        Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
-        Ok(Self::new(binary, folder, draft.write(&path)?, ports, lock))
+        match layout.keeper {
+            Keeper::BuiltIn => arbiter::initialize(&cluster)?,
+            Keeper::Etcd(_) => etcd::create_record(&cluster)?,
+            Keeper::OwnEtcd => {}
+        }
+        etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
+        let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
+        if layout.keeper == Keeper::OwnEtcd {
+            local.arbiters = (0..etcd::MEMBERS).map(Process::Etcd).collect();
+            local.found_etcd()?;
+        }
+        Ok(local)
     }
 
-    /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started.
+    /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started, and an etcd is
+    /// left to somebody else.
     pub fn resume(binary: &Path, folder: &Path, overrides: &[Override]) -> Result<Self, LocalError> {
         let (folder, lock) = lock_folder(folder)?;
         let path = Self::file_in(&folder);
@@ -88,7 +105,8 @@ impl LocalCluster {
 
     fn new(binary: &Path, folder: PathBuf, cluster: Cluster, ports: Ports, lock: File) -> Self {
         let children = BTreeMap::new();
-        Self { binary: binary.into(), folder, cluster, children, _ports: ports, folder_lock: lock }
+        let arbiters = cluster.arbiter.built_in().map(|_| Process::Arbiter).into_iter().collect();
+        Self { binary: binary.into(), folder, cluster, arbiters, children, _ports: ports, folder_lock: lock }
     }
 
     /// Where a cluster in `folder` has its cluster file.
@@ -106,15 +124,21 @@ impl LocalCluster {
         &self.cluster
     }
 
-    /// The arbiter and every node, running or not.
-    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        iter::once(Process::Arbiter).chain(self.cluster.grid.nodes().iter().map(Process::Node))
+    /// The processes that keep the record, running or not.
+    pub fn arbiters(&self) -> impl Iterator<Item = Process> + use<> {
+        self.arbiters.clone().into_iter()
     }
 
-    /// `arbiter`, or a node's name.
+    /// Those and every node, running or not.
+    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
+        self.arbiters().chain(self.cluster.grid.nodes().iter().map(Process::Node))
+    }
+
+    /// Such as `arbiter`, `etcd0` or `r0s0`.
     pub fn name(&self, process: impl Into<Process>) -> &str {
         match process.into() {
             Process::Arbiter => "arbiter",
+            Process::Etcd(member) => &self.etcd_member(member).name,
             Process::Node(node) => &self.cluster.node(node).name,
         }
     }
@@ -123,6 +147,7 @@ impl LocalCluster {
     pub fn data_dir(&self, process: impl Into<Process>) -> &Path {
         match process.into() {
             Process::Arbiter => &self.cluster.arbiter.data_dir,
+            Process::Etcd(member) => &self.etcd_member(member).data_dir,
             Process::Node(node) => &self.cluster.node(node).data_dir,
         }
     }
@@ -156,6 +181,7 @@ impl LocalCluster {
         let mut command = Command::new(&self.binary);
         match process {
             Process::Arbiter => command.arg("arbiter"),
+            Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
             Process::Node(_) => command.args(["node", "--name", self.name(process)]),
         };
         command.env_remove(config::IDENTITY_VARIABLE);
@@ -227,6 +253,10 @@ impl LocalCluster {
         self.children
             .retain(|&process, child| exit_of(child).map(|exit| ended.push((process, exit))).is_none());
         ended
+    }
+
+    fn etcd_member(&self, member: usize) -> &EtcdMember {
+        &self.cluster.arbiter.etcd().expect("only a cluster with etcd has its members").members[member]
     }
 
     fn signal(&mut self, process: Process, signal: Signal) {

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 
-use config::{Override, Size};
+use config::{EtcdUrl, Override, Size};
 use wire::{Grid, Tuning};
 
 use crate::LocalError;
@@ -11,10 +11,23 @@ use crate::LocalError;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
+/// Who keeps a local cluster's record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Keeper {
+    /// The built-in arbiter.
+    #[default]
+    BuiltIn,
+    /// Three members of etcd that are among the cluster's processes.
+    OwnEtcd,
+    /// An etcd that somebody else runs.
+    Etcd(Vec<EtcdUrl>),
+}
+
 /// The shape and the settings of a new local cluster. Faults are allowed in it.
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub(crate) grid: Grid,
+    pub(crate) keeper: Keeper,
     pub(crate) overrides: Vec<Override>,
 }
 
@@ -29,6 +42,12 @@ impl Layout {
         let disk =
             rustix::fs::statvfs(folder).map_err(|error| LocalError::File(folder.into(), error.into()))?;
         Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize))
+    }
+
+    /// Says who keeps the record.
+    #[must_use]
+    pub fn kept_by(self, keeper: Keeper) -> Self {
+        Self { keeper, ..self }
     }
 
     /// Sets one key of the cluster file.
@@ -61,7 +80,7 @@ impl Layout {
     }
 
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
-        Self { grid, overrides: Vec::new() }
+        Self { grid, keeper: Keeper::default(), overrides: Vec::new() }
             .set("allow_faults", true)
             .set("account_memory", Size(accounts))
             .set("id_memory", Size(ids))

@@ -4,6 +4,7 @@
 //! outlives it, however its owner ends. The folder stays, and can be resumed.
 
 mod cluster;
+mod etcd;
 mod layout;
 mod ports;
 mod serving;
@@ -14,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
-pub use layout::Layout;
+pub use layout::{Keeper, Layout};
 
 /// Why a local cluster could not be laid out or run.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::{fs, io};
 
-use config::{Address, Cluster, Draft, NodeConfig, Override};
+use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
 use rand::seq::SliceRandom;
 use socket2::{Domain, Socket, Type};
 use wire::{Grid, NodeId};
@@ -21,7 +21,7 @@ const BLOCK: u16 = NodeConfig::PORTS as u16 + 1;
 /// Well-known services live below it.
 const LOWEST: u16 = 12_000;
 
-/// The arbiter's block, and then each node's.
+/// The arbiter's block, then each node's, and then any of etcd's members.
 #[derive(Debug)]
 pub(crate) struct Ports(Vec<Block>);
 
@@ -34,12 +34,23 @@ struct Block {
 impl Ports {
     /// Finds free blocks for a new cluster.
     pub(crate) fn reserve(grid: Grid) -> Result<Self, LocalError> {
+        Self::reserve_blocks(1 + grid.size())
+    }
+
+    /// Adds a block for each member of an etcd, and returns their URLs.
+    pub(crate) fn add_etcd(&mut self, members: usize) -> Result<Vec<EtcdUrl>, LocalError> {
+        let Self(blocks) = Self::reserve_blocks(members)?;
+        let urls = blocks.iter().map(|block| EtcdUrl::secure(block.address(0))).collect();
+        self.0.extend(blocks);
+        Ok(urls)
+    }
+
+    fn reserve_blocks(wanted: usize) -> Result<Self, LocalError> {
         let mut candidates: Vec<u16> = (LOWEST..=u16::MAX - BLOCK).step_by(BLOCK.into()).collect();
         candidates.shuffle(&mut rand::rng());
         // The system's own range is a last resort, for machines on which it covers everything.
         let (low, high) = ephemeral_range();
         candidates.sort_by_key(|&first| first + BLOCK > low && first <= high);
-        let wanted = 1 + grid.size();
         let free = candidates.into_iter().filter_map(Block::lock).filter(Block::is_free);
         let blocks: Vec<_> = free.take(wanted).collect();
         if blocks.len() == wanted { Ok(Self(blocks)) } else { Err(LocalError::NoPorts) }
@@ -47,7 +58,7 @@ impl Ports {
 
     /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
     pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
-        let addresses = cluster.nodes.iter().map(|node| &node.frames).chain([&cluster.arbiter.address]);
+        let addresses = cluster.nodes.iter().map(|node| &node.frames).chain(cluster.arbiter.built_in());
         let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
         let firsts: BTreeSet<_> = above_lowest
             .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
@@ -63,7 +74,9 @@ impl Ports {
 
     /// What moves `cluster` to the reserved ports. Addresses are in no record and on no node's disk.
     pub(crate) fn moves(&self, cluster: &Cluster) -> Vec<Override> {
-        let mut moves = vec![Override::new("arbiter.address", self.0[0].address(0))];
+        let arbiter =
+            cluster.arbiter.built_in().map(|_| Override::new("arbiter.address", self.0[0].address(0)));
+        let mut moves = Vec::from_iter(arbiter);
         for (id, node) in cluster.grid.nodes().iter().zip(&cluster.nodes) {
             for (index, (key, _)) in node.addresses().enumerate() {
                 moves.push(Override::new(&format!("nodes.{}.{key}", node.name), self.of(id, index)));

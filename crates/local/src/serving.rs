@@ -21,7 +21,7 @@ impl LocalCluster {
     pub fn wait_until_serving(&mut self, nodes: NodeSet, limit: Duration) -> Result<(), LocalError> {
         let deadline = Instant::now() + limit;
         while let Some(obstacle) = self.obstacle(nodes) {
-            for process in nodes.iter().map(Process::Node).chain([Process::Arbiter]) {
+            for process in nodes.iter().map(Process::Node).chain(self.arbiters()) {
                 if let Some(exit) = self.exit_status(process) {
                     return Err(LocalError::Ended(self.ending(process, exit)));
                 }

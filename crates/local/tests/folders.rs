@@ -19,7 +19,7 @@ fn resume(folder: &Path, overrides: &[Override]) -> Result<LocalCluster, LocalEr
 fn ports(local: &LocalCluster) -> BTreeSet<u16> {
     let Cluster { nodes, arbiter, .. } = local.cluster();
     let addresses = nodes.iter().flat_map(|node| node.addresses()).map(|(_, address)| address);
-    addresses.chain([&arbiter.address]).map(config::Address::port).collect()
+    addresses.chain(arbiter.addresses()).map(config::Address::port).collect()
 }
 
 #[test]

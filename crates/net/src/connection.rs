@@ -1,21 +1,17 @@
 //! One authenticated, greeted stream of messages.
 
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::time::{Duration, Instant};
+use std::io::Read;
+use std::net::SocketAddr;
+use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use socket2::{SockRef, TcpKeepalive};
 use trust::{Credentials, Identity, Session};
 
-use crate::{NetError, Terms, greeting};
+use crate::{NetError, Terms, TimedStream, greeting};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 << 10;
-
-/// Probes find a peer whose machine has gone, and keep firewalls from forgetting a quiet stream.
-const KEEPALIVE: Duration = Duration::from_secs(5);
 
 /// A stream whose certificates and greeting have been checked. Drop it after any error.
 #[derive(Debug)]
@@ -57,8 +53,7 @@ impl Connection {
     /// Waits for as long as it takes a message to begin, and then gives it one timeout to arrive.
     pub(crate) fn receive<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
         if self.arrived.is_empty() {
-            self.stream.socket.set_read_timeout(None)?;
-            uninterrupted(|| self.stream.socket.peek(&mut [0]))?;
+            self.stream.wait()?;
         }
         self.stream.deadline = Instant::now() + self.terms.timeout;
         self.read_message()
@@ -71,22 +66,15 @@ impl Connection {
         terms: Terms,
         credentials: &Credentials,
     ) -> Result<Self, NetError> {
-        let socket = TcpStream::connect_timeout(&address, time_left(deadline)?)?;
-        Self::greet(socket, Session::connect(credentials, server)?, deadline, terms)
+        Self::greet(TimedStream::connect(address, deadline)?, Session::connect(credentials, server)?, terms)
     }
 
     /// Ends the handshake if a lobby has not, and exchanges greetings.
     pub(crate) fn greet(
-        socket: TcpStream,
+        mut stream: TimedStream,
         mut session: Session,
-        deadline: Instant,
         terms: Terms,
     ) -> Result<Self, NetError> {
-        socket.set_nonblocking(false)?;
-        socket.set_nodelay(true)?;
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-        let mut stream = TimedStream { socket, deadline };
         if !session.shake_hands(&mut stream)? {
             return Err(NetError::TimedOut);
         }
@@ -150,53 +138,5 @@ impl Connection {
 
     fn within_limit(&self, length: usize) -> Result<usize, NetError> {
         if length <= self.terms.message_bytes { Ok(length) } else { Err(NetError::TooLong(length)) }
-    }
-}
-
-/// A socket's own timeouts start again with every byte. This one's deadline stays where it is.
-#[derive(Debug)]
-struct TimedStream {
-    socket: TcpStream,
-    deadline: Instant,
-}
-
-fn time_left(deadline: Instant) -> io::Result<Duration> {
-    let left = deadline.saturating_duration_since(Instant::now());
-    if left.is_zero() { Err(ErrorKind::TimedOut.into()) } else { Ok(left) }
-}
-
-/// A call with a timeout is interrupted whenever the process has been stopped and continued.
-fn uninterrupted(mut call: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
-    loop {
-        match call() {
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            outcome => return outcome,
-        }
-    }
-}
-
-impl Read for TimedStream {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        uninterrupted(|| {
-            self.socket.set_read_timeout(Some(time_left(self.deadline)?))?;
-            self.socket.read(bytes)
-        })
-    }
-}
-
-impl Write for TimedStream {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
-        uninterrupted(|| {
-            self.socket.set_write_timeout(Some(time_left(self.deadline)?))?;
-            self.socket.write_vectored(pieces)
-        })
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.socket.flush()
     }
 }

@@ -11,6 +11,7 @@ pub mod greeting;
 mod link;
 mod lobby;
 mod server;
+mod timed_stream;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use greeting::Service;
 pub use link::Link;
 pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
 pub use server::Server;
+pub use timed_stream::TimedStream;
 
 /// What the two ends of a stream agree on, and how much each puts up with from the other.
 #[derive(Clone, Copy, Debug)]

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trust::{Credentials, Session};
 
-use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, descriptor_limit, greeting};
+use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, TimedStream, descriptor_limit, greeting};
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -103,8 +103,8 @@ impl<H: Send + Sync + 'static> Room<H> {
         Request: DeserializeOwned,
         Reply: Serialize,
     {
-        let mut connection =
-            Connection::greet(socket, session, Instant::now() + self.terms.timeout, self.terms)?;
+        let stream = TimedStream::new(socket, Instant::now() + self.terms.timeout)?;
+        let mut connection = Connection::greet(stream, session, self.terms)?;
         loop {
             let request = connection.receive()?;
             let Some(reply) = (self.handler)(connection.session(), request) else { return Ok(()) };

@@ -13,7 +13,7 @@ use net::{Link, Server, Service, Terms};
 use protocol::{CallId, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
 use trust::Credentials;
-use wire::{ArbiterRequest, NodeId, NodeSet};
+use wire::{ArbiterReply, ArbiterRequest, NodeId, NodeSet};
 
 use crate::inbox::{Inbox, Input};
 use crate::threads::{self, Priority};
@@ -108,9 +108,16 @@ fn start_arbiter_caller(
 ) -> Result<Sender<ArbiterRequest>, NodeError> {
     let (queue, requests) = bounded(1);
     let mut arbiter = arbiter::connect(cluster, credentials);
+    arbiter.keep_warm().map_err(NodeError::Resources)?;
     threads::spawn("arbiter-call", Priority::Urgent, move || {
+        // A node keeps calling through an outage. Its log gets one line for all of it.
+        let mut is_failing = false;
         for request in requests {
-            inbox.post(Input::Arbiter(arbiter.call(&request)));
+            let report = arbiter.ask(&request);
+            if let (false, Err(error)) = (std::mem::replace(&mut is_failing, report.is_err()), &report) {
+                tracing::warn!("{error}");
+            }
+            inbox.post(Input::Arbiter(report.map_or(ArbiterReply::Unreachable, Into::into)));
         }
     })?;
     Ok(queue)

@@ -79,7 +79,7 @@ impl Liaison {
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, record) = match (reply, request) {
             (ArbiterReply::Current { record, clock }, _) => {
-                self.clock = clock.map(|clock| (difference(clock.0, now.monotonic.0), cx.awake));
+                self.clock = Some((difference(clock.0, now.monotonic.0), cx.awake));
                 let is_believable = known.is_none_or(|known| record.epoch > known.epoch || record == *known);
                 if is_believable { (Health::Good, Some(record)) } else { (Health::Amnesic, None) }
             }

@@ -64,7 +64,8 @@ pub struct Machines {
     /// The longest that a disk job usually takes.
     pub disk_job: Duration,
     pub arbiter_timeout: Duration,
-    pub arbiter_tells_time: bool,
+    /// The arbiter rounds its clock down to a multiple of this. etcd tells only whole seconds.
+    pub arbiter_clock_step: Duration,
 }
 
 /// What gateways send.
@@ -256,7 +257,7 @@ fn machines(dice: &mut Dice, profile: Profile, slot: Duration) -> Machines {
         turn: dice.span(slot / 16, slot / 4),
         disk_job: dice.span(slot / 8, slot * 3),
         arbiter_timeout: dice.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),
-        arbiter_tells_time: !dice.one_in(4),
+        arbiter_clock_step: if dice.one_in(4) { Duration::from_secs(1) } else { Duration::from_nanos(1) },
     }
 }
 

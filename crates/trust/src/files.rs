@@ -4,8 +4,10 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use pem::{EncodeConfig, LineEnding, Pem};
+use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use zeroize::Zeroizing;
 
@@ -67,6 +69,15 @@ impl PemFile {
             return Err(self.unusable("a PEM section is missing"));
         }
         Ok(sections)
+    }
+
+    /// Its certificates, as the authorities to trust.
+    pub(crate) fn roots(&self) -> Result<Arc<RootCertStore>, TrustError> {
+        let mut roots = RootCertStore::empty();
+        for authority in self.all()? {
+            roots.add(authority).map_err(|error| self.unusable(error))?;
+        }
+        Ok(Arc::new(roots))
     }
 
     pub(crate) fn unusable(&self, why: impl ToString) -> TrustError {

@@ -13,6 +13,7 @@ mod authority;
 mod certificate;
 mod credentials;
 mod error;
+mod etcd;
 mod files;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -26,6 +27,7 @@ pub use authority::{Authority, DEFAULT_LIFETIME, Issued};
 pub use certificate::{Certificate, Serial};
 pub use credentials::Credentials;
 pub use error::{SessionError, TrustError};
+pub use etcd::{EtcdCredentials, EtcdFiles, EtcdStream};
 pub use files::Folder;
 pub use frames::{ENVELOPE_BYTES, FrameKeys, Keyring, Opener, Rejection, Sealer};
 pub use identity::{Identity, Role};

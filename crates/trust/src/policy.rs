@@ -13,7 +13,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
-use rustls::{CertificateError as Flaw, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CertificateError as Flaw, ClientConfig, ServerConfig};
 
 use crate::files::PemFile;
 use crate::{Certificate, Folder, TrustError};
@@ -44,14 +44,6 @@ impl Sources {
         CertifiedKey::from_der(file.all()?, key, provider).map_err(|error| file.unusable(error))
     }
 
-    fn roots(&self) -> Result<Arc<RootCertStore>, TrustError> {
-        let mut roots = RootCertStore::empty();
-        for authority in self.authorities.all()? {
-            roots.add(authority).map_err(|error| self.authorities.unusable(error))?;
-        }
-        Ok(Arc::new(roots))
-    }
-
     fn blame(&self, error: VerifierBuilderError) -> TrustError {
         match error {
             VerifierBuilderError::InvalidCrl(_) => self.revoked.unusable(error),
@@ -75,7 +67,8 @@ impl Policy {
     /// with no list has revoked nothing, and a list does not expire: a late one must not stop payments.
     pub(crate) fn new(sources: Sources, edition: u64) -> Result<Self, TrustError> {
         let provider = Arc::new(provider());
-        let (key, roots, lists) = (sources.own_key(&provider)?, sources.roots()?, sources.revoked.all()?);
+        let (key, roots, lists) =
+            (sources.own_key(&provider)?, sources.authorities.roots()?, sources.revoked.all()?);
         let own = Certificate::parse(&key.cert[0]).ok_or_else(|| {
             sources
                 .holder

@@ -105,8 +105,8 @@ pub enum ArbiterReply {
     Current {
         /// The record.
         record: Record,
-        /// The wall clock of the arbiter's machine, if it tells it.
-        clock: Option<UnixTime>,
+        /// A time that the wall clock of the arbiter's machine had reached. It may be up to a second old.
+        clock: UnixTime,
     },
     /// The arbiter has no record: `init` was never run, or the record was lost.
     Missing,

@@ -20,6 +20,7 @@ macro_rules! stories {
 mod crashes;
 mod disks;
 mod elsewhere;
+mod etcd;
 mod network;
 mod operators;
 mod overload;
@@ -87,6 +88,7 @@ impl Scenario {
             rejoining::STORIES,
             disks::STORIES,
             operators::STORIES,
+            etcd::STORIES,
             security::STORIES,
             elsewhere::STORIES,
             &[Self::RANDOM],

@@ -9,7 +9,7 @@ use client::{AccountId, Client, Outcome, Reply};
 use net::{Connection, NetError};
 use node::admin::{self, DatagramStats};
 use trust::{Credentials, DEFAULT_LIFETIME, Role};
-use wire::{ArbiterReply, ArbiterRequest, ClusterId, NodeId, Record};
+use wire::{ArbiterRequest, ClusterId, NodeId, Record};
 
 use crate::setup::grid;
 use crate::trial::Trial;
@@ -127,7 +127,7 @@ stories! {
         let crowd = trial.crowd(&node.admin, CROWD)?;
         trial.expect_undisturbed(before)?;
         drop(crowd);
-        let crowd = trial.crowd(&trial.cluster().arbiter.address.clone(), CROWD)?;
+        let crowd = trial.crowd(&trial.cluster().arbiter.addresses()[0].clone(), CROWD)?;
         trial.wipe("r1s0")?;
         trial.expect_service()?;
         drop(crowd);
@@ -235,8 +235,8 @@ fn expect_no_node(trial: &mut Trial, name: &str) -> Result<()> {
 
     let stored = record(trial)?;
     let swap = ArbiterRequest::Swap(Record { epoch: stored.epoch.next(), ..stored.clone() });
-    let reply = arbiter::connect(&cluster, holder).call(&swap);
-    ensure!(reply == ArbiterReply::Unreachable && record(trial)? == stored, "{name} swapped the record");
+    let reply = arbiter::connect(&cluster, holder).ask(&swap);
+    ensure!(reply.is_err() && record(trial)? == stored, "{name} swapped the record");
     Ok(())
 }
 

@@ -1,5 +1,5 @@
 //! One run of a story: a cluster under load, and the verbs that act on it. Verbs name processes as an operator
-//! would: `r0s0`, `r1s0`, ... and `arbiter`.
+//! would: `r0s0`, `r1s0`, ... and `arbiter`, or `etcd0` to `etcd2`.
 
 mod disks;
 mod faults;
@@ -179,7 +179,8 @@ impl Trial {
     }
 
     fn process(&self, name: &str) -> Process {
-        if name == "arbiter" { Process::Arbiter } else { self.node(name).into() }
+        let mut processes = self.local.processes();
+        processes.find(|&process| self.local.name(process) == name).expect("a story names its own processes")
     }
 
     fn life(&mut self, process: impl Into<Process>) -> &mut Life {

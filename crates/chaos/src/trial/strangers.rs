@@ -26,7 +26,7 @@ impl Trial {
                 self.send_streams(address)?;
             }
         }
-        self.send_streams(&cluster.arbiter.address)
+        cluster.arbiter.addresses().into_iter().try_for_each(|address| self.send_streams(address))
     }
 
     /// Sends such datagrams from the address of a dead node, bare and then sealed under a key that its

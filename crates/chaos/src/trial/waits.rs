@@ -72,6 +72,16 @@ impl Trial {
         Ok(())
     }
 
+    /// Waits until etcd has a leader, and names it.
+    pub fn etcd_leader(&mut self) -> Result<String> {
+        let mut leader = None;
+        self.wait("etcd has a leader", |trial| {
+            leader = trial.local.etcd_leader();
+            Ok(leader.is_some())
+        })?;
+        Ok(self.local.name(leader.expect("waited for above")).to_owned())
+    }
+
     /// Waits until the node has copied some of a checkpoint and has more to copy. Returns its source.
     pub fn wait_until_copying(&mut self, name: &str) -> Result<String> {
         let (node, mut source) = (self.node(name), None);

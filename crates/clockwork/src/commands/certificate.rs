@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use config::Cluster;
 use trust::{Authority, DEFAULT_LIFETIME, Identity, Issued, Role};
 
@@ -44,6 +44,8 @@ enum Action {
         #[command(flatten)]
         lifetime: Lifetime,
     },
+    /// Give etcd's members and its client new keys and certificates, from an authority that is etcd's alone
+    Etcd(Lifetime),
     /// Revoke every certificate of these holders, and end their sessions
     Revoke {
         /// Such as `r0s0`, `arbiter` or a gateway's name
@@ -69,6 +71,12 @@ struct Lifetime {
     days: u64,
 }
 
+impl Lifetime {
+    fn end(&self) -> SystemTime {
+        SystemTime::now() + Duration::from_secs(self.days * DAY_SECONDS)
+    }
+}
+
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = &args.cluster.load()?;
     let folder = &cluster.certificates.folder;
@@ -91,6 +99,14 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
                 if *all { current.map(|it| it.certificate.identity).collect() } else { holders(names)? };
             issue(cluster, &mut authority, &holders, lifetime)?;
             say!("Copy each file to its holder's host. {NO_RESTART}");
+        }
+        Action::Etcd(lifetime) => {
+            let etcd = cluster
+                .own_etcd()
+                .context("the cluster file has no etcd whose certificates are made here")?;
+            authority.certify_etcd(&etcd.secure_hosts(), lifetime.end())?;
+            say!("Wrote {} and the files beside it.", etcd.files.certificate.display());
+            say!("Copy each to its holders' hosts. Running processes use it for their next connection.");
         }
         Action::Revoke { names, superseded } => {
             let holders = holders(names)?;
@@ -123,7 +139,7 @@ fn issue(
     holders: &[Identity],
     lifetime: &Lifetime,
 ) -> anyhow::Result<()> {
-    authority.issue(holders, SystemTime::now() + Duration::from_secs(lifetime.days * DAY_SECONDS))?;
+    authority.issue(holders, lifetime.end())?;
     for holder in holders {
         say!("Wrote {} for {holder}.", cluster.certificates.folder.holder(holder.name()).display());
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::Override;
-use local::{Layout, LocalCluster};
+use config::{EtcdUrl, Override};
+use local::{Keeper, Layout, LocalCluster};
 
 use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
@@ -28,6 +28,9 @@ pub struct Args {
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
+    /// Keep the record in the running etcd with these members, in place of the built-in arbiter
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<EtcdUrl>,
     /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -70,14 +73,16 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn overrides(&self) -> Vec<Override> {
         let crash_after = self.crash_after.map(|slots| Override::new("crash_after", slots));
-        self.overrides.iter().cloned().chain(crash_after).collect()
+        let etcd = (!self.etcd.is_empty()).then(|| Override::etcd(&self.etcd));
+        self.overrides.iter().cloned().chain(crash_after).chain(etcd).collect()
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
         let grid = config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(1))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::filling(grid, node::usable_memory(), &self.dir)?.with(&self.overrides());
-        Ok(LocalCluster::create(binary, &self.dir, &layout)?)
+        let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
+        Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
     }
 
     fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {

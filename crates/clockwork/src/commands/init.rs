@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, Draft, NodeConfig, Override};
-use trust::{Authority, Role};
+use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
+use trust::{Authority, DEFAULT_LIFETIME, Role};
 use wire::{Epoch, Record, Settings};
 
 use crate::cluster_file::ClusterFile;
@@ -23,12 +24,15 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// A host for each node: all of replica 0, then all of replica 1, and so on. A host may repeat
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter")]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "keeper")]
     #[arg(required_unless_present_any = ["record", "accounts"])]
     hosts: Vec<String>,
     /// The arbiter's host. Give it a machine of its own
-    #[arg(long, value_name = "HOST", requires = "hosts")]
+    #[arg(long, value_name = "HOST", requires = "hosts", group = "keeper")]
     arbiter: Option<String>,
+    /// Keep the record in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "keeper")]
+    etcd: Vec<EtcdUrl>,
     /// Full copies of the ledger. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
@@ -52,10 +56,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    match (&args.arbiter, &args.demand) {
-        (Some(arbiter_host), _) => write_file(args, arbiter_host)?,
-        (None, Some(demand)) => count_machines(demand, args.replicas)?,
-        (None, None) => create_record(&args.cluster.load()?)?,
+    match &args.demand {
+        _ if !args.hosts.is_empty() => write_file(args)?,
+        Some(demand) => count_machines(demand, args.replicas)?,
+        None => create_record(&args.cluster.load()?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -64,23 +68,26 @@ fn count_machines(demand: &Demand, replicas: u8) -> anyhow::Result<()> {
     let shards = demand.fewest_shards(replicas, Settings::default().retry_window())?;
     let hosts = config::grid(replicas, shards)?.size();
     say!("This takes {replicas} replicas of {shards} shards: {hosts} machines, besides the arbiter's.");
-    say!("To write the cluster file, run this again with --hosts and --arbiter.");
+    say!("To write the cluster file, run this again with --hosts, and --arbiter or --etcd.");
     Ok(())
 }
 
-fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
+fn write_file(args: &Args) -> anyhow::Result<()> {
     let path = &args.cluster.path;
     ensure!(
         !path.exists(),
         "{} exists and may name a live cluster; choose another --cluster",
         path.display()
     );
-    let (draft, warnings) = args.fit(args.draft(arbiter_host)?.with(&args.overrides))?;
+    let (draft, warnings) = args.fit(args.draft()?.with(&args.overrides))?;
     let cluster = draft.check(path)?;
-    let has_record = !args.no_record && is_on_this_machine(&cluster.arbiter.address);
+    let has_record = !args.no_record && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
     let certificates = &cluster.certificates.folder;
     if !args.own_authority {
-        Authority::create(certificates, cluster.id, cluster.grid)?;
+        let authority = Authority::create(certificates, cluster.id, cluster.grid)?;
+        if let Some(etcd) = cluster.own_etcd() {
+            authority.certify_etcd(&etcd.secure_hosts(), SystemTime::now() + DEFAULT_LIFETIME)?;
+        }
     }
     draft.write(path)?;
     if has_record {
@@ -94,7 +101,12 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
     }
     let command =
         |host: &str, words: &str| [host.into(), format!("clockwork {words} --cluster {}", path.display())];
-    let mut steps = vec![command(cluster.arbiter.address.host(), "arbiter")];
+    let mut steps =
+        Vec::from_iter(cluster.arbiter.built_in().map(|address| command(address.host(), "arbiter")));
+    let members = cluster.own_etcd().into_iter().flat_map(|etcd| etcd.members.iter().enumerate());
+    steps.extend(
+        members.map(|(index, it)| command(it.url.address().host(), &format!("arbiter --member {index}"))),
+    );
     steps.extend((!has_record).then(|| command("any, once", "init --record")));
     steps.extend(
         cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
@@ -105,6 +117,11 @@ fn write_file(args: &Args, arbiter_host: &str) -> anyhow::Result<()> {
         say!("Made the certificates. Keep {} away from the hosts.", certificates.authority().display());
     }
     say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
+    if cluster.own_etcd().is_some() {
+        say!(
+            "From etcd/, all need authorities.pem, nodes and operators client.pem, and each member its host's file."
+        );
+    }
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], steps));
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
@@ -131,7 +148,7 @@ impl Args {
         Ok((draft.with(&budgets.overrides()).with(&self.overrides), warnings))
     }
 
-    fn draft(&self, arbiter_host: &str) -> anyhow::Result<Draft> {
+    fn draft(&self) -> anyhow::Result<Draft> {
         let (hosts, replicas) = (self.hosts.len(), usize::from(self.replicas));
         ensure!(
             hosts.is_multiple_of(replicas),
@@ -141,7 +158,7 @@ impl Args {
 
         let mut earlier_on_host = BTreeMap::<&str, usize>::new();
         let mut addresses = Vec::new();
-        for host in self.hosts.iter().map(String::as_str).chain([arbiter_host]) {
+        for host in self.hosts.iter().map(String::as_str).chain(self.arbiter.as_deref()) {
             let earlier = earlier_on_host.entry(host).and_modify(|count| *count += 1).or_default();
             let first = usize::from(self.port) + *earlier * PORT_STEP;
             for port in first..first + NodeConfig::PORTS {
@@ -150,7 +167,9 @@ impl Args {
             }
         }
         let (by_process, _) = addresses.as_chunks::<{ NodeConfig::PORTS }>();
-        Ok(Draft::new(grid, &by_process[hosts][0], |node| by_process[node.index()].clone()))
+        let arbiter = self.etcd.first().map_or_else(|| &by_process[hosts][0], EtcdUrl::address);
+        let draft = Draft::new(grid, arbiter, |node| by_process[node.index()].clone());
+        Ok(if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) })
     }
 }
 

@@ -3,8 +3,9 @@
 use std::process::ExitCode;
 use std::thread;
 
+use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
-use config::Cluster;
+use config::{Cluster, EtcdMember};
 use node::admin::{self, AdminError, NodeReport};
 use protocol::{Progress, State, Status};
 use serde_json::{Value, json};
@@ -42,6 +43,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 struct Overview<'a> {
     cluster: &'a Cluster,
     arbiter: Result<Report, ArbiterError>,
+    etcd: Vec<(&'a EtcdMember, Result<MemberStatus, MemberError>)>,
     nodes: Vec<(NodeId, Result<NodeReport, AdminError>)>,
 }
 
@@ -49,8 +51,12 @@ impl<'a> Overview<'a> {
     fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
             let arbiter = scope.spawn(|| arbiter::connect(cluster, operator).report());
+            let ask_members = |etcd: &'a config::Etcd| etcd.members.iter().zip(arbiter::etcd::survey(etcd));
+            let etcd =
+                scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
             let nodes = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
-            Self { cluster, arbiter: arbiter.join().expect("asking the arbiter does not panic"), nodes }
+            let arbiter = arbiter.join().expect("asking the arbiter does not panic");
+            Self { cluster, arbiter, etcd: etcd.join().expect("asking etcd does not panic"), nodes }
         })
     }
 
@@ -65,6 +71,10 @@ impl<'a> Overview<'a> {
     /// The newest that anyone knows, as the arbiter may be down.
     fn epoch(&self) -> Option<Epoch> {
         self.statuses().map(|status| status.epoch).max().max(self.recorded_epoch())
+    }
+
+    fn arbiter_pid(&self) -> Option<u32> {
+        self.arbiter.as_ref().ok()?.pid
     }
 
     fn arbiter_state(&self) -> &'static str {
@@ -91,11 +101,15 @@ impl<'a> Overview<'a> {
                 "report": found,
             })
         });
+        let etcd = self.etcd.iter().map(|(member, status)| {
+            json!({ "name": member.name, "url": member.url.to_string(), "state": member_state(status) })
+        });
         json!({
             "cluster": self.cluster.id.to_string(),
             "epoch": self.epoch(),
-            "arbiter_pid": self.arbiter.as_ref().ok().map(|report| report.pid),
+            "arbiter_pid": self.arbiter_pid(),
             "arbiter_state": self.arbiter_state(),
+            "etcd": etcd.collect::<Vec<_>>(),
             "nodes": nodes.collect::<Vec<_>>(),
             "notes": self.notes(),
         })
@@ -127,11 +141,13 @@ impl<'a> Overview<'a> {
         let arbiter = row([
             "arbiter".into(),
             self.arbiter_state().into(),
-            self.arbiter.as_ref().map(|report| report.pid.to_string()).unwrap_or_default(),
+            self.arbiter_pid().map(|pid| pid.to_string()).unwrap_or_default(),
             self.recorded_epoch().map(|epoch| epoch.to_string()).unwrap_or_default(),
         ]);
         let header = ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG"];
-        table(header, nodes.chain([arbiter]))
+        let etcd =
+            self.etcd.iter().map(|(member, status)| row([member.name.clone(), member_state(status).into()]));
+        table(header, nodes.chain([arbiter]).chain(etcd))
     }
 
     /// A line for each thing that is out of the ordinary.
@@ -145,6 +161,9 @@ impl<'a> Overview<'a> {
                  `clockwork recover rebuild-record`"
                     .into(),
             ),
+        }
+        for (EtcdMember { name, url, .. }, status) in &self.etcd {
+            notes.extend(status.as_ref().err().map(|error| format!("cannot reach {name} at {url}: {error}")));
         }
         for (node, report) in &self.nodes {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
@@ -193,6 +212,15 @@ impl<'a> Overview<'a> {
             time_left.map(|left| format!("about {:.0} s left", left.as_secs_f64().ceil())),
         ];
         parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+    }
+}
+
+fn member_state(status: &Result<MemberStatus, MemberError>) -> &'static str {
+    match status {
+        Ok(MemberStatus { is_leader: true, .. }) => "leader",
+        Ok(MemberStatus { has_leader: true, .. }) => "follower",
+        Ok(_) => "no leader",
+        Err(_) => "down",
     }
 }
 

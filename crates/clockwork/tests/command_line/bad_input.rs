@@ -41,11 +41,11 @@ fn a_taken_port_is_named() {
     let _squatters = (
         TcpListener::bind(gateways).unwrap(),
         UdpSocket::bind(frames).unwrap(),
-        TcpListener::bind(&cluster.arbiter.address).unwrap(),
+        TcpListener::bind(cluster.arbiter.addresses()[0]).unwrap(),
     );
     fixture.run("node --name r0s0").fails_with(&format!("cannot listen on {gateways}"));
     fixture.run("node --name r1s0").fails_with(&format!("cannot listen on {frames}"));
-    fixture.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.arbiter.address));
+    fixture.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.arbiter.addresses()[0]));
 }
 
 #[test]

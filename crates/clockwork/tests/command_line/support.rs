@@ -186,6 +186,18 @@ impl Fixture {
         self.local.wait_until_serving(nodes, PATIENCE).unwrap();
     }
 
+    /// A signal takes a moment to reach every thread of the processes that are running.
+    pub fn wait_until_paused(&self) {
+        for pid in self.local.processes().filter_map(|process| self.local.pid(process)) {
+            let is_stopped = |task: fs::DirEntry| {
+                fs::read_to_string(task.path().join("status"))
+                    .is_ok_and(|status| status.contains("(stopped)"))
+            };
+            let tasks = || fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            eventually("a pause", || tasks().all(is_stopped).then_some(()));
+        }
+    }
+
     pub fn path(&self) -> &Path {
         self.folder.path()
     }

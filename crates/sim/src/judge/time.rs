@@ -18,8 +18,6 @@ const SLACK_NANOS: i64 = 250_000_000;
 pub struct LedgerTime {
     /// The greatest lead that two clocks have vouched for.
     vouched: i64,
-    /// The greatest that any one clock has shown.
-    claimed: i64,
     /// The greatest error that the clock layer has added.
     injected: i64,
     /// What such errors may have added up to, as each epoch starts where a slot clock left the last.
@@ -31,16 +29,10 @@ pub struct LedgerTime {
 }
 
 impl LedgerTime {
-    /// Takes the lead of every wall clock that the nodes can learn of.
+    /// Takes the lead of every wall clock that the nodes can learn of: their own and the arbiter's.
     pub fn note_wall_clocks(&mut self, mut leads: Vec<i64>) {
         leads.sort_unstable();
-        self.vouched = self.vouched.max(leads[leads.len().saturating_sub(2)]);
-        self.claimed = self.claimed.max(leads[leads.len() - 1]);
-    }
-
-    /// One replica goes on alone, under an arbiter that does not tell the time. It has no second clock to ask.
-    pub fn note_no_witness(&mut self) {
-        self.vouched = self.claimed;
+        self.vouched = self.vouched.max(leads[leads.len() - 2]);
     }
 
     pub fn note_injected_error(&mut self, nanos: i64) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::Now;
-use wire::{ArbiterReply, ArbiterRequest, Record};
+use wire::{ArbiterReply, ArbiterRequest, Record, UnixTime};
 
 use super::host::{Input, Pid};
 use super::{CLUSTER, Happening, World};
@@ -17,15 +17,13 @@ use crate::scenario::Scenario;
 
 pub struct Arbiter {
     pub record: Record,
-    /// `None` for a backend that does not tell the time.
-    pub clock: Option<Clock>,
+    pub clock: Clock,
     pub fault: Option<Fault>,
 }
 
 impl Arbiter {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
-        let clock = scenario.machines.arbiter_tells_time.then(|| Clock::draw(dice));
-        Self { record: Record::genesis(CLUSTER, scenario.settings), clock, fault: None }
+        Self { record: Record::genesis(CLUSTER, scenario.settings), clock: Clock::draw(dice), fault: None }
     }
 }
 
@@ -66,7 +64,8 @@ impl World {
             self.tally.reach(Probe::SwapUnacknowledged);
         }
         let Some((pid, deadline)) = asker else { return Ok(()) };
-        let clock = self.arbiter.clock.map(|clock| clock.wall(self.now));
+        let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
+        let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
         let (wait, reply) = match is_heard {
             true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
             false => (deadline - self.now, ArbiterReply::Unreachable),
@@ -103,9 +102,6 @@ impl World {
         // No run's outage is this long, so only the wall clocks can have done it.
         if !old.members.is_empty() && new.first_time - old.first_time > self.now + Duration::from_secs(60) {
             self.tally.reach(Probe::LedgerTimeJumped);
-        }
-        if self.arbiter.clock.is_none() && members.iter().any(|member| members == self.replica_of(member)) {
-            self.judge.time.note_no_witness();
         }
         // The assumption held until now, so this record has no excuse, even if it is the one that ends it.
         self.judge.note_record(self.now, &old, new)?;

@@ -158,8 +158,8 @@ impl World {
         let nodes =
             self.dice.weighted(&[(3, NodeSet::only(node)), (1, NodeSet::EMPTY), (2, self.grid().nodes())]);
         nodes.iter().for_each(|node| self.hosts[node.index()].clock.wall_step = step);
-        if let Some(clock) = self.arbiter.clock.as_mut().filter(|_| nodes.is_empty()) {
-            clock.wall_step = step;
+        if nodes.is_empty() {
+            self.arbiter.clock.wall_step = step;
         }
         self.say(
             Trace::Events,

@@ -234,7 +234,7 @@ impl World {
     }
 
     fn note_wall_clocks(&mut self) {
-        let clocks = self.hosts.iter().map(|host| &host.clock).chain(&self.arbiter.clock);
+        let clocks = self.hosts.iter().map(|host| &host.clock).chain([&self.arbiter.clock]);
         self.judge.time.note_wall_clocks(clocks.map(|clock| lead(clock.wall(self.now), self.now)).collect());
     }
 

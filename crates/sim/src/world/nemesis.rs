@@ -191,7 +191,7 @@ impl World {
     }
 
     fn set_wall_clocks_right(&mut self) {
-        let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain(&mut self.arbiter.clock);
+        let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain([&mut self.arbiter.clock]);
         clocks.for_each(|clock| clock.wall_step = 0);
     }
 

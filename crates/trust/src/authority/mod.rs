@@ -4,13 +4,14 @@
 //! has made. It has more than one key only while one replaces another. Authorities and lists that an operator
 //! has added to the shared files are left as they are.
 
+mod etcd;
 mod signer;
 
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
@@ -82,7 +83,7 @@ impl Authority {
     /// Opens the authority that [`create`](Self::create) made.
     pub fn open(folder: &Folder, cluster: ClusterId) -> Result<Self, TrustError> {
         let mut authority = Self::lock(folder, cluster)?;
-        authority.read_signers()?;
+        authority.signers = read_signers(&authority.own_file(SIGNERS))?;
         authority.read_issued()?;
         authority.read_lists()?;
         Ok(authority)
@@ -180,14 +181,6 @@ impl Authority {
         self.folder.authority().join(name)
     }
 
-    fn read_signers(&mut self) -> Result<(), TrustError> {
-        let file = PemFile::read(&self.own_file(SIGNERS))?;
-        for (certificate, key) in file.all()?.into_iter().zip(file.all::<PrivateKeyDer>()?) {
-            self.signers.push(Signer::decode(certificate, &key).map_err(|error| file.unusable(error))?);
-        }
-        if self.signers.is_empty() { Err(file.unusable("it is empty")) } else { Ok(()) }
-    }
-
     fn read_issued(&mut self) -> Result<(), TrustError> {
         let path = self.own_file(ISSUED);
         let file = PemFile::read(&path)?;
@@ -242,4 +235,13 @@ impl Authority {
         }
         replace(&self.folder.revoked(), &text, Readers::Anyone)
     }
+}
+
+/// At least one, with the newest last.
+fn read_signers(path: &Path) -> Result<Vec<Signer>, TrustError> {
+    let (file, mut signers) = (PemFile::read(path)?, Vec::new());
+    for (certificate, key) in file.all()?.into_iter().zip(file.all::<PrivateKeyDer>()?) {
+        signers.push(Signer::decode(certificate, &key).map_err(|error| file.unusable(error))?);
+    }
+    if signers.is_empty() { Err(file.unusable("it is empty")) } else { Ok(signers) }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{CrlSign, DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer};
 use rcgen::{KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber};
@@ -64,16 +64,28 @@ impl Signer {
         identity: &Identity,
         expires: SystemTime,
     ) -> Result<(CertificateDer<'static>, String), TrustError> {
-        let mut params = params(identity.name(), expires);
-        params.subject_alt_names = vec![rcgen::SanType::DnsName(identity.dns_name().try_into()?)];
-        params.is_ca = IsCa::ExplicitNoCa;
-        params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![DigitalSignature];
-        params.extended_key_usages = match identity.role() {
+        let usages = match identity.role() {
             // The parts of a load answer each other as issuers.
             Role::Node | Role::Arbiter | Role::Issuer => vec![ClientAuth, ServerAuth],
             Role::Gateway | Role::Operator => vec![ClientAuth],
         };
+        self.sign(identity.name(), &identity.dns_name(), usages, expires)
+    }
+
+    /// The same for any `host`, which is a DNS name or an IP address.
+    pub(super) fn sign(
+        &self,
+        common_name: &str,
+        host: &str,
+        usages: Vec<ExtendedKeyUsagePurpose>,
+        expires: SystemTime,
+    ) -> Result<(CertificateDer<'static>, String), TrustError> {
+        let mut params = params(common_name, expires);
+        params.subject_alt_names = CertificateParams::new([host.to_owned()])?.subject_alt_names;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![DigitalSignature];
+        params.extended_key_usages = usages;
         let key = new_key()?;
         let certificate: CertificateDer = params.signed_by(&key, &self.issuer)?.into();
         let text = with_key(&certificate, &key);

@@ -9,7 +9,7 @@
 use std::thread;
 
 use anyhow::{Context, bail, ensure};
-use config::Cluster;
+use config::{Backend, Cluster};
 use node::admin;
 use protocol::Stage;
 use trust::Role;
@@ -33,9 +33,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     if let Some(record) = arbiter.report()?.record {
+        let remove = match cluster.arbiter.backend {
+            Backend::BuiltIn(_) => "stop the arbiter, move its folder aside, start it".to_owned(),
+            Backend::Etcd(_) => format!("delete etcd's key {}", arbiter::etcd::Key::of(cluster.id)),
+        };
         bail!(
-            "the arbiter has a record, of epoch {}; if the nodes have seen a later one, stop the arbiter, move \
-             its folder aside, start it and run this again",
+            "the arbiter has a record, of epoch {}; if the nodes have seen a later one, {remove} and run this again",
             record.epoch
         );
     }

@@ -1,29 +1,21 @@
 //! The record on disk.
 //!
-//! The file `record` is one line with a checksum of the rest, and then JSON that a person can read. It is
-//! replaced by renaming a synced file over it, so a crash leaves the old one or the new one, and a wrong
-//! checksum always means damage. There is no older copy to fall back on, on purpose: falling back would
-//! forget a swap.
+//! The file `record` is replaced by renaming a synced file over it, so a crash leaves the old one or the new one,
+//! and a wrong checksum always means damage. There is no older copy to fall back on, on purpose: falling back
+//! would forget a swap.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
-use wire::{ClusterId, Digest, Record};
+use wire::{ClusterId, Record};
 
 use crate::ArbiterError;
+use crate::stored::{self, Unreadable};
 
-const FORMAT: u32 = 1;
 const RECORD: &str = "record";
 const NEXT: &str = "record.next";
 const DAMAGED: &str = "record.damaged";
-
-#[derive(Serialize, Deserialize)]
-struct Contents<R> {
-    format: u32,
-    record: R,
-}
 
 /// A locked folder, and the record that is durably in it.
 pub(crate) struct Folder {
@@ -63,7 +55,8 @@ impl Folder {
 
     /// After an error nobody knows which record the disk holds, so the folder must not be used again.
     pub(crate) fn store(&mut self, record: Record) -> Result<(), ArbiterError> {
-        self.replace_file(&encode(&record)).map_err(|error| ArbiterError::Disk(self.path.clone(), error))?;
+        self.replace_file(&stored::encode(&record))
+            .map_err(|error| ArbiterError::Disk(self.path.clone(), error))?;
         self.record = Some(record);
         Ok(())
     }
@@ -85,30 +78,17 @@ impl Drop for Folder {
     }
 }
 
-fn checksum_line(json: &str) -> String {
-    format!("clockwork record, xxh3 {}", Digest::default().then(json.as_bytes()))
-}
-
-fn encode(record: &Record) -> String {
-    let json = serde_json::to_string_pretty(&Contents { format: FORMAT, record });
-    let json = json.expect("a record can be written as JSON") + "\n";
-    format!("{}\n{json}", checksum_line(&json))
-}
-
-fn intact_contents(bytes: &[u8]) -> Option<Contents<serde_json::Value>> {
-    let (first_line, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
-    (first_line == checksum_line(json)).then(|| serde_json::from_str(json).ok())?
-}
-
 fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Record>, ArbiterError> {
     let (file, aside) = (folder.join(RECORD), folder.join(DAMAGED));
-    let Some(Contents { format, record }) = intact_contents(bytes) else {
-        tracing::error!("{} is damaged, and is kept as {DAMAGED}", file.display());
-        fs::rename(file, aside).map_err(|error| ArbiterError::Disk(folder.into(), error))?;
-        return Ok(None);
-    };
-    let record = serde_json::from_value(record).ok().filter(|_| format == FORMAT);
-    record.map(Some).ok_or(ArbiterError::OtherFormat(file, format))
+    match stored::decode(bytes) {
+        Ok(record) => Ok(Some(record)),
+        Err(Unreadable::OtherFormat(format)) => Err(ArbiterError::OtherFormat(file, format)),
+        Err(Unreadable::Damaged) => {
+            tracing::error!("{} is damaged, and is kept as {DAMAGED}", file.display());
+            fs::rename(file, aside).map_err(|error| ArbiterError::Disk(folder.into(), error))?;
+            Ok(None)
+        }
+    }
 }
 
 #[cfg(test)]
@@ -135,30 +115,11 @@ mod tests {
     }
 
     #[test]
-    fn no_flipped_bit_and_no_truncation_goes_unseen() {
-        let intact = encode(&Record::genesis(CLUSTER, Settings::default())).into_bytes();
-        assert!(intact_contents(&intact).is_some());
-        for bit in 0..intact.len() * 8 {
-            let mut flipped = intact.clone();
-            flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(intact_contents(&flipped).is_none() && intact_contents(&intact[..bit / 8]).is_none());
-        }
-    }
-
-    #[test]
     fn a_damaged_record_is_missing_and_is_kept_for_the_operator() {
         let path = tempfile::tempdir().unwrap();
         fs::write(path.path().join(RECORD), "rot").unwrap();
         assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().record(), None);
         assert_eq!(fs::read(path.path().join(DAMAGED)).unwrap(), b"rot");
-    }
-
-    #[test]
-    fn a_later_format_is_not_mistaken_for_damage() {
-        let path = tempfile::tempdir().unwrap();
-        let json = r#"{"format": 2, "record": []}"#;
-        fs::write(path.path().join(RECORD), format!("{}\n{json}", checksum_line(json))).unwrap();
-        assert!(matches!(Folder::open(path.path(), CLUSTER), Err(ArbiterError::OtherFormat(_, 2))));
     }
 
     #[test]

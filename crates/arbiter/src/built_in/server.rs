@@ -11,8 +11,8 @@ use net::Server;
 use trust::{Identity, Role};
 use wire::{ClusterId, Grid, Record, UnixTime};
 
-use crate::folder::Folder;
-use crate::message::{Call, Reply, TERMS};
+use super::folder::Folder;
+use super::message::{Call, Reply, TERMS};
 use crate::{ArbiterError, decide};
 
 /// Every node of the largest grid, as many stale streams of their former selves, and operators.
@@ -21,7 +21,8 @@ const SEATS: usize = 4 * Grid::MAX_NODES;
 /// Runs the built-in arbiter. It returns only if it cannot start or its disk fails, and then the process must
 /// exit: a sync that failed once cannot be trusted when it is tried again.
 pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
-    let config::ArbiterConfig { address, data_dir } = &cluster.arbiter;
+    let address = cluster.arbiter.built_in().ok_or(ArbiterError::NotBuiltIn)?;
+    let data_dir = &cluster.arbiter.data_dir;
     let credentials = cluster.credentials_of(&Identity::named_after(cluster.id, Role::Arbiter))?;
     let folder = Folder::open(data_dir, cluster.id)?;
     let listener = address.listen_on().and_then(TcpListener::bind);
@@ -86,6 +87,6 @@ fn announce(grid: Grid, record: &Record) {
     tracing::info!("epoch {} has the members [{}]", record.epoch, members.join(", "));
 }
 
-fn wall_clock() -> Option<UnixTime> {
-    SystemTime::UNIX_EPOCH.elapsed().ok().map(|since| UnixTime(0) + since)
+fn wall_clock() -> UnixTime {
+    UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

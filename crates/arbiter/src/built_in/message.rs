@@ -36,6 +36,6 @@ impl Call {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub record: Option<Record>,
-    pub clock: Option<UnixTime>,
+    pub clock: UnixTime,
     pub pid: u32,
 }

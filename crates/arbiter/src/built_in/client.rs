@@ -1,0 +1,38 @@
+//! Calling the built-in arbiter.
+
+use config::Address;
+use net::Link;
+use trust::{Credentials, Identity, Role};
+use wire::{ArbiterRequest, ClusterId, Record};
+
+use super::message::{Call, Reply, TERMS};
+use crate::{Arbiter, ArbiterError, Report};
+
+pub(crate) struct BuiltIn {
+    address: Address,
+    link: Link<Address>,
+}
+
+impl BuiltIn {
+    pub(crate) fn new(cluster: ClusterId, address: &Address, credentials: Credentials) -> Self {
+        let link =
+            Link::new(address.clone(), Identity::named_after(cluster, Role::Arbiter), TERMS, credentials);
+        Self { address: address.clone(), link }
+    }
+
+    fn exchange(&mut self, call: &Call) -> Result<Report, ArbiterError> {
+        let unreachable = |error| ArbiterError::Unreachable(self.address.clone(), error);
+        let Reply { record, clock, pid } = self.link.call(call).map_err(unreachable)?;
+        Ok(Report { record, clock, pid: Some(pid) })
+    }
+}
+
+impl Arbiter for BuiltIn {
+    fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
+        self.exchange(&Call::Ask(request.clone()))
+    }
+
+    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError> {
+        self.exchange(&Call::Create(record.clone()))
+    }
+}

@@ -1,0 +1,141 @@
+//! One member of etcd, and the streams that are kept open to it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use config::EtcdUrl;
+use net::{NetError, TimedStream};
+use trust::{EtcdCredentials, EtcdFiles};
+
+use super::MemberError;
+use super::http::{Response, Stream};
+use crate::CALL_TIMEOUT;
+
+/// An attempt that is lost with a leader takes its stream along. These last through an election.
+const KEPT_STREAMS: usize = 3;
+const WARM_EVERY: Duration = Duration::from_millis(500);
+
+/// A member answers this by itself, with or without a leader.
+const STATUS_PATH: &str = "/v3/maintenance/status";
+
+/// What a member says of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    /// The ID of the etcd that it belongs to.
+    pub etcd: String,
+    /// Whether it knows of a leader. Without one it can neither read nor swap.
+    pub has_leader: bool,
+    /// Whether that is itself.
+    pub is_leader: bool,
+}
+
+/// All that a new stream needs from a name server or a disk.
+#[derive(Clone)]
+struct Route {
+    address: SocketAddr,
+    credentials: Option<EtcdCredentials>,
+}
+
+#[derive(Default)]
+struct Kept {
+    route: Option<Route>,
+    /// The longest idle first.
+    streams: VecDeque<Stream>,
+}
+
+pub(super) struct Member {
+    url: EtcdUrl,
+    files: EtcdFiles,
+    kept: Mutex<Kept>,
+}
+
+impl Member {
+    pub fn new(url: &EtcdUrl, files: &EtcdFiles) -> Self {
+        Self { url: url.clone(), files: files.clone(), kept: Mutex::default() }
+    }
+
+    /// Sends `body`, perhaps twice, and waits for the response until `deadline`.
+    pub fn post(&self, path: &str, body: &str, deadline: Instant) -> Result<Response, MemberError> {
+        let idle = self.kept().streams.pop_front();
+        match idle.map(|stream| self.post_on(stream, path, body, deadline)) {
+            // The member may have restarted since the stream was made, which says nothing about this call.
+            None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_)))) => {
+                self.post_on(self.dial(deadline)?, path, body, deadline)
+            }
+            Some(outcome) => outcome,
+        }
+    }
+
+    pub fn status(&self) -> Result<MemberStatus, MemberError> {
+        let Response { body, .. } = self.post(STATUS_PATH, "{}", Instant::now() + CALL_TIMEOUT)?;
+        let (header, leader) = (&body["header"], body.get("leader"));
+        let etcd = header["cluster_id"].as_str().ok_or_else(|| MemberError::malformed("it has no header"))?;
+        Ok(MemberStatus {
+            etcd: etcd.to_owned(),
+            has_leader: leader.is_some(),
+            is_leader: leader == Some(&header["member_id"]),
+        })
+    }
+
+    /// Starts a thread that keeps streams open and tried, and takes up a new address or certificate, for as long
+    /// as the member has another owner.
+    pub fn keep_warm(self: &Arc<Self>) -> io::Result<()> {
+        let member = Arc::downgrade(self);
+        let warm = move || {
+            // Failures are for the next call to report, and for `clockwork status`.
+            while member.upgrade().map(|member| member.warm()).is_some() {
+                thread::sleep(WARM_EVERY);
+            }
+        };
+        thread::Builder::new().name("etcd-warm".into()).spawn(warm).map(drop)
+    }
+
+    fn warm(&self) -> Result<(), MemberError> {
+        // The last route stays in force while a name server is down or a file is half replaced.
+        _ = self.find_route();
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let missing = KEPT_STREAMS - self.kept().streams.len();
+        for _ in 0..missing {
+            self.post_on(self.dial(deadline)?, STATUS_PATH, "{}", deadline)?;
+        }
+        self.status().map(drop)
+    }
+
+    fn post_on(
+        &self,
+        mut stream: Stream,
+        path: &str,
+        body: &str,
+        deadline: Instant,
+    ) -> Result<Response, MemberError> {
+        let response = stream.post(&format!("{}{path}", self.url), body, deadline)?;
+        let streams = &mut self.kept().streams;
+        if streams.len() < KEPT_STREAMS {
+            streams.push_back(stream);
+        }
+        Ok(response)
+    }
+
+    fn dial(&self, deadline: Instant) -> Result<Stream, MemberError> {
+        let known = self.kept().route.clone();
+        let Route { address, credentials } = known.map_or_else(|| self.find_route(), Ok)?;
+        let socket = TimedStream::connect(address, deadline)?;
+        let Some(credentials) = credentials else { return Ok(Stream::Plain(socket)) };
+        let secured = credentials.secure(self.url.address().host(), socket).map_err(NetError::from)?;
+        Ok(Stream::Secure(secured.into()))
+    }
+
+    fn find_route(&self) -> Result<Route, MemberError> {
+        let credentials = self.url.is_secure().then(|| EtcdCredentials::load(&self.files)).transpose()?;
+        let route = Route { address: self.url.address().resolve()?, credentials };
+        self.kept().route = Some(route.clone());
+        Ok(route)
+    }
+
+    fn kept(&self) -> MutexGuard<'_, Kept> {
+        self.kept.lock().expect("nothing panics while it holds the streams")
+    }
+}

@@ -1,0 +1,160 @@
+//! The record in etcd, through its JSON gateway.
+//!
+//! Every call is one transaction that ends by reading the record, and any member may be asked. A call is not
+//! made until something has failed, and the same blow may have taken a member of etcd. Waiting does not tell which:
+//! a member may be dead, silent, or cut off from the others, and a healthy one says nothing for seconds about
+//! what it has passed to a dead leader. So a call is sent again every [`HEDGE_AFTER`], to each member in turn,
+//! no attempt is given up for a later one, and the first reply wins.
+//!
+//! That is safe because a transaction changes the record only if it finds the epoch before its own. A second
+//! copy, however late, finds its own record or a later one, and only reports it. Nobody asks which copy won:
+//! the record says whether the swap did (Rule 7).
+
+mod command;
+mod http;
+mod member;
+mod transaction;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+pub use command::member_command;
+use config::EtcdUrl;
+use crossbeam_channel::{Sender, bounded};
+pub use member::MemberStatus;
+use net::NetError;
+pub use transaction::Key;
+use trust::TrustError;
+use wire::{ArbiterRequest, ClusterId, Record};
+
+use self::http::Response;
+use self::member::Member;
+use self::transaction::Transaction;
+use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, Report};
+
+/// A few times what a swap takes on a healthy etcd, and a small part of what a failover may take.
+const HEDGE_AFTER: Duration = Duration::from_millis(10);
+
+/// Why one member gave no reply that can be used.
+#[derive(Debug, thiserror::Error)]
+pub enum MemberError {
+    /// The stream failed.
+    #[error(transparent)]
+    Net(#[from] NetError),
+    /// The client's own files cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] TrustError),
+    /// etcd replied with an error.
+    #[error("it replied with {0}")]
+    Refused(String),
+    /// The reply is not etcd's.
+    #[error("its reply is not that of etcd 3.4 or later ({0})")]
+    Malformed(String),
+}
+
+impl MemberError {
+    fn malformed(why: impl ToString) -> Self {
+        Self::Malformed(why.to_string())
+    }
+}
+
+impl From<io::Error> for MemberError {
+    fn from(error: io::Error) -> Self {
+        Self::Net(error.into())
+    }
+}
+
+/// Asks every member about itself, all at once. It blocks for at most [`CALL_TIMEOUT`].
+pub fn survey(etcd: &config::Etcd) -> Vec<Result<MemberStatus, MemberError>> {
+    thread::scope(|scope| {
+        let ask = |url: &EtcdUrl| {
+            let member = Member::new(url, &etcd.files);
+            scope.spawn(move || member.status())
+        };
+        let asked: Vec<_> = etcd.members.iter().map(|member| ask(&member.url)).collect();
+        asked.into_iter().map(|asked| asked.join().expect("asking a member does not panic")).collect()
+    })
+}
+
+pub(crate) struct Etcd {
+    config: config::Etcd,
+    key: Key,
+    members: Vec<Arc<Member>>,
+    /// The member that replied last, which is asked first.
+    preferred: usize,
+}
+
+/// Which member was asked, and what came of it.
+type Outcome = (usize, Result<Response, MemberError>);
+
+impl Etcd {
+    pub(crate) fn new(cluster: ClusterId, config: &config::Etcd) -> Self {
+        let members = config.members.iter().map(|member| Member::new(&member.url, &config.files).into());
+        Self { config: config.clone(), key: Key::of(cluster), members: members.collect(), preferred: 0 }
+    }
+
+    fn commit(&mut self, transaction: &Transaction) -> Result<Report, ArbiterError> {
+        let (began, count) = (Instant::now(), self.members.len());
+        let deadline = began + CALL_TIMEOUT;
+        let (sender, outcomes) = bounded(count);
+        let mut failures: Vec<_> = (0..count).map(|_| MemberError::Net(NetError::TimedOut)).collect();
+        let mut attempts = 0;
+        while Instant::now() < deadline {
+            self.attempt((self.preferred + attempts) % count, transaction, deadline, sender.clone());
+            attempts += 1;
+            let next_attempt = deadline.min(Instant::now() + HEDGE_AFTER);
+            while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
+                match outcome.and_then(|response| Ok((transaction::value(&response.body)?, response.date))) {
+                    Ok((value, clock)) => {
+                        self.preferred = index;
+                        let record = value.map(|value| self.key.record_in(&value)).transpose()?;
+                        return Ok(Report { record, clock, pid: None });
+                    }
+                    Err(error) => failures[index] = error,
+                }
+                // A member that has not been tried yet need not wait for one that has failed.
+                if attempts < count {
+                    break;
+                }
+            }
+        }
+        let failures = self.config.members.iter().zip(failures);
+        let failures: Vec<_> = failures.map(|(member, error)| format!("{}: {error}", member.url)).collect();
+        Err(ArbiterError::EtcdUnreachable(failures.join("; ")))
+    }
+
+    /// Each attempt has a thread, which ends with the call's deadline unless a name server or a disk hangs.
+    fn attempt(&self, index: usize, transaction: &Transaction, deadline: Instant, outcomes: Sender<Outcome>) {
+        const MOST_THREADS: usize = 2 * (CALL_TIMEOUT.as_millis() / HEDGE_AFTER.as_millis()) as usize;
+        let (member, body) = (Arc::clone(&self.members[index]), transaction.to_string());
+        if Arc::strong_count(&member) <= MOST_THREADS {
+            let attempt =
+                move || outcomes.send((index, member.post(transaction::PATH, &body, deadline))).is_ok();
+            // An attempt that gets no thread is one more that gets no reply.
+            _ = thread::Builder::new().name("etcd-call".into()).spawn(attempt);
+        }
+    }
+}
+
+impl Arbiter for Etcd {
+    fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
+        self.commit(&match request {
+            ArbiterRequest::Read => self.key.read(),
+            ArbiterRequest::Swap(next) => self.key.swap(next),
+        })
+    }
+
+    /// URLs of separate etcds could each be given the record, and would then each let a swap win.
+    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError> {
+        let statuses: Vec<_> = survey(&self.config).into_iter().flatten().collect();
+        if statuses.iter().any(|status| status.etcd != statuses[0].etcd) {
+            return Err(ArbiterError::SeparateEtcds);
+        }
+        self.commit(&self.key.create(record))
+    }
+
+    fn keep_warm(&mut self) -> io::Result<()> {
+        self.members.iter().try_for_each(Member::keep_warm)
+    }
+}

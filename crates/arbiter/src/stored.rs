@@ -1,0 +1,67 @@
+//! The record as either backend keeps it: one line with a checksum of the rest, and then JSON that a person can
+//! read.
+
+use serde::{Deserialize, Serialize};
+use wire::{Digest, Record};
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Contents<R> {
+    format: u32,
+    record: R,
+}
+
+/// Why stored bytes give no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unreadable {
+    Damaged,
+    /// They are intact, and were written by another release.
+    OtherFormat(u32),
+}
+
+fn checksum_line(json: &str) -> String {
+    format!("clockwork record, xxh3 {}", Digest::default().then(json.as_bytes()))
+}
+
+pub(crate) fn encode(record: &Record) -> String {
+    let json = serde_json::to_string_pretty(&Contents { format: FORMAT, record });
+    let json = json.expect("a record can be written as JSON") + "\n";
+    format!("{}\n{json}", checksum_line(&json))
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
+    let Contents { format, record } = intact_contents(bytes).ok_or(Unreadable::Damaged)?;
+    serde_json::from_value(record).ok().filter(|_| format == FORMAT).ok_or(Unreadable::OtherFormat(format))
+}
+
+fn intact_contents(bytes: &[u8]) -> Option<Contents<serde_json::Value>> {
+    let (first_line, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
+    (first_line == checksum_line(json)).then(|| serde_json::from_str(json).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{ClusterId, Settings};
+
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_and_no_truncation_goes_unseen() {
+        let intact = encode(&Record::genesis(ClusterId(u64::MAX), Settings::default())).into_bytes();
+        assert!(decode(&intact).is_ok());
+        for bit in 0..intact.len() * 8 {
+            let mut flipped = intact.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(decode(&flipped), Err(Unreadable::Damaged));
+            assert_eq!(decode(&intact[..bit / 8]), Err(Unreadable::Damaged));
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_not_mistaken_for_damage() {
+        let json = r#"{"format": 2, "record": []}"#;
+        let text = format!("{}\n{json}", checksum_line(json));
+        assert_eq!(decode(text.as_bytes()), Err(Unreadable::OtherFormat(2)));
+    }
+}

@@ -1,0 +1,138 @@
+//! What every backend of the arbiter must do, asked of its real processes.
+
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use arbiter::{Arbiter, ArbiterError};
+use config::Cluster;
+use local::{Keeper, Layout};
+use wire::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, Point, Record, Slot, UnixTime};
+
+use crate::support::{Fixture, PAIR, eventually};
+
+/// A running arbiter with a new cluster's record, and no nodes.
+pub fn start(keeper: Keeper) -> Fixture {
+    let mut fixture = Fixture::laid_out(&Layout::small(PAIR).kept_by(keeper));
+    start_again(&mut fixture);
+    fixture
+}
+
+fn start_again(fixture: &mut Fixture) {
+    fixture.local.arbiters().for_each(|process| fixture.local.start(process).unwrap());
+}
+
+pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
+    let folder = &cluster.certificates.folder;
+    arbiter::connect(cluster, trust::Credentials::load(folder, &folder.holder(name)).unwrap())
+}
+
+/// `mark` tells rival records of one epoch apart.
+pub fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
+    Record { epoch: Epoch(epoch), first_slot: Slot(mark), ..Record::genesis(cluster.id, cluster.settings) }
+}
+
+/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
+pub fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Record> {
+    eventually("the arbiter's reply", || arbiter.ask(request).ok()).record
+}
+
+pub fn read(cluster: &Cluster) -> Option<Record> {
+    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Read)
+}
+
+pub fn swap(cluster: &Cluster, next: Record) -> Option<Record> {
+    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Swap(next))
+}
+
+fn create(cluster: &Cluster, record: &Record) -> Result<(), ArbiterError> {
+    eventually("the arbiter's reply", || match connect(cluster, "operator").create(record) {
+        Err(ArbiterError::Unreachable(..) | ArbiterError::EtcdUnreachable(_)) => None,
+        outcome => Some(outcome),
+    })
+}
+
+/// Declares each test once, and runs it on both backends.
+macro_rules! on_both_backends {
+    ($(fn $name:ident($fixture:pat, $cluster:ident) $body:block)+) => {$(
+        mod $name {
+            use super::*;
+
+            fn test(fixture: &mut Fixture) {
+                let ($cluster, $fixture) = (&fixture.local.cluster().clone(), fixture);
+                $body
+            }
+
+            #[test]
+            fn built_in() {
+                test(&mut start(Keeper::BuiltIn));
+            }
+
+            #[test]
+            fn etcd() {
+                test(&mut start(Keeper::OwnEtcd));
+            }
+        }
+    )+};
+}
+
+on_both_backends! {
+    fn of_many_proposals_for_one_epoch_all_learn_the_same_winner(_, cluster) {
+        for epoch in 1..=20 {
+            let propose = |mark| swap(cluster, record(cluster, epoch, mark)).unwrap();
+            let winners = thread::scope(|scope| {
+                [1, 2, 3, 4].map(|mark| scope.spawn(move || propose(mark))).map(|rival| rival.join().unwrap())
+            });
+            assert!(winners.iter().all(|winner| winner.epoch == Epoch(epoch) && *winner == winners[0]));
+            assert_eq!(read(cluster).as_ref(), Some(&winners[0]));
+        }
+    }
+
+    fn only_the_very_next_epoch_of_the_same_cluster_is_stored(_, cluster) {
+        let [first, second] = [1, 2].map(|epoch| swap(cluster, record(cluster, epoch, 0)));
+        assert_eq!((first, &second), (Some(record(cluster, 1, 0)), &Some(record(cluster, 2, 0))));
+        let foreign = Record { cluster: ClusterId(!cluster.id.0), ..record(cluster, 3, 0) };
+        for wrong in [0, 1, 2, 4, 20, 30].map(|epoch| record(cluster, epoch, 9)).into_iter().chain([foreign]) {
+            assert_eq!(swap(cluster, wrong), second);
+        }
+    }
+
+    fn a_lost_record_comes_back_only_by_a_create_which_never_overwrites(fixture, cluster) {
+        fixture.local.kill_all();
+        fixture.local.arbiters().for_each(|process| fixture.local.wipe(process).unwrap());
+        start_again(fixture);
+        assert_eq!((read(cluster), swap(cluster, record(cluster, 1, 0))), (None, None));
+        create(cluster, &record(cluster, 7, 0)).unwrap();
+        create(cluster, &record(cluster, 7, 0)).unwrap();
+        assert!(matches!(create(cluster, &record(cluster, 8, 0)), Err(ArbiterError::Exists(Epoch(7)))));
+        assert_eq!(read(cluster), Some(record(cluster, 7, 0)));
+    }
+
+    fn the_largest_record_outlives_a_crash_and_a_caller_reconnects(fixture, cluster) {
+        let cuts = vec![Point { slot: Slot(u64::MAX), digest: wire::Digest::default().then(b"") }; Grid::MAX_NODES];
+        let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Record::ENDED_KEPT];
+        let (largest, mut caller) = (Record { ended, ..record(cluster, 1, 0) }, connect(cluster, "r0s0"));
+        ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
+        fixture.local.kill_all();
+        assert!(caller.report().is_err());
+        start_again(fixture);
+        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), Some(largest));
+    }
+
+    fn a_swap_that_got_no_reply_is_settled_by_the_next(fixture, cluster) {
+        let mut caller = connect(cluster, "r0s0");
+        ask(&mut *caller, &ArbiterRequest::Read);
+        fixture.local.arbiters().for_each(|process| fixture.local.pause(process));
+        fixture.wait_until_paused();
+        assert!(caller.ask(&ArbiterRequest::Swap(record(cluster, 1, 1))).is_err());
+        fixture.local.arbiters().for_each(|process| fixture.local.unpause(process));
+        let winner = swap(cluster, record(cluster, 1, 2));
+        assert!([1, 2].map(|mark| Some(record(cluster, 1, mark))).contains(&winner));
+        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), winner);
+    }
+
+    fn its_clock_is_never_ahead_and_at_most_a_second_behind(_, cluster) {
+        let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
+        let (before, report) = eventually("a reply", || Some((now(), connect(cluster, "r0s0").report().ok()?)));
+        assert!(before <= report.clock + Duration::from_secs(1) && report.clock <= now());
+    }
+}

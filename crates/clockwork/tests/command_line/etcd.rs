@@ -1,0 +1,187 @@
+//! What only etcd does: its members fail one by one, it has an authority of its own, and clusters share it.
+
+use std::fs;
+use std::process::{Child, Command};
+
+use config::{Backend, Cluster, Etcd};
+use local::{Keeper, Process};
+use serde_json::Value;
+use wire::{ArbiterRequest, ClusterId};
+
+use crate::arbiters::{ask, connect, read, record, start, swap};
+use crate::support::{Background, Fixture, clockwork, decide, eventually, status_when};
+
+const SIZES: &str = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
+
+fn changed(cluster: &Cluster, change: impl FnOnce(&mut Etcd)) -> Cluster {
+    let mut cluster = cluster.clone();
+    let Backend::Etcd(etcd) = &mut cluster.arbiter.backend else { panic!("the cluster has no etcd") };
+    change(etcd);
+    cluster
+}
+
+fn urls(fixture: &Fixture) -> String {
+    let members = &fixture.local.cluster().arbiter.etcd().unwrap().members;
+    members.iter().map(|member| member.url.to_string()).collect::<Vec<_>>().join(",")
+}
+
+#[test]
+fn any_one_member_may_be_dead_or_silent() {
+    let mut fixture = start(Keeper::OwnEtcd);
+    let cluster = &fixture.local.cluster().clone();
+    let (mut caller, mut epochs) = (connect(cluster, "r0s0"), 1..);
+    caller.keep_warm().unwrap();
+    let mut expect_a_swap = || {
+        let next = record(cluster, epochs.next().unwrap(), 0);
+        assert_eq!(ask(&mut *caller, &ArbiterRequest::Swap(next.clone())).as_ref(), Some(&next));
+        assert_eq!(read(cluster), Some(next));
+    };
+    let leader = eventually("a leader", || fixture.local.etcd_leader());
+    for member in [leader].into_iter().chain(fixture.local.arbiters()) {
+        fixture.local.pause(member);
+        expect_a_swap();
+        fixture.local.kill(member);
+        expect_a_swap();
+        fixture.local.start(member).unwrap();
+    }
+}
+
+#[test]
+fn a_member_that_is_cut_off_from_the_others_shows_no_old_record() {
+    let mut fixture = start(Keeper::OwnEtcd);
+    let cluster = &fixture.local.cluster().clone();
+    let through_etcd0 = &changed(cluster, |etcd| etcd.members.truncate(1));
+    assert_eq!(read(through_etcd0), Some(record(cluster, 0, 0)));
+
+    // It now trusts none of the others, and its clients as before.
+    fixture.local.kill(Process::Etcd(0));
+    let command = "arbiter --member 0 -- --peer-trusted-ca-file certificates/authorities.pem";
+    let _cut_off = Background::start(fixture.path(), command);
+    assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
+    for _ in 0..3 {
+        assert!(connect(through_etcd0, "r0s0").report().is_err());
+        assert_eq!(read(cluster), Some(record(cluster, 1, 0)));
+    }
+}
+
+#[test]
+fn status_shows_each_member_and_a_lone_one_answers_nothing() {
+    let mut fixture = start(Keeper::OwnEtcd);
+    let members = |status: &Value| [0, 1, 2].map(|member| status["etcd"][member]["state"].clone());
+    let is_whole = |status: &Value| members(status).iter().filter(|&state| state == "follower").count() == 2;
+    status_when(fixture.path(), "a whole etcd", |status| is_whole(status) && status["epoch"] == 0);
+    fixture.local.kill_together([Process::Etcd(1), Process::Etcd(2)]);
+    let is_alone = |status: &Value| members(status) == ["no leader", "down", "down"];
+    assert_eq!(status_when(fixture.path(), "a lone member", is_alone)["arbiter_state"], "down");
+    fixture.run("status").exits(0).says("cannot reach etcd1 at https://");
+}
+
+#[test]
+fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_does() {
+    let fixture = start(Keeper::OwnEtcd);
+    let cluster = fixture.local.cluster();
+    fixture.run("certificate etcd --days 30").exits(0);
+    assert!(read(cluster).is_some());
+    let gateway = cluster.certificates.folder.holder("gateway");
+    let as_gateway =
+        changed(cluster, |etcd| (etcd.files.certificate, etcd.files.key) = (gateway.clone(), gateway));
+    assert!(connect(&as_gateway, "gateway").report().is_err());
+    let other_authority =
+        changed(cluster, |etcd| etcd.files.authorities = cluster.certificates.folder.authorities());
+    assert!(connect(&other_authority, "r0s0").report().is_err());
+}
+
+#[test]
+fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
+    let first = start(Keeper::OwnEtcd);
+    let cluster = first.local.cluster();
+    assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
+    assert_eq!(read(&Cluster { id: ClusterId(!cluster.id.0), ..cluster.clone() }), None);
+
+    let (folder, files) = (tempfile::tempdir().unwrap(), &cluster.arbiter.etcd().unwrap().files);
+    let (authorities, own) = (files.authorities.display(), files.key.display());
+    let files = format!(
+        "--set arbiter.authorities={authorities} --set arbiter.certificate={own} --set arbiter.key={own}"
+    );
+    clockwork(folder.path(), &format!("init --hosts a,b --etcd {} {files}", urls(&first)))
+        .exits(0)
+        .says("init --record");
+    eventually("the record", || (clockwork(folder.path(), "init --record").code == Some(0)).then_some(()));
+    status_when(folder.path(), "its own record", |status| status["epoch"] == 0);
+    assert_eq!(read(cluster), Some(record(cluster, 1, 0)));
+}
+
+#[test]
+fn init_makes_what_members_need_and_refuses_plain_http_between_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    clockwork(folder, "init --hosts a,b --etcd http://c:2379").exits(2);
+    clockwork(folder, "init --hosts a,b --etcd https://c:2379,https://10.0.0.1:2379")
+        .exits(0)
+        .says("arbiter --member 1");
+    for file in ["authorities.pem", "client.pem", "member-c.pem", "member-10.0.0.1.pem"] {
+        assert!(folder.join("certificates/etcd").join(file).exists(), "{file}");
+    }
+    clockwork(folder, "arbiter").fails_with("add --member");
+    clockwork(folder, "arbiter --member 2").fails_with("no https URL number 2");
+}
+
+/// An etcd of one member with no TLS, such as a newcomer runs, on the ports of a member that is down.
+struct PlainEtcd {
+    child: Child,
+    url: String,
+}
+
+impl PlainEtcd {
+    fn start(lender: &Fixture, member: usize) -> Self {
+        let port = lender.local.cluster().arbiter.addresses()[member].port();
+        let [url, peers] = [port, port + 1].map(|port| format!("http://127.0.0.1:{port}"));
+        let mut etcd = Command::new(std::env::var_os(config::ETCD_VARIABLE).unwrap_or("etcd".into()));
+        etcd.args([
+            "--listen-client-urls",
+            &url,
+            "--advertise-client-urls",
+            &url,
+            "--listen-peer-urls",
+            &peers,
+        ]);
+        let data = lender.path().join(format!("plain{member}"));
+        etcd.args(["--initial-cluster-token", &url, "--data-dir"]).arg(&data);
+        let child = etcd.stderr(fs::File::create(data.with_extension("log")).unwrap()).spawn().unwrap();
+        let started = Self { child, url };
+        let alone = changed(lender.local.cluster(), |etcd| {
+            etcd.members.truncate(1);
+            etcd.members[0].url = started.url.parse().unwrap();
+        });
+        assert_eq!(read(&alone), None);
+        started
+    }
+}
+
+impl Drop for PlainEtcd {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+#[test]
+fn dev_uses_a_plain_etcd_on_loopback_but_not_two_separate_ones() {
+    let mut lender = start(Keeper::OwnEtcd);
+    lender.local.kill_all();
+    let [first, second] = [0, 1].map(|member| PlainEtcd::start(&lender, member));
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, dev) = (folder.path(), format!("dev --dir . {SIZES} --etcd {}", first.url));
+    clockwork(folder, &format!("{dev},{}", second.url)).fails_with("separate etcds");
+
+    let mut running = Background::start(folder, &dev);
+    running.wait_for("Every node is serving");
+    decide(folder, "open --account 7 --balance 70").exits(0);
+    let status = status_when(folder, "etcd", |status| status["arbiter_state"] == "serving");
+    assert!(status["arbiter_pid"].is_null());
+    running.end_with(rustix::process::Signal::TERM);
+
+    let mut resumed = Background::start(folder, &dev);
+    resumed.wait_for("Every node is serving");
+    assert_eq!(decide(folder, "balance --account 7").json()["balance"], 70);
+}

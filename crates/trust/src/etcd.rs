@@ -1,0 +1,71 @@
+//! TLS to etcd, which knows nothing of roles.
+//!
+//! etcd lets in whoever its authority has signed. Under the cluster's authority that would be every gateway, so
+//! etcd has an authority apart, which signs only its members and one client for the nodes and operators.
+
+use std::io::{Read, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+
+use crate::files::PemFile;
+use crate::{Folder, SessionError, TrustError};
+
+/// The PEM files that a client or a member of etcd speaks with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EtcdFiles {
+    /// Whom it trusts.
+    pub authorities: PathBuf,
+    /// Its certificate.
+    pub certificate: PathBuf,
+    /// Its private key, which may be in the same file.
+    pub key: PathBuf,
+}
+
+impl Folder {
+    /// Where [`certify_etcd`](crate::Authority::certify_etcd) puts the files of nodes and operators.
+    pub fn etcd_client(&self) -> EtcdFiles {
+        self.etcd_holder("client")
+    }
+
+    /// Where it puts those of the members on `host`.
+    pub fn etcd_member(&self, host: &str) -> EtcdFiles {
+        self.etcd_holder(&format!("member-{host}"))
+    }
+
+    fn etcd_holder(&self, name: &str) -> EtcdFiles {
+        let folder = self.0.join("etcd");
+        let own = folder.join(format!("{name}.pem"));
+        EtcdFiles { authorities: folder.join("authorities.pem"), certificate: own.clone(), key: own }
+    }
+}
+
+/// One reading of a client's files.
+#[derive(Clone, Debug)]
+pub struct EtcdCredentials(Arc<ClientConfig>);
+
+impl EtcdCredentials {
+    /// Reads the files. TLS 1.2 is allowed here alone, because Debian's etcd 3.4 speaks nothing later.
+    pub fn load(files: &EtcdFiles) -> Result<Self, TrustError> {
+        let (certificate, key_file) = (PemFile::read(&files.certificate)?, PemFile::read(&files.key)?);
+        let key = key_file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| key_file.unusable("it is empty"))?;
+        let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider has the default versions")
+            .with_root_certificates(PemFile::read(&files.authorities)?.roots()?)
+            .with_client_auth_cert(certificate.all()?, key);
+        Ok(Self(config.map_err(|error| certificate.unusable(error))?.into()))
+    }
+
+    /// Puts TLS on a blocking `socket` to the member on `host`. Hands are shaken when it is first used.
+    pub fn secure<S: Read + Write>(&self, host: &str, socket: S) -> Result<EtcdStream<S>, SessionError> {
+        let name = ServerName::try_from(host.to_owned()).map_err(|_| SessionError::Stranger)?;
+        Ok(StreamOwned::new(ClientConnection::new(self.0.clone(), name)?, socket))
+    }
+}
+
+/// A blocking stream to a member of etcd.
+pub type EtcdStream<S> = StreamOwned<ClientConnection, S>;
