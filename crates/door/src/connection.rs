@@ -1,14 +1,19 @@
 //! The node's half of the talk with one gateway. It does no I/O.
 
 use std::mem;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use shortcut::socket::Departures;
+use shortcut::{Streamed, Way};
 use trust::Role;
-use wire::gateway::{Batch, Inbox, Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
+use wire::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
 use wire::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
 
+use crate::gathering::{Gathering, Progress};
 use crate::handoff::{Giver, Origin};
-use crate::lane::Lane;
+use crate::lane::{Lane, Tally};
+use crate::path::Path;
 use crate::turns::Phase;
 
 /// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
@@ -35,6 +40,14 @@ impl Goodbye {
     }
 }
 
+/// What a keeper lends its connections while they take in messages.
+pub struct Intake<'a> {
+    pub now: Moment,
+    pub lane: &'a Lane,
+    pub core: &'a mut Giver,
+    pub tally: Tally,
+}
+
 #[derive(Debug)]
 pub struct Connection {
     keeper: u8,
@@ -43,19 +56,20 @@ pub struct Connection {
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
-    /// Requests that the core has yet to answer.
-    held: usize,
+    gathering: Gathering,
+    path: Option<Path>,
     owes_pong: bool,
     told_serving: bool,
     told_period: Duration,
     /// Since when the socket has had no room for what waits.
     blocked_since: Option<Moment>,
     inbox: Inbox,
+    /// What waits for the stream.
     outbox: Outbox,
 }
 
 impl Connection {
-    pub fn new(keeper: u8, seat: usize, role: Role, phase: Phase, now: Moment) -> Self {
+    pub fn new(keeper: u8, seat: usize, role: Role, phase: Phase, path: Option<Path>, now: Moment) -> Self {
         Self {
             keeper,
             seat,
@@ -63,7 +77,8 @@ impl Connection {
             phase,
             opened: now,
             is_greeted: false,
-            held: 0,
+            gathering: Gathering::default(),
+            path,
             owes_pong: false,
             told_serving: false,
             told_period: Duration::ZERO,
@@ -74,27 +89,59 @@ impl Connection {
     }
 
     pub fn held(&self) -> usize {
-        self.held
+        self.gathering.held()
     }
 
+    #[inline]
     pub fn takes_input(&self) -> bool {
-        self.outbox.unsent().len() < PAUSE_AT_BYTES
+        self.unsent_bytes() < PAUSE_AT_BYTES
     }
 
-    pub fn handle_bytes(&mut self, bytes: &[u8], lane: &Lane, core: &mut Giver) -> Result<(), Goodbye> {
+    /// Takes the next bytes of the stream.
+    pub fn handle_bytes(&mut self, bytes: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
         let mut inbox = mem::take(&mut self.inbox);
-        inbox.receive(bytes, |message| self.handle_message(ToNode::decode(message)?, lane, core))?;
+        inbox.receive_framed(bytes, |message| match Streamed::sort(message)? {
+            Streamed::Note(note) => self.handle_note(Way::Stream, note, intake),
+            _ => self.handle_message(ToNode::decode(message.message())?, intake),
+        })?;
         self.inbox = inbox;
         Ok(())
     }
 
-    pub fn handle_answer(&mut self, tag: Tag, answer: &Answer<'_>) -> Result<(), Goodbye> {
-        self.held = self.held.checked_sub(1).expect("a ticket is answered once");
-        self.outbox.push(tag, answer);
-        if self.outbox.unsent().len() > MAX_UNSENT_BYTES {
+    /// Takes a datagram that anybody may have sent. One that cannot be taken now is as good as lost.
+    #[inline]
+    pub fn handle_datagram(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        intake: &mut Intake<'_>,
+    ) -> Result<(), Goodbye> {
+        let takes_input = self.takes_input();
+        let path = self.path.as_mut().filter(|_| takes_input);
+        let Some(note) = path.and_then(|path| path.open(from, datagram)) else { return Ok(()) };
+        intake.tally.datagrams += 1;
+        self.handle_note(Way::Datagram, note, intake)
+    }
+
+    #[inline]
+    pub fn handle_answer(
+        &mut self,
+        now: Moment,
+        patience: Duration,
+        origin: Origin,
+        answer: &Answer<'_>,
+    ) -> Result<Progress, Goodbye> {
+        let progress = self.gathering.add(now, patience, origin.party, origin.tag, answer);
+        if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
         }
-        Ok(())
+        Ok(progress)
+    }
+
+    /// Whether answers, or something of the shortcut's, should be sent now.
+    #[inline]
+    pub fn has_output(&self, now: Moment) -> bool {
+        self.gathering.is_due(now) || self.path.as_ref().is_some_and(Path::has_output)
     }
 
     /// Ends a connection that has kept the node waiting for too long.
@@ -108,8 +155,14 @@ impl Connection {
         }
     }
 
-    /// What to write now: the answers that have gathered, and whatever else the gateway should know.
-    pub fn output(&mut self, now: Moment, lane: &Lane) -> &[u8] {
+    /// Sends what can go by datagram, and returns what to write to the stream.
+    #[inline]
+    pub fn output(&mut self, now: Moment, lane: &Lane, departures: &mut Departures) -> &[u8] {
+        let has_answers = self.gathering.is_due(now);
+        self.gathering.release(now, |answers| match &mut self.path {
+            Some(path) => path.send(answers, &mut self.outbox, departures),
+            None => self.outbox.push_framed(answers),
+        });
         let (serving, period) = (lane.is_serving(), lane.period());
         if self.is_greeted && mem::replace(&mut self.told_serving, serving) != serving {
             ToGateway::Serving(serving).encode(&mut self.outbox);
@@ -117,8 +170,9 @@ impl Connection {
         if mem::take(&mut self.owes_pong) {
             ToGateway::Pong.encode(&mut self.outbox);
         }
-        // A new period is not worth a packet of its own. The gateways that matter get answers all the time.
-        if !self.outbox.unsent().is_empty() && mem::replace(&mut self.told_period, period) != period {
+        // A new period is not worth waking an idle gateway for. Those that matter get answers all the time.
+        let is_speaking = has_answers || !self.outbox.unsent().is_empty();
+        if is_speaking && mem::replace(&mut self.told_period, period) != period {
             let first_in = self.phase.next_turn_in(now, period);
             ToGateway::Turn { period, first_in }.encode(&mut self.outbox);
         }
@@ -132,18 +186,37 @@ impl Connection {
 
     /// The last bytes to write.
     pub fn say_goodbye(&mut self, goodbye: &Goodbye) -> &[u8] {
+        self.gathering.release(Moment(u64::MAX), |answers| self.outbox.push_framed(answers));
         goodbye.encode(&mut self.outbox);
         self.outbox.unsent()
     }
 
-    fn handle_message(&mut self, message: ToNode<'_>, lane: &Lane, core: &mut Giver) -> Result<(), Goodbye> {
+    #[inline]
+    fn unsent_bytes(&self) -> usize {
+        self.gathering.bytes() + self.outbox.unsent().len()
+    }
+
+    #[inline]
+    fn handle_note(&mut self, way: Way, note: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+        let path = self.path.as_mut().filter(|_| self.is_greeted);
+        let heard = path.ok_or(Malformed("a note must follow an offer"))?.handle_note(way, note)?;
+        intake.lane.counters.repairs.add(heard.losses as usize);
+        intake.lane.counters.fallbacks.add(heard.closes.into());
+        heard.parcel.map_or(Ok(()), |parcel| self.handle_message(ToNode::decode(parcel.message())?, intake))
+    }
+
+    fn handle_message(&mut self, message: ToNode<'_>, intake: &mut Intake<'_>) -> Result<(), Goodbye> {
         match (message, self.is_greeted) {
             (ToNode::Hello { version, cluster }, false) => {
-                check_hello(version, cluster, lane)?;
+                check_hello(version, cluster, intake.lane)?;
                 self.is_greeted = true;
-                ToGateway::Welcome(lane.config.me).encode(&mut self.outbox);
+                ToGateway::Welcome(intake.lane.config.me).encode(&mut self.outbox);
+                self.path.take_if(|_| version == STREAM_ONLY_VERSION);
+                if let Some(path) = &self.path {
+                    path.offer(&mut self.outbox);
+                }
             }
-            (ToNode::Requests(requests), true) => self.admit(requests, lane, core),
+            (ToNode::Requests(requests), true) => self.admit(requests, intake),
             (ToNode::Ping, true) => self.owes_pong = true,
             _ => return Err(Malformed("a hello must come first, and once").into()),
         }
@@ -151,21 +224,24 @@ impl Connection {
     }
 
     /// Passes on as many requests as are fair and allowed, and refuses the rest.
-    fn admit<'a>(&mut self, mut requests: Batch<'a, Request<'a>>, lane: &Lane, core: &mut Giver) {
+    fn admit<'a>(&mut self, mut requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
+        let Intake { now, lane, ref mut core, ref mut tally } = *intake;
         let counters = &lane.counters;
-        counters.messages.add(1);
-        counters.requests.add(requests.len());
+        tally.messages += 1;
+        tally.requests += requests.len();
 
         let serving = lane.is_serving();
-        let admitted = if serving && !core.is_full() { lane.room.take(self.held, requests.len()) } else { 0 };
+        let admitted =
+            if serving && !core.is_full() { lane.room.take(self.held(), requests.len()) } else { 0 };
+        let party = self.gathering.party(now);
         for (tag, request) in requests.by_ref().take(admitted) {
             if self.role.may_request(request.kind) {
-                self.held += 1;
-                core.push(Origin { keeper: self.keeper, seat: self.seat, tag }.into(), &request);
+                self.gathering.expect(party);
+                core.push(Origin { keeper: self.keeper, seat: self.seat, party, tag }.into(), &request);
             } else {
                 lane.room.give_back(1);
                 counters.forbidden.add(1);
-                self.outbox.push(tag, &Answer::undecided(Outcome::FORBIDDEN));
+                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
             }
         }
 
@@ -175,14 +251,14 @@ impl Connection {
         };
         counter.add(requests.len());
         for (tag, _) in requests {
-            self.outbox.push(tag, &Answer::undecided(refusal));
+            self.gathering.refuse(now, tag, &Answer::undecided(refusal));
         }
     }
 }
 
 fn check_hello(version: u16, cluster: ClusterId, lane: &Lane) -> Result<(), Goodbye> {
     let (name, ours) = (lane.config.grid.name(lane.config.me), lane.config.cluster);
-    if version != VERSION {
+    if !(STREAM_ONLY_VERSION..=VERSION).contains(&version) {
         let text =
             format!("{name} speaks version {VERSION} and the gateway {version}; upgrade the older one");
         Err(Goodbye { reason: Reason::WRONG_VERSION, text })

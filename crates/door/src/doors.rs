@@ -1,7 +1,7 @@
 //! The core's end of the door.
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -44,13 +44,14 @@ pub fn open_with_limits(
     let last = config.threads.checked_sub(1).and_then(|last| u8::try_from(last).ok());
     let last = last.ok_or_else(|| io::Error::other("a door needs between 1 and 256 threads"))?;
     let lane = Arc::new(Lane::new(config, limits));
+    let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
     let (mut keepers, mut entrances, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..=last {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
         let queues =
             Queues { arrivals, requests: give_requests, answers: take_answers, wake_core: Arc::clone(&wake) };
-        let keeper = Keeper::new(number, Arc::clone(&lane), queues)?;
+        let keeper = Keeper::new(number, Arc::clone(&lane), queues, sockets.next())?;
         entrances.push(Entrance { arrivals: arrive, bell: keeper.bell() });
         ends.push(KeeperEnds { requests, answers, bell: keeper.bell() });
         keepers.push(keeper);
@@ -71,6 +72,16 @@ pub fn open_with_limits(
     }
     doors.threads.push(thread::Builder::new().name("door-accept".into()).spawn(|| acceptor.run(lobby))?);
     Ok(doors)
+}
+
+/// A socket for each keeper, or none: a door works without datagrams, at about twice the cost.
+fn bind_datagrams(address: SocketAddr, keepers: usize) -> Vec<UdpSocket> {
+    shortcut::socket::bind_steered(address, keepers).unwrap_or_else(|error| {
+        tracing::warn!(
+            "gateways will use TCP alone, as UDP at {address} cannot be had ({error}); free that port"
+        );
+        Vec::new()
+    })
 }
 
 /// The core's end of an open door. No call blocks. Dropping it closes every connection.

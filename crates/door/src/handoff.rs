@@ -7,6 +7,8 @@ use crossbeam_channel::{Receiver, Sender};
 use wire::gateway::{Item, Tag};
 use wire::{Reader, Ticket};
 
+use crate::gathering::Party;
+
 const QUEUED_BUFFERS: usize = 64;
 const SPARE_BUFFERS: usize = 8;
 /// A buffer that has grown this large is full, and is not kept for another round.
@@ -16,20 +18,30 @@ const LARGE_BYTES: usize = 16 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
     pub keeper: u8,
-    /// The connection's place with its keeper, in 24 bits.
+    /// The connection's place with its keeper.
     pub seat: usize,
+    pub party: Party,
     pub tag: Tag,
 }
 
+impl Origin {
+    const SEAT_BITS: u32 = 24 - Party::BITS;
+    /// How many seats of one keeper a ticket can tell apart.
+    pub const SEATS: usize = 1 << Self::SEAT_BITS;
+}
+
 impl From<Origin> for Ticket {
-    fn from(Origin { keeper, seat, tag }: Origin) -> Self {
-        Self(u64::from(keeper) << 56 | (seat as u64) << 32 | u64::from(tag.0))
+    fn from(Origin { keeper, seat, party, tag }: Origin) -> Self {
+        let place = u64::from(party.0) << Origin::SEAT_BITS | seat as u64;
+        Self(u64::from(keeper) << 56 | place << 32 | u64::from(tag.0))
     }
 }
 
 impl From<Ticket> for Origin {
     fn from(Ticket(bits): Ticket) -> Self {
-        Self { keeper: (bits >> 56) as u8, seat: (bits >> 32) as usize & 0xff_ffff, tag: Tag(bits as u32) }
+        let place = (bits >> 32) as usize & 0xff_ffff;
+        let (seat, party) = (place % Self::SEATS, Party((place / Self::SEATS) as u8));
+        Self { keeper: (bits >> 56) as u8, seat, party, tag: Tag(bits as u32) }
     }
 }
 

@@ -8,28 +8,36 @@
 //! node is alive, and the gateways of a frozen node must go elsewhere.
 
 use std::io::{self, ErrorKind};
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
 use std::time::Duration;
 use std::{mem, thread};
 
 use crossbeam_channel::Receiver;
-use mio::{Events, Poll, Token, Waker};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use shortcut::socket::{Arrivals, Departures};
 use wire::Moment;
 use wire::gateway::MAX_MESSAGE_BYTES;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Intake};
 use crate::handoff::{Giver, Taker};
-use crate::lane::Lane;
+use crate::lane::{Lane, Tally};
+use crate::path;
 use crate::seats::Seats;
 use crate::stream::Stream;
 use crate::turns::Phase;
 
 const BELL: Token = Token(usize::MAX);
+const DATAGRAMS: Token = Token(usize::MAX - 1);
+/// Enough to take in what a pause has left, so that no note on a stream makes it seem lost.
+const DATAGRAM_READS_IN_A_ROUND: usize = 128;
 const ROUNDS_IN_A_SLOT: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_micros(500);
-/// How often a keeper that has something for a frozen core, or to say for it, looks whether it is back.
-const WATCH_CORE_EVERY: Duration = Duration::from_millis(1);
+/// How often a keeper looks whether a frozen core is back, or whether answers have gathered for long enough.
+const WATCH_EVERY: Duration = Duration::from_millis(1);
 /// How often connections are checked against their time limits.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
@@ -68,11 +76,19 @@ pub struct Keeper {
     was_serving: bool,
     next_sweep: Moment,
     buffer: Vec<u8>,
+    /// For the datagrams of all its connections. Without it they are offered no shortcut.
+    socket: Option<UdpSocket>,
+    has_datagrams: bool,
+    arrivals: Arrivals,
+    departures: Departures,
 }
 
 impl Keeper {
-    pub fn new(number: u8, lane: Arc<Lane>, queues: Queues) -> io::Result<Self> {
+    pub fn new(number: u8, lane: Arc<Lane>, queues: Queues, socket: Option<UdpSocket>) -> io::Result<Self> {
         let poll = Poll::new()?;
+        if let Some(socket) = &socket {
+            poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
+        }
         let bell = Bell { waker: Waker::new(poll.registry(), BELL)?, is_asleep: AtomicBool::new(false) };
         Ok(Self {
             number,
@@ -84,6 +100,10 @@ impl Keeper {
             was_serving: false,
             next_sweep: Moment::default(),
             buffer: vec![0; MAX_MESSAGE_BYTES],
+            socket,
+            has_datagrams: false,
+            arrivals: Arrivals::default(),
+            departures: Departures::default(),
         })
     }
 
@@ -117,10 +137,13 @@ impl Keeper {
             || self.lane.is_closed();
         let timeout = if has_news || has_more_to_read {
             Duration::ZERO
-        } else if !self.seats.any_is_stirred() && self.queues.requests.is_empty() {
+        } else if !self.seats.any_is_stirred()
+            && !self.seats.any_is_gathering()
+            && self.queues.requests.is_empty()
+        {
             SWEEP_EVERY
         } else {
-            WATCH_CORE_EVERY
+            WATCH_EVERY
         };
         if let Err(error) = self.poll.poll(events, Some(timeout)) {
             assert_eq!(error.kind(), ErrorKind::Interrupted, "an open poll can be read");
@@ -131,17 +154,20 @@ impl Keeper {
     /// Returns whether a socket has more to read.
     fn round(&mut self, now: Moment, events: &Events) -> bool {
         for event in events.iter().filter(|event| event.token() != BELL) {
-            if let Some((stream, _)) = self.seats.stir(event.token().0) {
+            if event.token() == DATAGRAMS {
+                self.has_datagrams = true;
+            } else if let Some((stream, _)) = self.seats.stir(event.token().0) {
                 stream.handle_event(event);
             }
         }
         self.seat_arrivals(now);
-        self.take_answers();
+        self.take_answers(now);
+        self.seats.stir_impatient(now);
         let serving = self.lane.is_serving();
         if mem::replace(&mut self.was_serving, serving) != serving {
             self.seats.stir_all();
         }
-        self.read_requests();
+        self.read_requests(now);
         if self.queues.requests.flush() && self.queues.requests.is_filling_up() {
             (self.queues.wake_core)();
         }
@@ -149,7 +175,7 @@ impl Keeper {
             self.next_sweep = now + SWEEP_EVERY;
             self.seats.sweep(|connection| connection.check_time(now, &self.lane));
         }
-        self.lane.core_is_alive(now) && self.write_answers(now)
+        (self.lane.core_is_alive(now) && self.write_answers(now)) || self.has_datagrams
     }
 
     fn seat_arrivals(&mut self, now: Moment) {
@@ -157,38 +183,57 @@ impl Keeper {
             self.seats.add(|seat| {
                 stream.register(self.poll.registry(), Token(seat)).ok()?;
                 let role = stream.peer().identity().role();
-                Some((stream, Connection::new(self.number, seat, role, phase, now)))
+                let path = self.socket.as_ref().and_then(|_| stream.path(path::number_of(self.number, seat)));
+                Some((stream, Connection::new(self.number, seat, role, phase, path, now)))
             });
         }
     }
 
-    fn take_answers(&mut self) {
+    fn take_answers(&mut self, now: Moment) {
         self.queues.answers.take(|mut handed| {
             let mut count = 0;
             while let Some((ticket, answer)) = handed.next_item() {
-                self.seats.deliver(ticket.into(), &answer);
+                self.seats.deliver(now, ticket.into(), &answer);
                 count += 1;
             }
             self.lane.room.give_back(count);
         });
     }
 
-    fn read_requests(&mut self) {
+    fn read_requests(&mut self, now: Moment) {
+        let core = &mut self.queues.requests;
+        let (mut intake, mut arrived) = (Intake { now, lane: &self.lane, core, tally: Tally::default() }, 0);
+        for _ in 0..DATAGRAM_READS_IN_A_ROUND {
+            let Some(socket) = self.socket.as_ref().filter(|_| self.has_datagrams) else { break };
+            self.has_datagrams = self.arrivals.receive(socket);
+            for (from, datagram) in self.arrivals.iter_mut() {
+                self.seats.receive(from, datagram, &mut intake);
+                arrived += 1;
+            }
+        }
         self.seats.visit_stirred(|stream, connection| {
             if stream.is_readable() && connection.takes_input() {
-                let core = &mut self.queues.requests;
-                stream.read(&mut self.buffer, |bytes| connection.handle_bytes(bytes, &self.lane, core))?;
+                stream.read(&mut self.buffer, |bytes| connection.handle_bytes(bytes, &mut intake))?;
             }
             Ok(true)
         });
+        self.lane.counters.add(&intake.tally);
+        self.lane.counters.datagrams_dropped.add(arrived - intake.tally.datagrams);
     }
 
     /// Returns whether a socket has more to read.
     fn write_answers(&mut self, now: Moment) -> bool {
-        let mut writes = 0;
+        let (mut writes, mut datagrams) = (0, 0);
+        let mut send = |departures: &mut Departures| {
+            datagrams += self.socket.as_ref().map_or(0, |it| departures.send(it))
+        };
         self.seats.visit_stirred(|stream, connection| {
             if stream.is_writable() {
-                let output = connection.output(now, &self.lane);
+                let output = connection.output(now, &self.lane, &mut self.departures);
+                // Datagrams leave first, or a note on the stream would make them seem lost.
+                if self.departures.is_full() || !output.is_empty() {
+                    send(&mut self.departures);
+                }
                 if !output.is_empty() {
                     let written = stream.write(output)?;
                     connection.handle_written(now, written);
@@ -197,6 +242,8 @@ impl Keeper {
             }
             Ok(stream.is_readable() && connection.takes_input())
         });
+        send(&mut self.departures);
+        self.lane.counters.datagrams_sent.add(datagrams);
         self.lane.counters.writes.add(writes);
         self.seats.any_is_stirred()
     }

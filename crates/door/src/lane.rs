@@ -27,7 +27,7 @@ pub struct DoorStats {
     pub messages: u64,
     /// Requests received, the refused included.
     pub requests: u64,
-    /// Writes to sockets.
+    /// Writes to streams.
     pub writes: u64,
     /// Requests refused for lack of room.
     pub overloaded: u64,
@@ -39,14 +39,27 @@ pub struct DoorStats {
     pub forbidden: u64,
     /// Callers that never got through their handshake.
     pub strangers: u64,
+    /// Datagrams that gateways sealed.
+    pub datagrams_received: u64,
+    /// Datagrams to gateways.
+    pub datagrams_sent: u64,
+    /// Datagrams dropped unread: strangers', forged, replayed, or from a gateway that reads no answers.
+    pub datagrams_dropped: u64,
+    /// Datagrams of either direction that were lost or overtaken, and so repeated on the stream.
+    pub repairs: u64,
+    /// Times that a gateway gave up on datagrams for a while.
+    pub fallbacks: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Counter(AtomicU64);
 
 impl Counter {
+    #[inline]
     pub fn add(&self, count: usize) {
-        self.0.fetch_add(count as u64, Relaxed);
+        if count > 0 {
+            self.0.fetch_add(count as u64, Relaxed);
+        }
     }
 
     pub fn set(&self, count: u64) {
@@ -74,6 +87,27 @@ pub struct Counters {
     pub turned_away: Counter,
     pub forbidden: Counter,
     pub strangers: Counter,
+    pub datagrams_received: Counter,
+    pub datagrams_sent: Counter,
+    pub datagrams_dropped: Counter,
+    pub repairs: Counter,
+    pub fallbacks: Counter,
+}
+
+/// What a keeper counts for each message, and adds to the shared [`Counters`] once in a round.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub messages: usize,
+    pub requests: usize,
+    pub datagrams: usize,
+}
+
+impl Counters {
+    pub fn add(&self, tally: &Tally) {
+        self.messages.add(tally.messages);
+        self.requests.add(tally.requests);
+        self.datagrams_received.add(tally.datagrams);
+    }
 }
 
 #[derive(Debug)]
@@ -153,6 +187,11 @@ impl Lane {
             turned_away: counters.turned_away.get(),
             forbidden: counters.forbidden.get(),
             strangers: counters.strangers.get(),
+            datagrams_received: counters.datagrams_received.get(),
+            datagrams_sent: counters.datagrams_sent.get(),
+            datagrams_dropped: counters.datagrams_dropped.get(),
+            repairs: counters.repairs.get(),
+            fallbacks: counters.fallbacks.get(),
         }
     }
 }

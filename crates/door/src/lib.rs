@@ -8,15 +8,18 @@
 //! acceptor --> keeper (one for each thread) == handoff ==> Doors (the core's thread)
 //!                |  stream: socket and TLS   <== handoff ==
 //!                |  connection: the messages, with no I/O
+//!                |  path: the shortcut by datagram
 //! ```
 
 mod acceptor;
 mod config;
 mod connection;
 mod doors;
+mod gathering;
 mod handoff;
 mod keeper;
 mod lane;
+mod path;
 mod room;
 mod seats;
 mod stream;

@@ -3,15 +3,23 @@
 //! A seat is not given to another connection until every ticket of the last one is back. So a late answer
 //! finds its own connection or an empty seat, and never a stranger.
 
+use std::collections::VecDeque;
 use std::mem;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use wire::Answer;
+use wire::{Answer, Moment};
 
-use crate::connection::{Connection, Goodbye};
+use crate::connection::{Connection, Goodbye, Intake};
+use crate::gathering::Progress;
 use crate::handoff::Origin;
 use crate::lane::Lane;
+use crate::path;
 use crate::stream::{End, Stream};
+
+/// How long an answer may wait for the others of its message.
+const GATHERING_SLOTS: u32 = 2;
 
 pub struct Seats {
     lane: Arc<Lane>,
@@ -19,6 +27,9 @@ pub struct Seats {
     free: Vec<usize>,
     /// The seats that have something to read or write.
     stirred: Vec<usize>,
+    patience: Duration,
+    /// The seats whose answers began to gather within `patience`, and when that runs out for each.
+    gathering: VecDeque<(Moment, usize)>,
 }
 
 #[derive(Default)]
@@ -31,7 +42,15 @@ struct Seat {
 
 impl Seats {
     pub fn new(lane: Arc<Lane>) -> Self {
-        Self { lane, all: Vec::new(), free: Vec::new(), stirred: Vec::new() }
+        let patience = GATHERING_SLOTS * lane.config.slot;
+        Self {
+            lane,
+            all: Vec::new(),
+            free: Vec::new(),
+            stirred: Vec::new(),
+            patience,
+            gathering: VecDeque::new(),
+        }
     }
 
     /// Seats a new connection, which `connect` makes from the seat's number.
@@ -40,7 +59,7 @@ impl Seats {
             self.all.push(Seat::default());
             self.all.len() - 1
         });
-        self.all[number].guest = connect(number);
+        self.all[number].guest = if number < Origin::SEATS { connect(number) } else { None };
         if self.all[number].guest.is_none() {
             self.lane.counters.connections.decrement();
             self.free.push(number);
@@ -67,11 +86,40 @@ impl Seats {
         !self.stirred.is_empty()
     }
 
+    pub fn any_is_gathering(&self) -> bool {
+        !self.gathering.is_empty()
+    }
+
+    /// Stirs the seats whose answers have waited long enough for the rest.
+    pub fn stir_impatient(&mut self, now: Moment) {
+        while let Some((_, number)) = self.gathering.pop_front_if(|(due, _)| *due <= now) {
+            if self.all[number].guest.as_ref().is_some_and(|(_, connection)| connection.has_output(now)) {
+                self.stir(number);
+            }
+        }
+    }
+
+    /// Hands a datagram to the connection that it names, if there is one.
     #[inline]
-    pub fn deliver(&mut self, Origin { seat: number, tag, .. }: Origin, answer: &Answer<'_>) {
-        if let Some((_, connection)) = self.stir(number) {
-            if let Err(goodbye) = connection.handle_answer(tag, answer) {
-                self.end(number, End::TurnedAway(goodbye));
+    pub fn receive(&mut self, from: SocketAddr, datagram: &mut [u8], intake: &mut Intake<'_>) {
+        let Some(number) = path::seat_of(datagram) else { return };
+        let Some(Seat { guest: Some((_, connection)), .. }) = self.all.get_mut(number) else { return };
+        match connection.handle_datagram(from, datagram, intake) {
+            Ok(()) if connection.has_output(intake.now) => _ = self.stir(number),
+            Ok(()) => {}
+            Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
+        }
+    }
+
+    #[inline]
+    pub fn deliver(&mut self, now: Moment, origin: Origin, answer: &Answer<'_>) {
+        let number = origin.seat;
+        if let Some((_, connection)) = &mut self.all[number].guest {
+            match connection.handle_answer(now, self.patience, origin, answer) {
+                Ok(Progress::Begun(due)) => self.gathering.push_back((due, number)),
+                Ok(Progress::Waiting) => {}
+                Ok(Progress::Complete) => _ = self.stir(number),
+                Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
             }
         } else {
             let orphans = self.all[number].orphans.checked_sub(1).expect("a ticket is answered once");

@@ -1,4 +1,4 @@
-//! The only code of a door that reads or writes a gateway's socket.
+//! A gateway's TCP socket and TLS session.
 
 use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use socket2::{SockRef, TcpKeepalive};
 use trust::{Peer, Session};
 
 use crate::connection::Goodbye;
+use crate::path::Path;
 
 /// Frees the seat of a gateway whose machine has vanished.
 const KEEPALIVE: TcpKeepalive =
@@ -25,7 +26,8 @@ pub enum End {
 #[derive(Debug)]
 pub struct Stream {
     socket: TcpStream,
-    session: Session,
+    /// Boxed, since it is large and steady traffic does not touch it.
+    session: Box<Session>,
     is_readable: bool,
     is_writable: bool,
     is_ending: bool,
@@ -35,11 +37,22 @@ impl Stream {
     /// It starts as readable, because the handshake may have left the first message in the session.
     pub fn new(socket: TcpStream, session: Session) -> io::Result<Self> {
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-        Ok(Self { socket, session, is_readable: true, is_writable: true, is_ending: false })
+        Ok(Self {
+            socket,
+            session: Box::new(session),
+            is_readable: true,
+            is_writable: true,
+            is_ending: false,
+        })
     }
 
     pub fn peer(&self) -> &Peer {
         self.session.peer()
+    }
+
+    /// A shortcut to the same gateway, whose datagrams begin with `number`.
+    pub fn path(&mut self, number: u64) -> Option<Path> {
+        Some(Path::new(self.session.take_gateway_keys(number)?, self.socket.peer_addr().ok()?))
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -95,7 +95,16 @@ fn doors(page: &mut Page, door: &DoorStats) -> fmt::Result {
     page.counter("gateway_strangers", "Callers that failed their handshake", door.strangers)?;
     page.real("gateway_turn_seconds", "The time between a gateway's turns", door.period_micros as f64 / 1e6)?;
     page.counter("gateway_messages", "Batches of requests received", door.messages)?;
-    page.counter("gateway_writes", "Writes to gateways' sockets", door.writes)?;
+    page.counter("gateway_writes", "Writes to gateways' streams", door.writes)?;
+    let datagrams = [
+        ("received", door.datagrams_received),
+        ("sent", door.datagrams_sent),
+        ("dropped", door.datagrams_dropped),
+    ];
+    let datagrams = datagrams.map(|(fate, count)| (fate, ConstCounter::new(count)));
+    page.family("gateway_datagrams", "Datagrams from and to gateways", "fate", datagrams)?;
+    page.counter("gateway_repairs", "Those of them that were repeated on the stream", door.repairs)?;
+    page.counter("gateway_fallbacks", "Times that a gateway gave up on datagrams", door.fallbacks)?;
     page.counter("requests", "Requests received, the refused included", door.requests)?;
     page.gauge("requests_in_flight", "Requests that wait for their answers", door.in_flight)?;
     let refusals =

@@ -29,7 +29,7 @@ pub use credentials::Credentials;
 pub use error::{SessionError, TrustError};
 pub use etcd::{EtcdCredentials, EtcdFiles, EtcdStream};
 pub use files::Folder;
-pub use frames::{ENVELOPE_BYTES, FrameKeys, Keyring, Opener, Rejection, Sealer};
+pub use frames::{ENVELOPE_BYTES, FrameKeys, GatewayKeys, Keyring, Opened, Opener, Rejection, Sealer};
 pub use identity::{Identity, Role};
 pub use peer::Peer;
 pub use session::Session;

@@ -24,7 +24,17 @@ struct Standing {
     chain: Vec<CertificateDer<'static>>,
     /// The edition of the policy that last accepted the chain.
     accepted_by: AtomicU64,
-    is_dismissed: AtomicBool,
+    is_dismissed: Arc<AtomicBool>,
+}
+
+/// Says whether a peer is dismissed, for as long as one of its sessions lasts, without counting as another.
+pub(crate) struct Dismissal(Arc<AtomicBool>);
+
+impl Dismissal {
+    #[inline]
+    pub(crate) fn has_come(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Peer {
@@ -44,6 +54,10 @@ impl Peer {
     pub fn is_dismissed(&self) -> bool {
         self.0.is_dismissed.load(Relaxed)
     }
+
+    pub(crate) fn dismissal(&self) -> Dismissal {
+        Dismissal(Arc::clone(&self.0.is_dismissed))
+    }
 }
 
 /// The peers that somebody in this process still talks to, by their chains.
@@ -61,7 +75,7 @@ impl Roll {
         let mut entries = self.entries();
         let entry = entries.entry(chain.iter().flat_map(|link| link.iter().copied()).collect()).or_default();
         entry.upgrade().map(Peer).filter(|peer| !peer.is_dismissed()).unwrap_or_else(|| {
-            let (accepted_by, is_dismissed) = (edition.into(), false.into());
+            let (accepted_by, is_dismissed) = (edition.into(), Arc::default());
             let standing = Arc::new(Standing { certificate, chain: chain.into(), accepted_by, is_dismissed });
             *entry = Arc::downgrade(&standing);
             Peer(standing)

@@ -9,7 +9,7 @@ use std::mem;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, Connection, ServerConnection, Side};
 
-use crate::{Certificate, Credentials, FrameKeys, Identity, Peer, SessionError};
+use crate::{Certificate, Credentials, FrameKeys, GatewayKeys, Identity, Peer, SessionError};
 
 /// Room for a chain of several large RSA certificates. Ours take about 1 KiB.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
@@ -24,7 +24,7 @@ pub struct Session {
     stage: Stage,
     /// How many of the bytes that the caller has yet to be told of are already encrypted.
     encrypted: usize,
-    has_given_frame_keys: bool,
+    has_given_keys: bool,
 }
 
 #[derive(Debug)]
@@ -61,7 +61,7 @@ impl Session {
     fn new(mut tls: Connection, credentials: &Credentials, edition: u64, wanted: Option<Identity>) -> Self {
         tls.set_buffer_limit(None);
         let handshake = Handshake { credentials: credentials.clone(), edition, wanted, received_bytes: 0 };
-        Self { tls, stage: Stage::Shaking(handshake), encrypted: 0, has_given_frame_keys: false }
+        Self { tls, stage: Stage::Shaking(handshake), encrypted: 0, has_given_keys: false }
     }
 
     /// Goes on with the handshake until it is over (true) or the socket would block (false).
@@ -147,9 +147,18 @@ impl Session {
 
     /// Keys for frames to and from the peer. There is no second pair, whose nonces would repeat the first's.
     pub fn take_frame_keys(&mut self) -> Option<FrameKeys> {
+        self.claim_keys().map(|side| FrameKeys::export(&self.tls, side, self.peer()))
+    }
+
+    /// Keys for a gateway's datagrams, under the `number` that the node has chosen. There is no second pair.
+    pub fn take_gateway_keys(&mut self, number: u64) -> Option<GatewayKeys> {
+        self.claim_keys().map(|side| GatewayKeys::export(&self.tls, side, number, self.peer().dismissal()))
+    }
+
+    /// Which end this is, the first time that keys are asked for.
+    fn claim_keys(&mut self) -> Option<Side> {
         let side = if matches!(self.tls, Connection::Client(_)) { Side::Client } else { Side::Server };
-        let is_first = !mem::replace(&mut self.has_given_frame_keys, true);
-        is_first.then(|| FrameKeys::export(&self.tls, side, self.peer()))
+        (!mem::replace(&mut self.has_given_keys, true)).then_some(side)
     }
 
     #[inline]

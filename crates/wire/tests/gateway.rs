@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use clockwork_wire::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
+use clockwork_wire::gateway::{
+    Inbox, MAX_MESSAGE_BYTES, Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode,
+};
 use clockwork_wire::{
     AccountId, Answer, ClusterId, Kind, Malformed, NodeId, Outcome, Position, Request, RequestId, Slot,
 };
@@ -34,7 +36,7 @@ fn documented(arrow: &str) -> Vec<u8> {
 #[test]
 fn the_documented_example_is_what_each_end_writes() {
     let mut gateway = Outbox::default();
-    ToNode::Hello { version: VERSION, cluster: ClusterId(0x5eed) }.encode(&mut gateway);
+    ToNode::Hello { version: STREAM_ONLY_VERSION, cluster: ClusterId(0x5eed) }.encode(&mut gateway);
     gateway.push(Tag(7), &authorization(&[]));
     ToNode::Ping.encode(&mut gateway);
     assert_eq!(gateway.unsent(), documented("> "));

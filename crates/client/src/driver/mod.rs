@@ -4,6 +4,7 @@
 //! from a socket, or at the top of one heap of timers.
 
 mod endpoints;
+mod path;
 mod stream;
 
 use std::cmp::Reverse;
@@ -15,12 +16,13 @@ use std::{io, mem};
 
 use mio::{Events, Poll, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
+use shortcut::Way;
 use trust::SessionError;
-use wire::gateway::MAX_MESSAGE_BYTES;
-use wire::{Grid, Moment, NodeId, Request, RequestId, UnixTime};
+use wire::{Grid, Moment, NodeId, NodeSet, Request, RequestId, UnixTime};
 
 pub use self::endpoints::Endpoints;
-use self::stream::Stream;
+use self::path::Buffers;
+use self::stream::{End, Stream};
 use crate::{Action, Completion, ConnectionId, Error, Gateway, Options};
 
 const WAKER: Token = Token(usize::MAX);
@@ -52,7 +54,7 @@ pub struct Driver<T> {
     /// The gateways to advance in this round.
     stirred: Vec<GatewayIndex>,
     timers: BinaryHeap<Reverse<(Moment, GatewayIndex)>>,
-    buffer: Vec<u8>,
+    buffers: Buffers,
 }
 
 /// A gateway and its sockets.
@@ -60,7 +62,9 @@ pub struct Driver<T> {
 struct Seat<T> {
     gateway: Gateway<T>,
     /// By node.
-    streams: Vec<Option<(ConnectionId, Stream)>>,
+    streams: Vec<Option<(ConnectionId, Box<Stream>)>>,
+    /// The nodes whose sockets have had news since the last advance.
+    heard_from: NodeSet,
     is_stirred: bool,
     /// The one entry among the timers that counts for this gateway.
     timer: Option<Moment>,
@@ -79,7 +83,7 @@ impl<T> Driver<T> {
             seats: Vec::new(),
             stirred: Vec::new(),
             timers: BinaryHeap::new(),
-            buffer: vec![0; 2 * MAX_MESSAGE_BYTES],
+            buffers: Buffers::default(),
         })
     }
 
@@ -90,6 +94,7 @@ impl<T> Driver<T> {
         self.seats.push(Seat {
             gateway: Gateway::new(cluster, grid, options, rand::random()),
             streams: grid.nodes().iter().map(|_| None).collect(),
+            heard_from: NodeSet::EMPTY,
             is_stirred: false,
             timer: None,
         });
@@ -170,7 +175,7 @@ impl<T> Driver<T> {
         for index in self.stirred.drain(..) {
             let seat = &mut self.seats[index.0];
             seat.is_stirred = false;
-            let due = seat.advance(now, index, &self.endpoints, self.poll.registry());
+            let due = seat.advance(now, index, &self.endpoints, self.poll.registry(), &mut self.buffers);
             // A timer that is too early only costs an idle look, which is cheaper than moving it each time.
             if seat.timer.is_none_or(|timer| due < timer) {
                 seat.timer = Some(due);
@@ -198,13 +203,20 @@ impl<T> Driver<T> {
 
     fn read_sockets(&mut self, now: Moment) {
         for event in self.events.iter().filter(|event| event.token() != WAKER) {
-            let (index, node) = owner_of(event.token());
-            let Seat { gateway, streams, is_stirred, .. } = &mut self.seats[index.0];
+            let (index, node, way) = owner_of(event.token());
+            let Seat { gateway, streams, heard_from, is_stirred, .. } = &mut self.seats[index.0];
             let Some((connection, stream)) = &mut streams[node.index()] else { continue };
-            let received = |bytes: &[u8]| gateway.handle_bytes(now, *connection, bytes);
-            if let Err(error) = stream.handle_event(event, &mut self.buffer, received) {
-                report_end(gateway, now, *connection, &error);
+            let received = &mut |messages: &[u8]| gateway.handle_bytes(now, *connection, messages);
+            let read = match way {
+                Way::Datagram => stream.read_datagrams(&mut self.buffers, received),
+                Way::Stream => {
+                    stream.handle_event(now, event, self.poll.registry(), &mut self.buffers, received)
+                }
+            };
+            if let Err(end) = read {
+                report_end(gateway, now, *connection, &end);
             }
+            *heard_from = heard_from.with(node);
             if !mem::replace(is_stirred, true) {
                 self.stirred.push(index);
             }
@@ -245,18 +257,20 @@ impl<T> Seat<T> {
         index: GatewayIndex,
         endpoints: &Endpoints,
         registry: &Registry,
+        buffers: &mut Buffers,
     ) -> Moment {
         self.gateway.advance(now);
         while let Some(action) = self.gateway.poll_action() {
             match action {
                 Action::Connect(connection @ ConnectionId { node, .. }) => {
-                    let (address, token) = (endpoints.address(node), token_of(index, node));
+                    let address = endpoints.address(node);
+                    let tokens = [Way::Stream, Way::Datagram].map(|way| token_of(index, node, way));
                     match endpoints
                         .session(node)
-                        .and_then(|it| Ok(Stream::connect(address, it, registry, token)?))
+                        .and_then(|it| Ok(Stream::connect(address, it, registry, tokens)?))
                     {
-                        Ok(stream) => self.streams[node.index()] = Some((connection, stream)),
-                        Err(error) => report_end(&mut self.gateway, now, connection, &error),
+                        Ok(stream) => self.streams[node.index()] = Some((connection, Box::new(stream))),
+                        Err(error) => report_end(&mut self.gateway, now, connection, &error.into()),
                     }
                 }
                 Action::Close(ConnectionId { node, .. }) => {
@@ -267,30 +281,41 @@ impl<T> Seat<T> {
                 }
             }
         }
-        self.gateway.poll_output(|connection, bytes| {
-            let (_, stream) = self.streams[connection.node.index()].as_mut().expect("its link is open");
-            stream.write(bytes)
+        self.send(now, buffers)
+    }
+
+    /// Writes to the sockets that may have something due, and returns when to come back.
+    fn send(&mut self, now: Moment, buffers: &mut Buffers) -> Moment {
+        let awaited = self.gateway.awaited();
+        let mut busy = awaited | mem::take(&mut self.heard_from);
+        self.gateway.poll_output(|ConnectionId { node, .. }, messages| {
+            busy = busy.with(node);
+            let (_, stream) = self.streams[node.index()].as_mut().expect("its link is open");
+            stream.send(messages, buffers)
         });
-        self.gateway.next_deadline()
+        let flush =
+            |node: NodeId| self.streams[node.index()].as_mut()?.1.flush(now, awaited.contains(node), buffers);
+        busy.iter().filter_map(flush).fold(self.gateway.next_deadline(), Moment::min)
     }
 }
 
-fn report_end<T>(gateway: &mut Gateway<T>, now: Moment, connection: ConnectionId, error: &SessionError) {
-    match error {
+fn report_end<T>(gateway: &mut Gateway<T>, now: Moment, connection: ConnectionId, end: &End) {
+    match end {
         // The node may have a new certificate by now, which the next handshake will show.
-        SessionError::Io(_) | SessionError::Dismissed => {
-            gateway.handle_closed(now, connection, &error.to_string())
+        End::Session(SessionError::Io(_) | SessionError::Dismissed) | End::Malformed(_) => {
+            gateway.handle_closed(now, connection, &end.to_string())
         }
-        _ => gateway.handle_untrusted(now, connection, &error.to_string()),
+        End::Session(_) => gateway.handle_untrusted(now, connection, &end.to_string()),
     }
 }
 
-fn token_of(index: GatewayIndex, node: NodeId) -> Token {
-    Token(index.0 * Grid::MAX_NODES + node.index())
+fn token_of(index: GatewayIndex, node: NodeId, way: Way) -> Token {
+    Token((index.0 * Grid::MAX_NODES + node.index()) * 2 + usize::from(way == Way::Stream))
 }
 
-fn owner_of(token: Token) -> (GatewayIndex, NodeId) {
-    (GatewayIndex(token.0 / Grid::MAX_NODES), NodeId((token.0 % Grid::MAX_NODES) as u8))
+fn owner_of(Token(token): Token) -> (GatewayIndex, NodeId, Way) {
+    let (link, way) = (token / 2, if token % 2 == 1 { Way::Stream } else { Way::Datagram });
+    (GatewayIndex(link / Grid::MAX_NODES), NodeId((link % Grid::MAX_NODES) as u8), way)
 }
 
 pub(crate) fn wall_clock() -> UnixTime {

@@ -1,4 +1,4 @@
-//! The only code of a gateway that touches a socket.
+//! A gateway's sockets to one node: the TLS stream, and the shortcut beside it if the node offers one.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
@@ -6,70 +6,165 @@ use std::net::SocketAddr;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use shortcut::{Streamed, Way};
 use trust::{Session, SessionError};
+use wire::gateway::{Framed, Inbox, Outbox};
+use wire::{Malformed, Moment};
 
-/// A non-blocking TLS connection to a node. It remembers what the poll said, to make no call that would block.
+use super::path::{Buffers, Path};
+
+/// Why a connection is over.
+#[derive(Debug, thiserror::Error)]
+pub enum End {
+    #[error(transparent)]
+    Session(#[from] SessionError),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+}
+
+/// A non-blocking connection to a node. It remembers what the poll said, to make no call that would block.
 #[derive(Debug)]
 pub struct Stream {
-    socket: TcpStream,
-    /// Boxed, since a gateway has a place for a stream to each node, and uses two.
-    session: Box<Session>,
+    path: Option<Path>,
+    outbox: Outbox,
     is_writable: bool,
+    /// Boxed, since it is large and steady traffic does not touch it.
+    tls: Box<Tls>,
+}
+
+#[derive(Debug)]
+struct Tls {
+    socket: TcpStream,
+    session: Session,
+    inbox: Inbox,
+    node: SocketAddr,
+    path_token: Token,
 }
 
 impl Stream {
+    /// The `tokens` are for the stream's socket and the shortcut's.
     pub fn connect(
-        address: SocketAddr,
+        node: SocketAddr,
         session: Session,
         registry: &Registry,
-        token: Token,
+        [token, path_token]: [Token; 2],
     ) -> io::Result<Self> {
-        let mut socket = TcpStream::connect(address)?;
+        let mut socket = TcpStream::connect(node)?;
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket, session: Box::new(session), is_writable: false })
+        let tls = Box::new(Tls { socket, session, inbox: Inbox::default(), node, path_token });
+        Ok(Self { path: None, outbox: Outbox::default(), is_writable: false, tls })
     }
 
-    /// Passes on all that has arrived, by way of `buffer`. An error means that the connection is over.
+    /// Passes on the messages that have come by datagram.
+    #[inline]
+    pub fn read_datagrams(
+        &mut self,
+        buffers: &mut Buffers,
+        received: &mut impl FnMut(&[u8]),
+    ) -> Result<(), End> {
+        Ok(self.path.as_mut().map_or(Ok(()), |path| path.receive(buffers, received))?)
+    }
+
+    /// Takes news of the stream's socket, and passes on every whole message that has arrived.
     pub fn handle_event(
         &mut self,
+        now: Moment,
         event: &Event,
-        buffer: &mut [u8],
-        mut received: impl FnMut(&[u8]),
-    ) -> Result<(), SessionError> {
-        self.is_writable |= event.is_writable();
-        if !self.session.shake_hands(&mut self.socket)? {
-            return Ok(());
-        }
+        registry: &Registry,
+        buffers: &mut Buffers,
+        received: &mut impl FnMut(&[u8]),
+    ) -> Result<(), End> {
+        let is_established = self.tls.session.shake_hands(&mut self.tls.socket)?;
+        self.is_writable = is_established && (self.is_writable || event.is_writable());
         let is_ending = event.is_read_closed() || event.is_error();
-        if !event.is_readable() && !is_ending {
+        if !(is_established && (event.is_readable() || is_ending)) {
             return Ok(());
         }
+        // Datagrams first, or a note on the stream would make them seem lost.
+        self.read_datagrams(buffers, received)?;
         loop {
-            let count = match self.socket.read(buffer) {
-                Ok(0) => {
-                    return Err(io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection").into());
-                }
-                Ok(count) => count,
+            let count = match self.tls.socket.read(&mut buffers.stream) {
+                Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection")),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error.into()),
+                result => result,
             };
-            self.session.receive(&buffer[..count], &mut received)?;
+            let count = count.map_err(SessionError::from)?;
+            if let Some(number) = self.decrypt(&buffers.stream[..count], received)? {
+                self.accept_offer(now, number, registry);
+            }
             // A short read has emptied the socket, so the call that would only confirm it is saved.
-            if count < buffer.len() && !is_ending {
+            if count < buffers.stream.len() && !is_ending {
                 return Ok(());
             }
         }
     }
 
-    /// Writes as much as the socket takes; the rest must be offered again. A failure is left to the event that
-    /// comes with it, so that the node's last words are still read.
-    pub fn write(&mut self, bytes: &[u8]) -> usize {
-        if !(self.is_writable && self.session.is_established()) {
+    /// Takes all of some whole messages, or none while the stream is backed up. Returns how many bytes it took.
+    #[inline]
+    pub fn send(&mut self, messages: &[u8], buffers: &mut Buffers) -> usize {
+        self.write();
+        if !self.is_writable {
             return 0;
         }
-        let written = self.session.send(bytes, &mut self.socket).unwrap_or(0);
-        self.is_writable = written == bytes.len();
-        written
+        if let Some(path) = &mut self.path {
+            path.send(messages, &mut self.outbox, buffers);
+        } else {
+            self.outbox.push_framed(messages);
+        }
+        messages.len()
+    }
+
+    /// Sends what is due, and returns when to come back.
+    #[inline]
+    pub fn flush(&mut self, now: Moment, awaits_answers: bool, buffers: &mut Buffers) -> Option<Moment> {
+        let due = self.path.as_mut().and_then(|path| {
+            let due = path.pilot.advance(now, awaits_answers);
+            path.send(&[], &mut self.outbox, buffers);
+            due
+        });
+        self.write();
+        due
+    }
+
+    /// Returns the number in the node's offer, if one is among the messages.
+    fn decrypt(&mut self, bytes: &[u8], received: &mut impl FnMut(&[u8])) -> Result<Option<u64>, End> {
+        let (mut offered, mut handled) = (None, Ok(()));
+        let mut handle = |message: Framed<'_>| -> Result<(), Malformed> {
+            match (Streamed::sort(message)?, &mut self.path) {
+                (Streamed::Offer(number), _) => offered = Some(number),
+                (Streamed::Note(note), Some(path)) => {
+                    if let Some(parcel) = path.pilot.handle_note(Way::Stream, note)? {
+                        received(parcel.whole());
+                    }
+                }
+                _ => received(message.whole()),
+            }
+            Ok(())
+        };
+        let Tls { session, inbox, .. } = &mut *self.tls;
+        session.receive(bytes, |plain| {
+            handled = handled.and_then(|()| inbox.receive_framed(plain, &mut handle))
+        })?;
+        Ok(handled.map(|()| offered)?)
+    }
+
+    fn accept_offer(&mut self, now: Moment, number: u64, registry: &Registry) {
+        let Some(keys) = self.tls.session.take_gateway_keys(number) else { return };
+        match Path::open(now, self.tls.node, keys, registry, self.tls.path_token) {
+            Ok(path) => self.path = Some(path),
+            Err(error) => tracing::debug!("no datagrams to {}, only the stream: {error}", self.tls.node),
+        }
+    }
+
+    /// A failure is left to the event that comes with it, so that the node's last words are still read.
+    #[inline]
+    fn write(&mut self) {
+        let unsent = self.outbox.unsent();
+        if self.is_writable && !unsent.is_empty() {
+            let written = self.tls.session.send(unsent, &mut self.tls.socket).unwrap_or(0);
+            self.is_writable = written == unsent.len();
+            self.outbox.mark_sent(written);
+        }
     }
 }

@@ -196,6 +196,11 @@ impl<T> Gateway<T> {
         self.route.standby()
     }
 
+    /// The nodes that owe it answers.
+    pub fn awaited(&self) -> NodeSet {
+        self.open.filter(|node| self.links[node.index()].unanswered() > 0)
+    }
+
     /// Whether it has dialled a node that has yet to greet it.
     pub fn is_connecting(&self) -> bool {
         self.links.iter().any(Link::is_greeting)

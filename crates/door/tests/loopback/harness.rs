@@ -13,7 +13,7 @@ use rustls::ClientConnection;
 use trust::Credentials;
 pub use trust::fixture::{CLUSTER, GRID};
 use trust::fixture::{Fixture, Secured, secure_client};
-use wire::gateway::{Outbox, Reason, Tag, ToGateway, ToNode, VERSION};
+use wire::gateway::{Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode};
 use wire::{AccountId, Answer, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket};
 
 /// Reached only if something hangs.
@@ -147,7 +147,7 @@ impl Raw {
 
     pub fn greet_as(name: &str, node: &Node) -> Self {
         let mut raw = Self::connect_as(name, node);
-        raw.say(&ToNode::Hello { version: VERSION, cluster: CLUSTER });
+        raw.say(&ToNode::Hello { version: STREAM_ONLY_VERSION, cluster: CLUSTER });
         assert!(matches!(ToGateway::decode(&raw.read_message()), Ok(ToGateway::Welcome(_))));
         raw.expect(&ToGateway::Serving(true));
         raw

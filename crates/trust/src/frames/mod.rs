@@ -3,8 +3,9 @@
 //! This is the construction of ESP and DTLS: AES-256-GCM, with the counter as the nonce, the two numbers as
 //! associated data, and a sliding window against replay. The one thing that GCM cannot forgive is a nonce used
 //! twice. So a key comes from the exporter of one TLS session, serves one direction, is never stored, and lives
-//! in one [`Sealer`], which cannot be cloned.
+//! in one [`Sealer`] or [`GatewayKeys`], which cannot be cloned.
 
+mod gateway;
 mod keyring;
 mod window;
 
@@ -12,6 +13,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use rustls::{Connection, Side};
 use zeroize::Zeroizing;
 
+pub use self::gateway::{GatewayKeys, Opened};
 pub use self::keyring::Keyring;
 use self::window::Window;
 use crate::Peer;
@@ -39,12 +41,10 @@ pub struct FrameKeys {
 
 impl FrameKeys {
     pub(crate) fn export(tls: &Connection, side: Side, peer: &Peer) -> Self {
-        let [of_client, of_server] = [b"client", b"server"].map(|sender| Key::export(tls, sender, peer));
-        let (own, theirs) =
-            if side == Side::Client { (of_client, of_server) } else { (of_server, of_client) };
+        let [own, theirs] = Key::export_pair(tls, side, EXPORTER_LABEL);
         Self {
-            sealer: Sealer { key: own, counter: 0, sealed_bytes: 0 },
-            opener: Opener { key: theirs, window: Box::default() },
+            sealer: Sealer { key: own, peer: peer.clone(), counter: 0, sealed_bytes: 0 },
+            opener: Opener { key: theirs, peer: peer.clone(), window: Box::default() },
         }
     }
 }
@@ -53,17 +53,37 @@ struct Key {
     /// Tells the receiver which key to try. It is no secret.
     number: u64,
     cipher: LessSafeKey,
-    peer: Peer,
 }
 
 impl Key {
-    fn export(tls: &Connection, sender: &[u8], peer: &Peer) -> Self {
-        let mut material = Zeroizing::new([0; NUMBER_BYTES + KEY_BYTES]);
-        tls.export_keying_material(&mut *material, EXPORTER_LABEL, Some(sender))
-            .expect("the handshake is over");
-        let (number, key) = material.split_first_chunk().expect("the number comes first");
-        let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"));
-        Self { number: u64::from_le_bytes(*number), cipher, peer: peer.clone() }
+    /// The key with which `side` sends, and the key with which it receives.
+    fn export_pair(tls: &Connection, side: Side, label: &[u8]) -> [Self; 2] {
+        let senders = if side == Side::Client { [b"client", b"server"] } else { [b"server", b"client"] };
+        senders.map(|sender| {
+            let mut material = Zeroizing::new([0; NUMBER_BYTES + KEY_BYTES]);
+            tls.export_keying_material(&mut *material, label, Some(sender)).expect("the handshake is over");
+            let (number, key) = material.split_first_chunk().expect("the number comes first");
+            let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"));
+            Self { number: u64::from_le_bytes(*number), cipher }
+        })
+    }
+
+    /// Appends an envelope to `out`, and returns its length. No `counter` may be given twice.
+    #[inline]
+    fn seal(&self, counter: u64, pieces: &[&[u8]], out: &mut Vec<u8>) -> u64 {
+        let (header, start) = (Header { key: self.number, counter }, out.len());
+        out.extend_from_slice(&header.bytes());
+        pieces.iter().for_each(|piece| out.extend_from_slice(piece));
+        let body = &mut out[start + HEADER_BYTES..];
+        let tag = self.cipher.seal_in_place_separate_tag(header.nonce(), Aad::from(header.bytes()), body);
+        out.extend_from_slice(tag.expect("GCM takes far more than a datagram").as_ref());
+        (out.len() - start) as u64
+    }
+
+    #[inline]
+    fn open<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
+        let opened = self.cipher.open_in_place(header.nonce(), Aad::from(header.bytes()), body);
+        opened.map(|datagram| &*datagram).map_err(|_| Rejection::Forged)
     }
 }
 
@@ -94,6 +114,7 @@ impl Header {
 /// Encrypts one node's datagrams to one other.
 pub struct Sealer {
     key: Key,
+    peer: Peer,
     counter: u64,
     sealed_bytes: u64,
 }
@@ -102,21 +123,11 @@ impl Sealer {
     /// Appends `datagram` to `out`, in its envelope. False if the key is used up or the receiver is dismissed.
     #[must_use]
     pub fn seal(&mut self, datagram: &[u8], out: &mut Vec<u8>) -> bool {
-        if self.sealed_bytes >= MAX_SEALED_BYTES || self.key.peer.is_dismissed() {
+        if self.sealed_bytes >= MAX_SEALED_BYTES || self.peer.is_dismissed() {
             return false;
         }
         self.counter += 1;
-        self.sealed_bytes += (datagram.len() + ENVELOPE_BYTES) as u64;
-        let header = Header { key: self.key.number, counter: self.counter };
-        out.extend_from_slice(&header.bytes());
-        let start = out.len();
-        out.extend_from_slice(datagram);
-        let tag = self.key.cipher.seal_in_place_separate_tag(
-            header.nonce(),
-            Aad::from(header.bytes()),
-            &mut out[start..],
-        );
-        out.extend_from_slice(tag.expect("GCM takes far more than a datagram").as_ref());
+        self.sealed_bytes += self.key.seal(self.counter, &[datagram], out);
         true
     }
 
@@ -129,17 +140,17 @@ impl Sealer {
 /// Decrypts what one [`Sealer`] has sealed, once. It works from within a [`Keyring`].
 pub struct Opener {
     key: Key,
+    peer: Peer,
     window: Box<Window>,
 }
 
 impl Opener {
     /// Only a datagram that is authentic moves the window, or a forgery could shut out the real ones.
     fn open<'a>(&mut self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
-        if self.key.peer.is_dismissed() {
+        if self.peer.is_dismissed() {
             return Err(Rejection::UnknownKey);
         }
-        let opened = self.key.cipher.open_in_place(header.nonce(), Aad::from(header.bytes()), body);
-        let datagram = opened.map_err(|_| Rejection::Forged)?;
+        let datagram = self.key.open(header, body)?;
         if self.window.admit(header.counter) { Ok(datagram) } else { Err(Rejection::Replayed) }
     }
 }

@@ -1,9 +1,8 @@
 //! Messages in a stream of bytes: each is preceded by its length, as a `u32`.
 
-use super::{Item, MAX_MESSAGE_BYTES, Tag};
+use super::framed::{LENGTH_BYTES, bytes_needed};
+use super::{Framed, Item, MAX_MESSAGE_BYTES, Tag};
 use crate::Malformed;
-
-const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Cuts a stream into messages. It copies only a message that arrives in pieces.
 #[derive(Debug, Default)]
@@ -15,13 +14,22 @@ impl Inbox {
     /// Calls `each` for every message that `bytes` completes. After an error the stream is of no more use.
     pub fn receive<E: From<Malformed>>(
         &mut self,
-        mut bytes: &[u8],
+        bytes: &[u8],
         mut each: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.receive_framed(bytes, |framed| each(framed.message()))
+    }
+
+    /// As [`Self::receive`], but each message keeps its length.
+    pub fn receive_framed<E: From<Malformed>>(
+        &mut self,
+        mut bytes: &[u8],
+        mut each: impl FnMut(Framed<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         while !self.partial.is_empty() {
             let missing = bytes_needed(&self.partial)? - self.partial.len();
             if missing == 0 {
-                each(&self.partial[LENGTH_BYTES..])?;
+                each(Framed(&self.partial))?;
                 self.partial.clear();
             } else if bytes.is_empty() {
                 return Ok(());
@@ -31,20 +39,11 @@ impl Inbox {
                 bytes = rest;
             }
         }
-        while let Some(whole) = bytes.split_off(..bytes_needed(bytes)?) {
-            each(&whole[LENGTH_BYTES..])?;
+        while let Some(framed) = Framed::take(&mut bytes)? {
+            each(framed)?;
         }
         self.partial.extend_from_slice(bytes);
         Ok(())
-    }
-}
-
-/// How long the message that begins with `start` is, as far as that can be told yet.
-fn bytes_needed(start: &[u8]) -> Result<usize, Malformed> {
-    match start.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) {
-        None => Ok(LENGTH_BYTES),
-        Some(length @ 1..=MAX_MESSAGE_BYTES) => Ok(LENGTH_BYTES + length),
-        Some(_) => Err(Malformed("a message's length is not between 1 and 65,536")),
     }
 }
 
@@ -75,7 +74,16 @@ impl Outbox {
         self.set_length(start);
     }
 
-    pub(super) fn push_message(&mut self, message: u8, fields: &[&[u8]]) {
+    /// Adds whole messages, as another outbox wrote them.
+    #[inline]
+    pub fn push_framed(&mut self, messages: &[u8]) {
+        self.bytes.extend_from_slice(messages);
+        self.last = None;
+    }
+
+    /// Adds a message of the type `message`.
+    #[inline]
+    pub fn push_message(&mut self, message: u8, fields: &[&[u8]]) {
         let start = self.begin(message);
         for field in fields {
             self.bytes.extend_from_slice(field);

@@ -1,0 +1,85 @@
+//! A connection's shortcut, as the gateway sees it: the pilot, its keys, and a socket of its own.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use shortcut::socket::Arrivals;
+use shortcut::{Pilot, Way};
+use trust::GatewayKeys;
+use wire::gateway::{MAX_MESSAGE_BYTES, Outbox};
+use wire::{Malformed, Moment};
+
+/// Nearly always one datagram waits. Room for a few shows that in the same call.
+const DATAGRAMS_AT_ONCE: usize = 4;
+
+/// The memory that all of a driver's sockets share.
+#[derive(Debug)]
+pub struct Buffers {
+    pub stream: Vec<u8>,
+    arrivals: Arrivals<DATAGRAMS_AT_ONCE>,
+    sealed: Vec<u8>,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self { stream: vec![0; 2 * MAX_MESSAGE_BYTES], arrivals: Arrivals::default(), sealed: Vec::new() }
+    }
+}
+
+#[derive(Debug)]
+pub struct Path {
+    socket: UdpSocket,
+    keys: GatewayKeys,
+    pub pilot: Pilot,
+}
+
+impl Path {
+    pub fn open(
+        now: Moment,
+        node: SocketAddr,
+        keys: GatewayKeys,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let anywhere =
+            if node.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let mut socket = UdpSocket::bind(SocketAddr::new(anywhere, 0))?;
+        socket.connect(node)?;
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Self { socket, keys, pilot: Pilot::new(now) })
+    }
+
+    /// Passes on the answers in the datagrams that have arrived. Any that are not the node's are dropped.
+    pub fn receive(
+        &mut self,
+        buffers: &mut Buffers,
+        received: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Malformed> {
+        loop {
+            let has_more = buffers.arrivals.receive(&self.socket);
+            for (_, datagram) in buffers.arrivals.iter_mut() {
+                if let Ok(opened) = self.keys.open(datagram)
+                    && let Some(parcel) = self.pilot.handle_note(Way::Datagram, opened.note)?
+                {
+                    received(parcel.whole());
+                }
+            }
+            if !has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends whole `messages`, and whatever else the courier has to say. A failure to send is one more loss.
+    #[inline]
+    pub fn send(&mut self, messages: &[u8], stream: &mut Outbox, buffers: &mut Buffers) {
+        self.pilot.courier().send(messages, stream, |pieces| {
+            buffers.sealed.clear();
+            if self.keys.seal(pieces, &mut buffers.sealed) {
+                _ = self.socket.send(&buffers.sealed);
+            }
+        });
+    }
+}
