@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use check::{HistoryFile, Record, Terms};
+use check::{HistoryFile, Packed, Record, Terms};
 
 use crate::Args;
 use crate::machine::{Machine, free_bytes};
@@ -17,6 +17,8 @@ const MEMORY_FOLDER: &str = "/dev/shm";
 const RECORD_BYTES: u64 = size_of::<Record>() as u64;
 /// About what goes to the hottest accounts, which every history records.
 const HOTTEST_SHARE: f64 = 0.07;
+/// At least this much of generated authorizations is never retried, and so can be packed.
+const PLAIN_SHARE: f64 = 0.95;
 
 /// A file with no name, so that not even a crash leaves gigabytes behind.
 pub(crate) struct History {
@@ -25,6 +27,8 @@ pub(crate) struct History {
     pub share: f64,
     /// How much of it should be touched before the load.
     pub reserve: u64,
+    /// Whether the account that takes `--hot-share` is too large to be recorded in full.
+    pub packs_hot_account: bool,
 }
 
 impl History {
@@ -38,27 +42,38 @@ impl History {
         // The check takes as much memory again as the history, after the nodes have ended.
         let checkable = machine.memory / 10 * 3;
         let spare_memory = (machine.memory / 10 * 8).saturating_sub(setup.state_bytes());
-        let in_memory = spare_memory.min(free_bytes(Path::new(MEMORY_FOLDER)).unwrap_or(0)).min(checkable);
+        let packs_hot_account = setup.hot_share > 0.0 && most > spare_memory.min(checkable);
+        let packed_share = if packs_hot_account { setup.hot_share * PLAIN_SHARE } else { 0.0 };
+        let packed = (packed_share * (most / RECORD_BYTES) as f64) as u64 * Packed::BYTES as u64;
+        ensure!(
+            packed <= spare_memory,
+            "the hot account's answers would take {}, and there is room for {}; lower --seconds, --rate or --hot-share",
+            Bytes(packed as f64),
+            Bytes(spare_memory as f64)
+        );
+        let in_memory =
+            (spare_memory - packed).min(free_bytes(Path::new(MEMORY_FOLDER)).unwrap_or(0)).min(checkable);
         let on_disk = (machine.disk / 2).saturating_sub(setup.state_bytes()).min(checkable);
 
         let is_in_memory = in_memory >= most.min(on_disk / 2);
         let (folder, room) =
             if is_in_memory { (MEMORY_FOLDER.into(), in_memory) } else { (args.parent(), on_disk) };
-        let hottest = setup.hot_share + (1.0 - setup.hot_share) * HOTTEST_SHARE;
-        let fitting = room as f64 / most as f64;
+        // These are shares of all requests.
+        let others = (1.0 - setup.hot_share) * (1.0 - HOTTEST_SHARE);
+        let (hottest, fitting) = (1.0 - others - packed_share, room as f64 / most as f64);
         ensure!(
-            fitting >= hottest.min(1.0),
+            fitting >= hottest,
             "the history of the hottest accounts alone would take {}, and there is room for {}; lower --seconds, \
              --rate or --hot-share",
             Bytes(hottest * most as f64),
             Bytes(room as f64)
         );
-        let share = if fitting >= 1.0 { 1.0 } else { (fitting - hottest) / (1.0 - hottest) };
+        let share = if fitting >= hottest + others { 1.0 } else { (fitting - hottest) / others };
         let share = args.history_share.map_or(share, |asked| asked.min(share));
-        let reserve = bytes(Duration::ZERO) as f64 * (hottest + (1.0 - hottest) * share);
+        let reserve = bytes(Duration::ZERO) as f64 * (hottest + others * share);
         let file = tempfile::tempfile_in(&folder)
             .with_context(|| format!("cannot create the history in {}", folder.display()))?;
-        Ok(Self { file, share, reserve: if is_in_memory { reserve as u64 } else { 0 } })
+        Ok(Self { file, share, reserve: if is_in_memory { reserve as u64 } else { 0 }, packs_hot_account })
     }
 
     pub fn path(&self) -> PathBuf {
@@ -69,9 +84,18 @@ impl History {
         Ok(HistoryFile::open(&self.path())?)
     }
 
-    pub fn check(&self, setup: &Setup, retry_window: Duration) -> anyhow::Result<check::Report> {
+    pub fn check(
+        &self,
+        setup: &Setup,
+        retry_window: Duration,
+        packed: Option<&Packed>,
+    ) -> anyhow::Result<check::Report> {
         let load::Accounts { count, opening_balance, limit, .. } = setup.accounts();
         let terms = Terms { retry_window, ..Terms::new(count.into(), opening_balance, limit) };
-        Ok(check::check(self.read()?.records(), &terms)?)
+        let history = self.read()?;
+        Ok(match packed {
+            Some(packed) => check::check_with_packed(history.records(), packed, &terms)?,
+            None => check::check(history.records(), &terms)?,
+        })
     }
 }

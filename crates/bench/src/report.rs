@@ -83,7 +83,7 @@ impl Report {
             steps,
             finding,
             checked_share: history.share,
-            check: history.check(setup, run.retry_window)?,
+            check: history.check(setup, run.retry_window, run.load.packed.as_ref())?,
             levels: run.samples.iter().map(level).collect(),
             audit: run.load.audit,
             profiles_verified: run.load.profiles_verified,

@@ -96,6 +96,7 @@ impl<'a> Trial<'a> {
             history: Some(history.path()),
             history_share: history.share,
             history_reserve: history.reserve,
+            packs_hot_account: history.packs_hot_account,
             audit: history.share < 1.0 || setup.scenario == Scenario::Wipe,
             verify_profiles: if setup.profile_bytes > 0 { PROFILES_VERIFIED } else { 0 },
             ..Plan::new(setup.accounts(), setup.gateways)

@@ -58,8 +58,13 @@ impl<'a> Fate<'a> {
 }
 
 /// Judges the attempts of one account, which come sorted by ID, and returns its requests.
-pub(crate) fn gather<'a>(records: &[Filed<'a>], terms: &Terms, report: &mut Report) -> Account<'a> {
-    let mut account = Account { number: records[0].account, ..Account::default() };
+pub(crate) fn gather<'a>(
+    number: u64,
+    records: &[Filed<'a>],
+    terms: &Terms,
+    report: &mut Report,
+) -> Account<'a> {
+    let mut account = Account { number, ..Account::default() };
     for same_id in records.chunk_by(|a, b| a.id.is_some() && a.id == b.id) {
         let attempts = same_id.iter().map(|filed| filed.record);
         for attempt in attempts.clone() {

@@ -8,7 +8,8 @@
 //! 3. `order`: positions are unique, and agree with real time across all accounts.
 //!
 //! A history too large for one machine is judged a bucket of accounts at a time, with [`check_bucket`]. The buckets'
-//! [`Outline`]s then stand in for them in the third test.
+//! [`Outline`]s then stand in for them in the third test. A single account that is too large
+//! is kept [`Packed`].
 //!
 //! [`second_opinion`] ignores positions and searches for an order, which only small histories allow.
 //!
@@ -19,6 +20,7 @@ pub mod command;
 mod file;
 mod order;
 mod outline;
+mod packed;
 mod partition;
 mod record;
 mod replay;
@@ -31,6 +33,7 @@ use rayon::prelude::*;
 
 pub use file::{HistoryError, HistoryFile};
 pub use outline::Outline;
+pub use packed::Packed;
 pub use record::{Class, Kind, Outcome, Position, Record};
 pub use report::{Breach, Promise, Report};
 pub use search::{SecondOpinion, second_opinion};
@@ -85,7 +88,7 @@ pub fn check(history: &[Record], terms: &Terms) -> Result<Report, HistoryError> 
 
 /// Checks histories that together hold every request since the opening, for each account that they name.
 pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, HistoryError> {
-    Ok(judge(histories, terms)?.0)
+    Ok(judge(histories, |_| true, terms)?.0)
 }
 
 /// Checks the records, from all histories, of some of the accounts, and adds them to `outline`. The check is
@@ -98,18 +101,27 @@ pub fn check_bucket(
     if records.is_empty() {
         return Ok(Report::default());
     }
-    let (report, placed) = judge(&[records], terms)?;
+    let (report, placed) = judge(&[records], |_| true, terms)?;
     placed.iter().flatten().for_each(|placed| outline.note(placed));
     Ok(report)
 }
 
-/// Returns the decided requests too.
+/// Checks a history from which one account's plain requests were `packed` away.
+pub fn check_with_packed(history: &[Record], packed: &Packed, terms: &Terms) -> Result<Report, HistoryError> {
+    let mut outline = Outline::default();
+    let (others, placed) = judge(&[history], |account| account != packed.account(), terms)?;
+    placed.into_iter().flatten().for_each(|placed| outline.note(&placed));
+    Ok(others.merge(packed.check(history, terms, &mut outline)).merge(outline.check(terms)))
+}
+
+/// Judges the accounts that are `wanted`, and returns their decided requests too.
 fn judge<'a>(
     histories: &[&'a [Record]],
+    wanted: impl Fn(u64) -> bool + Sync,
     terms: &Terms,
 ) -> Result<(Report, Vec<Option<Placed<'a>>>), HistoryError> {
     file::validate(histories)?;
-    let buckets = partition::by_account(histories);
+    let buckets = partition::by_account(histories, wanted);
     let mut placed = Vec::new();
     placed.par_extend(rayon::iter::repeat_n(None, buckets.iter().map(partition::Bucket::len).sum()));
 
@@ -120,7 +132,8 @@ fn judge<'a>(
         .map(|(bucket, room)| check_accounts(&bucket.sorted(), room, terms))
         .reduce(Report::default, Report::merge);
 
-    order::check(&mut placed, terms, &mut report);
+    placed.par_sort_unstable_by_key(|placed| placed.map(|placed| placed.position));
+    order::check(placed.iter().flatten(), terms, &mut report);
     Ok((report, placed))
 }
 
@@ -129,7 +142,7 @@ fn check_accounts<'a>(filed: &[Filed<'a>], room: &mut [Option<Placed<'a>>], term
     let mut report = Report::default();
     let mut room = room.iter_mut();
     for records in filed.chunk_by(|a, b| a.account == b.account) {
-        let mut account = attempts::gather(records, terms, &mut report);
+        let mut account = attempts::gather(records[0].account, records, terms, &mut report);
         account.steps.par_sort_unstable_by_key(|step| step.placed.position);
         replay::check(&account, terms, &mut report);
         for (step, place) in account.steps.iter().zip(&mut room) {

@@ -4,8 +4,6 @@
 //! answer. Walking the order, no request may have been answered before an earlier one was sent; so it is enough
 //! to keep the latest send seen so far.
 
-use rayon::prelude::*;
-
 use crate::{Class, Position, Promise, Record, Report, Terms};
 
 /// A decided request, and the stretch of real time in which it took effect.
@@ -38,9 +36,8 @@ impl<'a> Placed<'a> {
     }
 }
 
-pub(crate) fn check(placed: &mut [Option<Placed>], terms: &Terms, report: &mut Report) {
-    placed.par_sort_unstable_by_key(|placed| placed.map(|placed| placed.position));
-    let mut order = placed.iter().flatten();
+/// The requests come in the order of their positions.
+pub(crate) fn check<'a>(mut order: impl Iterator<Item = &'a Placed<'a>>, terms: &Terms, report: &mut Report) {
     let Some(mut previous) = order.next() else { return };
     let mut last_sent = previous;
 

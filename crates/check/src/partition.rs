@@ -38,13 +38,17 @@ impl<'a> Bucket<'a> {
     }
 }
 
-pub(crate) fn by_account<'a>(histories: &[&'a [Record]]) -> Vec<Bucket<'a>> {
+/// Takes only the accounts that are `wanted`.
+pub(crate) fn by_account<'a>(
+    histories: &[&'a [Record]],
+    wanted: impl Fn(u64) -> bool + Sync,
+) -> Vec<Bucket<'a>> {
     let records: usize = histories.iter().map(|history| history.len()).sum();
     let count = (records / BUCKET_RECORDS).clamp(1, MOST_BUCKETS);
     let stretch = records.div_ceil(rayon::current_num_threads()).max(BUCKET_RECORDS);
     let scatter = |stretch: &'a [Record]| {
         let mut pieces = vec![Vec::new(); count];
-        for record in stretch {
+        for record in stretch.iter().filter(|record| wanted(record.account)) {
             let hash = record.account.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
             pieces[hash as usize % count].push(record);
         }

@@ -8,42 +8,47 @@ use crate::attempts::{Account, Fate, Step, Unsettled};
 use crate::{Kind, Outcome, Promise, Record, Report, Terms};
 
 pub(crate) fn check(account: &Account, terms: &Terms, report: &mut Report) {
-    report.accounts += 1;
-    if !terms.has_account(account.number) {
-        for record in account.steps.iter().map(|step| step.placed.record) {
-            if (record.outcome, record.balance) != (Outcome::UNKNOWN_ACCOUNT, 0) {
-                report.breach(Promise::RightOutcome, "the account was never opened", [record]);
-            }
-        }
-        return;
-    }
-    report.unsettled_requests += account.unsettled.requests;
-    report.accounts_partly_judged += u64::from(account.unsettled.requests > 0);
-    let is_audited = account.steps.iter().rev().any(|step| step.placed.record.phase == Record::FINAL_READ);
-    report.accounts_without_final_read += u64::from(!is_audited);
-
-    let mut replay = Replay { account, terms, previous: None, unsettled: account.unsettled };
-    for step in &account.steps {
-        replay.take(step, report);
-    }
+    let mut replay = Replay::new(account, terms, report);
+    account.steps.iter().for_each(|step| replay.take(step, report));
 }
 
-struct Replay<'a> {
+pub(crate) struct Replay<'a> {
     account: &'a Account<'a>,
     terms: &'a Terms,
-    previous: Option<&'a Record>,
+    previous: Option<Record>,
     /// What the unsettled requests may still explain.
     unsettled: Unsettled,
 }
 
 impl<'a> Replay<'a> {
-    fn take(&mut self, step: &Step<'a>, report: &mut Report) {
+    /// Counts the account in `report`.
+    pub fn new(account: &'a Account<'a>, terms: &'a Terms, report: &mut Report) -> Self {
+        report.accounts += 1;
+        if terms.has_account(account.number) {
+            report.unsettled_requests += account.unsettled.requests;
+            report.accounts_partly_judged += u64::from(account.unsettled.requests > 0);
+            let is_audited =
+                account.steps.iter().rev().any(|step| step.placed.record.phase == Record::FINAL_READ);
+            report.accounts_without_final_read += u64::from(!is_audited);
+        }
+        Self { account, terms, previous: None, unsettled: account.unsettled }
+    }
+
+    /// Judges the account's next request.
+    pub fn take(&mut self, step: &Step, report: &mut Report) {
         let record = step.placed.record;
+        if !self.terms.has_account(record.account) {
+            if (record.outcome, record.balance) != (Outcome::UNKNOWN_ACCOUNT, 0) {
+                report.breach(Promise::RightOutcome, "the account was never opened", [record]);
+            }
+            return;
+        }
         if record.outcome == Outcome::UNKNOWN_ACCOUNT {
             return report.breach(Promise::EffectsSurvive, "an account that was opened is gone", [record]);
         }
         let found = i128::from(record.balance) - effect(step);
-        let evidence = [self.previous, step.partner.record(), Some(record)].into_iter().flatten();
+        let previous = self.previous;
+        let evidence = [previous.as_ref(), step.partner.record(), Some(record)].into_iter().flatten();
         let is_debit = record.kind == Kind::AUTHORIZE && record.outcome == Outcome::OK;
         let floor =
             if is_debit { self.terms.limit } else { self.terms.limit.min(self.terms.opening_balance) };
@@ -64,7 +69,7 @@ impl<'a> Replay<'a> {
             let what = format_args!("{} is wrong here, with a limit of {}", record.outcome, self.terms.limit);
             report.breach(Promise::RightOutcome, what, evidence);
         }
-        self.previous = Some(record);
+        self.previous = Some(*record);
     }
 
     /// Demands that `record` found the balance that the answer before it left.
@@ -86,7 +91,7 @@ impl<'a> Replay<'a> {
             (None, _) => Promise::EffectsSurvive,
         };
         let what = format_args!("the balance was left at {left}, but the next answer found {found}");
-        report.breach(promise, what, [self.previous, culprit, Some(record)].into_iter().flatten());
+        report.breach(promise, what, [self.previous.as_ref(), culprit, Some(record)].into_iter().flatten());
     }
 
     /// A refused payment of just the missing amount. This only names the breach, so the search is short.

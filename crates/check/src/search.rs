@@ -51,7 +51,7 @@ impl fmt::Display for SecondOpinion {
 /// Checks that each account's attempts are linearizable, whatever their positions say.
 pub fn second_opinion(histories: &[&[Record]], terms: &Terms) -> SecondOpinion {
     let mut opinion = SecondOpinion::default();
-    for bucket in partition::by_account(histories) {
+    for bucket in partition::by_account(histories, |_| true) {
         let filed = bucket.sorted();
         let accounts = filed.par_chunk_by(|a, b| a.account == b.account);
         let results: Vec<_> = accounts.map(|records| (records[0].account, search(records, terms))).collect();

@@ -132,6 +132,7 @@ impl Args {
             history: self.history.clone(),
             history_share: self.history_share,
             history_reserve: 0,
+            packs_hot_account: false,
             audit: self.audit,
             verify_profiles: self.verify_profiles,
             sharing: self.part.zip(self.meet.clone()).map(|(part, meet)| Sharing {

@@ -9,12 +9,14 @@ use std::io::{self, Seek, Write};
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
+use check::Packed;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
 use crate::history::Exchange;
 use crate::recorder::History;
+use crate::traffic::sendings;
 
 /// Whole records and whole pages.
 const BLOCK_BYTES: usize = 8192 * Exchange::BYTES;
@@ -77,10 +79,19 @@ impl HistoryFile {
     }
 }
 
-impl History for HistoryFile {
+/// A history, and beside it perhaps the plain requests of one account of generated traffic.
+pub(crate) struct PackingHistory {
+    pub file: HistoryFile,
+    pub packed: Option<Packed>,
+}
+
+impl History for PackingHistory {
     #[inline]
     fn append(&mut self, exchange: &Exchange) -> io::Result<()> {
-        self.append_record(&exchange.encode())
+        let record = exchange.encode();
+        let is_packed = sendings(exchange.arrival.id) == 1
+            && self.packed.as_mut().is_some_and(|packed| packed.take(&zerocopy::transmute!(record)));
+        if is_packed { Ok(()) } else { self.file.append_record(&record) }
     }
 }
 
@@ -131,7 +142,7 @@ mod tests {
         for (count, reserve) in [(20_001, 0), (20_001, 1_000), (8192, 0), (1, 1 << 20), (0, 0)] {
             let exchanges: Vec<_> = (0..count).map(|at| exchange(arrival(at), 1, Outcome::OK)).collect();
             let mut file = HistoryFile::create(&path, reserve).unwrap();
-            exchanges.iter().try_for_each(|exchange| file.append(exchange)).unwrap();
+            exchanges.iter().try_for_each(|exchange| file.append_record(&exchange.encode())).unwrap();
             file.finish().unwrap();
             let expected: Vec<_> = exchanges.iter().flat_map(Exchange::encode).collect();
             assert!(std::fs::read(&path).unwrap() == expected, "{count} records");
@@ -141,7 +152,7 @@ mod tests {
     #[test]
     fn a_full_disk_is_reported() {
         let mut file = HistoryFile::create(Path::new("/dev/full"), 0).unwrap();
-        file.append(&exchange(arrival(0), 1, Outcome::OK)).unwrap();
+        file.append_record(&exchange(arrival(0), 1, Outcome::OK).encode()).unwrap();
         assert_eq!(file.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 }

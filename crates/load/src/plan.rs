@@ -110,6 +110,9 @@ pub struct Plan {
     /// For a history in a file system of memory: this many bytes are taken before the load, because the first
     /// touch of memory can be slower than a history grows.
     pub history_reserve: u64,
+    /// Keeps most of account 1's generated requests out of the history, and in [`Report::packed`](crate::Report),
+    /// where they take a quarter of the room.
+    pub packs_hot_account: bool,
     /// Whether to hold every final balance against a running sum.
     pub audit: bool,
     /// How many profiles to read back at the end.
@@ -135,6 +138,7 @@ impl Plan {
             history: None,
             history_share: 1.0,
             history_reserve: 0,
+            packs_hot_account: false,
             audit: false,
             verify_profiles: 0,
             sharing: None,

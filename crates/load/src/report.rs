@@ -28,6 +28,9 @@ pub struct Report {
     pub unsettled: u64,
     /// The share of accounts in the history, if one was written.
     pub history_share: Option<f64>,
+    /// What [`Plan::packs_hot_account`](crate::Plan) kept out of the history.
+    #[serde(skip)]
+    pub packed: Option<check::Packed>,
     /// What the audit found, if there was one.
     pub audit: Option<Audited>,
     /// How many profiles were read back and found right.

@@ -1,6 +1,7 @@
 //! A run from end to end: open, connect, load and settle, read, verify.
 
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -12,14 +13,14 @@ use crossbeam_channel::bounded;
 use wire::{AccountId, Request, UnixTime};
 
 use crate::accounts::{numbered, was_opened};
-use crate::audit::Audit;
+use crate::audit::{Audit, Audited};
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader, conveyor};
 use crate::crew::{Crew, Hand};
 use crate::feed::{Feed, News, Supply};
 use crate::gateways::{self, Gateways};
 use crate::history::{Exchange, Share};
-use crate::history_file::HistoryFile;
+use crate::history_file::{HistoryFile, PackingHistory};
 use crate::part::Part;
 use crate::plan::{Accounts, Generated, Plan, Source};
 use crate::progress::{Control, Progress, Stage};
@@ -29,6 +30,7 @@ use crate::sender::Sender;
 use crate::statistics::Statistics;
 use crate::sweep::{Question, Sweeper};
 use crate::trace::{Arrival, TraceReader};
+use crate::traffic::HOT_ACCOUNT;
 
 /// Batches of answers that may wait for the recorder: a third of a second at peak.
 const QUEUED_ANSWER_BATCHES: usize = 1024;
@@ -150,11 +152,7 @@ pub(crate) struct Run {
 impl Run {
     fn run(&self, source: Source) -> anyhow::Result<Report> {
         let plan = &self.plan;
-        let create = |path| {
-            HistoryFile::create(path, plan.history_reserve)
-                .with_context(|| format!("cannot create {}", path.display()))
-        };
-        let history = plan.history.as_deref().map(create).transpose()?;
+        let history = plan.history.as_deref().map(|path| self.create_history(path)).transpose()?;
         let opened = self.open_accounts()?;
         let audit =
             plan.audit.then(|| self.sweeper(Stage::ReadingFirst)?.starting_balances(opened)).transpose()?;
@@ -178,18 +176,27 @@ impl Run {
         if let Err(error) = self.read_back(sent.unsettled, &mut recorder, &mut report) {
             report.failures.push(format!("{error:#}"));
         }
-        let (history, audited) = recorder.finish();
-        if let Some(Err(error)) = history.map(HistoryFile::finish) {
-            report.failures.push(format!("the history is incomplete: {error}"));
+        let (history, audit) = recorder.finish();
+        if let Some(PackingHistory { file, packed }) = history {
+            report.packed = packed;
+            report
+                .failures
+                .extend(file.finish().err().map(|error| format!("the history is incomplete: {error}")));
         }
-        if let Some(audited) = audited.as_ref().filter(|audited| audited.wrong > 0) {
-            report.failures.push(format!(
-                "{} balances are wrong: {}",
-                audited.wrong,
-                audited.examples.join("; ")
-            ));
+        if let Some(Audited { wrong: wrong @ 1.., examples, .. }) = &audit {
+            report.failures.push(format!("{wrong} balances are wrong: {}", examples.join("; ")));
         }
-        Ok(Report { audit: audited, ..report })
+        Ok(Report { audit, ..report })
+    }
+
+    fn create_history(&self, path: &Path) -> anyhow::Result<PackingHistory> {
+        let file = HistoryFile::create(path, self.plan.history_reserve)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let packs = self.plan.packs_hot_account && !self.steps.is_empty();
+        Ok(PackingHistory {
+            file,
+            packed: packs.then(|| check::Packed::new(HOT_ACCOUNT.0, self.clock.now().0)),
+        })
     }
 
     pub fn threads(&self) -> usize {
@@ -320,7 +327,7 @@ impl Run {
     fn read_back(
         &self,
         unsettled: Unsettled,
-        recorder: &mut Recorder<HistoryFile>,
+        recorder: &mut Recorder<PackingHistory>,
         report: &mut Report,
     ) -> anyhow::Result<()> {
         report.unsettled = unsettled.context("the gateways failed")?;

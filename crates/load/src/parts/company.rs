@@ -219,3 +219,31 @@ fn start_pulse(mut line: Line, part: Part) -> anyhow::Result<Sender<()>> {
     })?;
     Ok(keep)
 }
+
+#[cfg(test)]
+mod tests {
+    use trust::fixture::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_part_learns_how_far_its_clock_is_behind_to_within_its_doubt() {
+        const BEHIND_NS: i64 = 70_000_000;
+        let (fixture, clock) = (Fixture::default(), Clock::new());
+        let meet = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let compare = |index, clock| {
+            let sharing =
+                Sharing { part: Part::new(index, 2).unwrap(), meet: meet.parse().unwrap(), report: None };
+            let company =
+                Company::gather(&sharing, "", fixture.credentials("issuer"), clock, Arc::default()).unwrap();
+            let comparison = company.compare(clock).unwrap();
+            company.meet(Ok(())).unwrap();
+            comparison
+        };
+        let found = thread::scope(|scope| {
+            scope.spawn(|| compare(0, clock));
+            compare(1, clock.advanced_by(-BEHIND_NS))
+        });
+        assert!(u128::from(found.behind_ns.abs_diff(BEHIND_NS)) <= found.doubt.as_nanos() + 1, "{found:?}");
+    }
+}

@@ -61,6 +61,8 @@ pub struct Shape {
     pub mix: Mix,
 }
 
+/// Takes a shape's `hot_share`.
+pub(crate) const HOT_ACCOUNT: AccountId = AccountId(1);
 /// One account in this many spends so much at a time that it soon runs dry, however rich it was opened.
 const SPENDTHRIFT_EVERY: u64 = 31;
 /// The low bits of a generated ID count the arrivals that carry it.
@@ -164,7 +166,7 @@ impl Traffic {
     #[inline]
     fn draw_account(&mut self, at_ns: u64) -> AccountId {
         if self.shape.hot_share > 0.0 && self.random.random::<f64>() < self.shape.hot_share {
-            return AccountId(1);
+            return HOT_ACCOUNT;
         }
         self.popularity.draw(at_ns, &mut self.random)
     }

@@ -91,6 +91,33 @@ fn a_run_records_every_request_and_then_reads_each_existing_account_that_it_name
 }
 
 #[test]
+fn a_packed_hot_account_is_checked_as_if_it_were_in_the_history() {
+    let check_with = |treatment: Treatment| {
+        let (node, mut treatment, mut seen) = (Node::start(), Some(treatment), 0);
+        node.treat(move |request| {
+            let is_plain_debit =
+                (request.account.0, request.kind, request.id.0 & 3) == (1, Kind::AUTHORIZE, 1);
+            seen += u32::from(is_plain_debit);
+            treatment.take_if(|_| seen == 100).unwrap_or(Treatment::Answer)
+        });
+        let hot = Generated { hot_share: 0.5, ..Generated::new(10_000.0, Duration::from_millis(500), 7) };
+        let (report, history) =
+            run(&node, Plan { packs_hot_account: true, ..plan() }, Source::Generated(hot));
+        assert!((in_phase(&history, 0).count() as u64) < report.summary.offered * 6 / 10);
+        let terms = Terms::new(ACCOUNTS.count.into(), ACCOUNTS.opening_balance, ACCOUNTS.limit);
+        let checked = check::check_with_packed(&history, &report.packed.unwrap(), &terms).unwrap();
+        assert_eq!(checked.records, report.summary.offered + in_phase(&history, 2).count() as u64);
+        checked
+    };
+    let honest = check_with(Treatment::Answer);
+    assert!(honest.is_clean(), "{honest}");
+    assert!(!check_with(Treatment::DebitTwice).is_clean());
+    assert!(!check_with(Treatment::Forget).is_clean());
+    assert!(!check_with(Treatment::Distort(|answer| answer.balance += 1)).is_clean());
+    assert!(!check_with(Treatment::Distort(|answer| answer.position.slot.0 += 300)).is_clean());
+}
+
+#[test]
 fn a_second_run_opens_nothing_and_audits_from_the_balances_that_it_finds() {
     let (node, plan) = (Node::start(), Plan { history_share: 0.2, ..plan() });
     let (_, first) = run(&node, plan.clone(), traffic());
