@@ -10,7 +10,7 @@ use std::{iter, mem};
 use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
-use door::{DoorConfig, Doors};
+use door::{DoorConfig, Doors, Turns};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 use trust::Credentials;
@@ -62,6 +62,7 @@ impl Front {
             grid: cluster.grid,
             me,
             threads: self.door_threads,
+            turns: Turns::default(),
             room: DOOR_ROOM,
             slot: cluster.settings.slot(),
         };

@@ -107,6 +107,11 @@ keys! {
         mtu: Option<usize> = None,
         /// Threads that talk to gateways. By default chosen from the number of cores.
         door_threads: Option<usize> = None,
+        /// The messages a second that a node aims to get from its gateways, by giving them turns. Each takes a
+        /// packet each way.
+        turn_budget_per_s: u64 = 50_000,
+        /// The longest time between a gateway's turns, even if the budget is then exceeded.
+        longest_turn_micros: u64 = 4_000,
         /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
         allow_faults: bool = false,
         /// Seeds the clock and network layers.

@@ -54,6 +54,10 @@ pub struct Cluster {
     pub mtu: Option<usize>,
     /// Threads that talk to gateways. `None`: choose by the number of cores.
     pub door_threads: Option<usize>,
+    /// The messages a second that a node aims to get from its gateways.
+    pub turn_budget_per_s: u64,
+    /// The longest time between a gateway's turns.
+    pub longest_turn_micros: u64,
     /// Whether faults may be injected.
     pub allow_faults: bool,
     /// Seeds the clock and network layers.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use net::{LobbyLimits, descriptor_limit};
 use wire::{ClusterId, Grid, NodeId};
 
+use crate::Turns;
+
 /// Whose door it is, and how large.
 #[derive(Clone, Copy, Debug)]
 pub struct DoorConfig {
@@ -20,6 +22,8 @@ pub struct DoorConfig {
     pub room: usize,
     /// The length of a slot.
     pub slot: Duration,
+    /// How gateways are paced.
+    pub turns: Turns,
 }
 
 /// What gateways may cost the node.

@@ -62,7 +62,7 @@ pub fn open_with_limits(
     let mut doors = Doors {
         lane,
         keepers: ends,
-        pacer: Pacer::default(),
+        pacer: Pacer::new(config.turns),
         sizer: Sizer::new(config.room),
         wake_acceptor,
         threads: Vec::new(),

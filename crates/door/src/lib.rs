@@ -28,3 +28,4 @@ mod turns;
 pub use config::{DoorConfig, Limits};
 pub use doors::{Doors, open, open_with_limits};
 pub use lane::DoorStats;
+pub use turns::Turns;

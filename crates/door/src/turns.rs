@@ -8,14 +8,27 @@ use std::time::Duration;
 
 use wire::Moment;
 
-/// The messages in a second that a lane aims to stay under.
-const BUDGET_PER_S: u64 = 50_000;
-/// A shorter period is tried only if it is sure to stay under this, so that the choice does not flap.
-const COMFORT_PER_S: u64 = BUDGET_PER_S / 10 * 9;
-/// The periods to choose from. A longer one would use up too much of the 10 ms that a request may take.
-const PERIODS_MICROS: [u64; 8] = [0, 250, 500, 1_000, 1_500, 2_000, 3_000, 4_000];
+/// The periods to choose from.
+const PERIODS_MICROS: [u64; 13] =
+    [0, 250, 500, 750, 1_000, 1_500, 2_000, 2_500, 3_000, 4_000, 5_000, 6_000, 8_000];
 /// How long traffic is watched before the period is chosen again: several periods, so a change has told.
 const WINDOW: Duration = Duration::from_millis(25);
+
+/// The bounds within which a lane chooses its period.
+#[derive(Clone, Copy, Debug)]
+pub struct Turns {
+    /// The messages in a second that it aims to stay under.
+    pub budget_per_s: u64,
+    /// The longest period, however many messages that lets in.
+    pub longest: Duration,
+}
+
+impl Default for Turns {
+    /// A longer period would use up too much of the 10 ms that a request may take.
+    fn default() -> Self {
+        Self { budget_per_s: 50_000, longest: Duration::from_millis(4) }
+    }
+}
 
 /// Running totals of what gateways have sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,12 +40,17 @@ pub struct Traffic {
 /// Chooses the lane's period.
 #[derive(Debug, Default)]
 pub struct Pacer {
+    turns: Turns,
     step: usize,
     since: Moment,
     before: Traffic,
 }
 
 impl Pacer {
+    pub fn new(turns: Turns) -> Self {
+        Self { turns, ..Self::default() }
+    }
+
     /// The period from `now` on, given the totals so far.
     pub fn period(&mut self, now: Moment, total: Traffic) -> Duration {
         let window = now - self.since;
@@ -40,7 +58,7 @@ impl Pacer {
             let per_s = |count: u64| count * 1_000_000 / window.as_micros() as u64;
             let messages = per_s(total.messages - self.before.messages);
             let requests = per_s(total.requests - self.before.requests);
-            *self = Self { step: self.choose(messages, requests), since: now, before: total };
+            *self = Self { step: self.choose(messages, requests), since: now, before: total, ..*self };
         }
         Duration::from_micros(PERIODS_MICROS[self.step])
     }
@@ -49,12 +67,14 @@ impl Pacer {
     /// change by less. So scaling gives a floor for longer periods and a ceiling for shorter ones.
     fn choose(&self, messages: u64, requests: u64) -> usize {
         let scaled = |step: usize| (messages * PERIODS_MICROS[self.step]).checked_div(PERIODS_MICROS[step]);
-        let last = PERIODS_MICROS.len() - 1;
-        if messages > BUDGET_PER_S {
-            (self.step + 1..last).find(|&step| scaled(step) <= Some(BUDGET_PER_S)).unwrap_or(last)
+        let Turns { budget_per_s, longest } = self.turns;
+        let last = PERIODS_MICROS.partition_point(|&period| Duration::from_micros(period) <= longest) - 1;
+        if messages > budget_per_s {
+            (self.step + 1..last).find(|&step| scaled(step) <= Some(budget_per_s)).unwrap_or(last)
         } else {
+            // A shorter period is tried only if it is sure to leave a margin, so that the choice does not flap.
             let ceiling = |step| scaled(step).map_or(requests, |scaled| scaled.min(requests));
-            (0..self.step).find(|&step| ceiling(step) <= COMFORT_PER_S).unwrap_or(self.step)
+            (0..self.step).find(|&step| ceiling(step) <= budget_per_s / 10 * 9).unwrap_or(self.step)
         }
     }
 }
@@ -121,6 +141,15 @@ mod tests {
     #[test]
     fn the_period_is_capped_however_many_gateways_there_are() {
         assert_eq!(Lane::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
+    }
+
+    #[test]
+    fn a_larger_budget_shortens_the_period_and_a_higher_cap_lengthens_it() {
+        let settled = |budget_per_s, longest| {
+            let pacer = Pacer::new(Turns { budget_per_s, longest: Duration::from_millis(longest) });
+            Lane { pacer, ..Lane::default() }.run(500.0, 3e6)[19]
+        };
+        assert_eq!([settled(260_000, 4), settled(50_000, 7), settled(50_000, 0)], [2_000, 6_000, 0]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clockwork_door::{DoorConfig, open};
+use clockwork_door::{DoorConfig, Turns, open};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use trust::Session;
 use trust::fixture::{CLUSTER, Fixture, GRID};
@@ -21,7 +21,15 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let slot = Duration::from_millis(1);
-    let config = DoorConfig { cluster: CLUSTER, grid: GRID, me: NodeId(0), threads: 1, room: 10, slot };
+    let config = DoorConfig {
+        cluster: CLUSTER,
+        grid: GRID,
+        me: NodeId(0),
+        threads: 1,
+        room: 10,
+        slot,
+        turns: Turns::default(),
+    };
     let doors = open(listener, config, node, Arc::new(|| {})).unwrap();
     // The door's first try at accepting borrows a descriptor, which the hoard must not miss.
     thread::sleep(Duration::from_millis(200));

@@ -17,6 +17,7 @@ mod folder;
 mod gateway;
 mod ledgers;
 mod script;
+mod shortcut;
 
 use arbitrary::{Arbitrary, Unstructured};
 
@@ -26,9 +27,10 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 10] = [
+pub const TARGETS: [(&str, Target); 11] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
+    ("shortcut", |input| run(input, shortcut::exchange)),
     ("envelope", |input| run(input, envelope::open)),
     ("frames", |input| run(input, |script| script::play(script, Channel::Frames))),
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),

@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use config::Cluster;
-use door::{DoorConfig, Doors};
+use door::{DoorConfig, Doors, Turns};
 use ledger::Memory;
 use storage::{FileDisk, Identity, Store};
 use trust::Credentials;
@@ -120,6 +121,10 @@ fn open_doors(
         me,
         threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
         room: DOOR_ROOM,
+        turns: Turns {
+            budget_per_s: cluster.turn_budget_per_s,
+            longest: Duration::from_micros(cluster.longest_turn_micros),
+        },
         slot: cluster.settings.slot(),
     };
     let doorbell = inbox.doorbell();

@@ -28,6 +28,7 @@ mod pauses;
 mod random;
 mod rejoining;
 mod security;
+mod shortcut;
 
 /// A story of faults, with the cluster that it is told on.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +91,7 @@ impl Scenario {
             operators::STORIES,
             etcd::STORIES,
             security::STORIES,
+            shortcut::STORIES,
             elsewhere::STORIES,
             &[Self::RANDOM],
         ];

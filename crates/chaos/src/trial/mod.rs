@@ -1,6 +1,7 @@
 //! One run of a story: a cluster under load, and the verbs that act on it. Verbs name processes as an operator
 //! would: `r0s0`, `r1s0`, ... and `arbiter`, or `etcd0` to `etcd2`.
 
+mod detour;
 mod disks;
 mod faults;
 mod intruders;
@@ -22,6 +23,7 @@ use node::admin::Line;
 use storage::DiskFault;
 use wire::NodeId;
 
+pub(crate) use self::detour::Meddling;
 pub(crate) use self::disks::DataFile;
 use self::traffic::Traffic;
 use crate::setup::Setup;

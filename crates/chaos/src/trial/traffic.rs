@@ -4,15 +4,17 @@
 //! their profiles proves that each shard decides; reading them first proves that the last rewrite survived.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use check::{HistoryFile, Record, Terms};
 use client::{Client, Credentials, Decision, Endpoints, Pending, Reply};
 use load::{Generated, Load, Plan, Source};
-use wire::{AccountId, Kind, Request, RequestId};
+use wire::{AccountId, Kind, NodeId, Request, RequestId};
 
 use super::Trial;
+use super::detour::Detour;
 use super::waits::PATIENCE;
 
 const WITNESSES_PER_SHARD: usize = 2;
@@ -29,6 +31,8 @@ pub(super) struct Traffic {
     client: Option<Client>,
     /// How many times the witnesses' profiles have been written.
     writings: u64,
+    /// What the load takes for this node.
+    pub detour: Option<(NodeId, Arc<Detour>)>,
 }
 
 impl Trial {
@@ -105,7 +109,12 @@ impl Trial {
         let until_stopped = Duration::from_secs(3_600);
         let generated =
             Generated::new(self.setup.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
-        let load = Load::start(self.local.cluster(), plan, Source::Generated(generated))?;
+        let mut cluster = self.local.cluster().clone();
+        if let Some((node, detour)) = &self.traffic.detour {
+            cluster.nodes[node.index()].gateways =
+                config::Address::new("127.0.0.1", detour.address()?.port())?;
+        }
+        let load = Load::start(&cluster, plan, Source::Generated(generated))?;
         if !load.wait_until_started() {
             self.look_for_deaths()?;
             return load.wait().map(drop).context("the load did not start");

@@ -14,7 +14,7 @@ use super::Trial;
 
 const KEPT_DATAGRAMS: usize = 200;
 /// An envelope begins with its key's number, and then its counter.
-const COUNTER: std::ops::Range<usize> = 8..16;
+pub(super) const COUNTER: std::ops::Range<usize> = 8..16;
 
 /// Dropping it cuts the link.
 pub(crate) struct Wiretap {
@@ -96,14 +96,14 @@ impl Wiretap {
 }
 
 /// With any one bit flipped.
-fn altered(genuine: &[u8], random: &mut impl Rng) -> Vec<u8> {
+pub(super) fn altered(genuine: &[u8], random: &mut impl Rng) -> Vec<u8> {
     let mut datagram = genuine.to_vec();
     datagram[random.random_range(0..genuine.len())] ^= 1 << random.random_range(0..8);
     datagram
 }
 
 /// The right key's number, a counter that would leave all real ones behind, and noise.
-fn forged(genuine: &[u8], random: &mut impl Rng) -> Vec<u8> {
+pub(super) fn forged(genuine: &[u8], random: &mut impl Rng) -> Vec<u8> {
     let mut datagram = genuine.to_vec();
     datagram[COUNTER].fill(0xff);
     random.fill(&mut datagram[COUNTER.end..]);

@@ -74,6 +74,17 @@ fn threads_that_share_a_client_each_get_their_own_answers() {
 }
 
 #[test]
+fn requests_and_answers_go_by_datagram_once_a_probe_has_come_back() {
+    let (nodes, client) = patient_client();
+    eventually(|| {
+        let before = nodes[0].stats();
+        (0..20).for_each(|_| _ = decision(client.balance(ACCOUNT)));
+        let after = nodes[0].stats();
+        after.writes == before.writes && after.datagrams_received >= before.datagrams_received + 19
+    });
+}
+
+#[test]
 fn a_crashed_nodes_requests_are_repeated_on_the_standby_with_the_same_id() {
     let ([home, standby], client) = patient_client();
     home.core().is_answering = false;

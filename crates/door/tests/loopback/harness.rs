@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use client::Endpoints;
-use clockwork_door::{DoorConfig, DoorStats, Doors, Limits, open_with_limits};
+use clockwork_door::{DoorConfig, DoorStats, Doors, Limits, Turns, open_with_limits};
 use rustls::ClientConnection;
 use trust::Credentials;
 pub use trust::fixture::{CLUSTER, GRID};
@@ -80,7 +80,15 @@ impl Node {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
-        let config = DoorConfig { cluster: CLUSTER, grid: GRID, me: NodeId(me), threads: 2, room, slot };
+        let config = DoorConfig {
+            cluster: CLUSTER,
+            grid: GRID,
+            me: NodeId(me),
+            threads: 2,
+            room,
+            slot,
+            turns: Turns::default(),
+        };
         let fixture = fixture();
         let credentials = fixture.credentials(&GRID.name(NodeId(me)));
         let mut doors =
