@@ -7,17 +7,16 @@
 //! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the
 //! node is alive, and the gateways of a frozen node must go elsewhere.
 
-use std::io::{self, ErrorKind};
 use std::net::UdpSocket;
-use std::os::fd::AsRawFd;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
 use std::time::Duration;
-use std::{mem, thread};
+use std::{io, mem, thread};
 
 use crossbeam_channel::Receiver;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Poll, Token, Waker};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use shortcut::socket::{Arrivals, Departures};
 use wire::Moment;
 use wire::gateway::MAX_MESSAGE_BYTES;
@@ -31,7 +30,6 @@ use crate::stream::Stream;
 use crate::turns::Phase;
 
 const BELL: Token = Token(usize::MAX);
-const DATAGRAMS: Token = Token(usize::MAX - 1);
 /// Enough to take in what a pause has left, so that no note on a stream makes it seem lost.
 const DATAGRAM_READS_IN_A_ROUND: usize = 128;
 const ROUNDS_IN_A_SLOT: u32 = 4;
@@ -86,9 +84,6 @@ pub struct Keeper {
 impl Keeper {
     pub fn new(number: u8, lane: Arc<Lane>, queues: Queues, socket: Option<UdpSocket>) -> io::Result<Self> {
         let poll = Poll::new()?;
-        if let Some(socket) = &socket {
-            poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
-        }
         let bell = Bell { waker: Waker::new(poll.registry(), BELL)?, is_asleep: AtomicBool::new(false) };
         Ok(Self {
             number,
@@ -145,18 +140,33 @@ impl Keeper {
         } else {
             WATCH_EVERY
         };
-        if let Err(error) = self.poll.poll(events, Some(timeout)) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "an open poll can be read");
-        }
+        let has_events = self.wait_for_sockets(timeout);
         self.bell.is_asleep.store(false, SeqCst);
+        events.clear();
+        if has_events {
+            self.poll.poll(events, Some(Duration::ZERO)).expect("an open poll can be read");
+        }
+    }
+
+    /// The datagrams' socket is kept out of the poll, whose lock would be taken for each datagram in or out.
+    /// Returns whether the poll has events.
+    fn wait_for_sockets(&mut self, timeout: Duration) -> bool {
+        let poll = self.poll.registry().as_fd();
+        let both = [poll, self.socket.as_ref().map_or(poll, AsFd::as_fd)];
+        let mut both = both.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
+        let timeout = Timespec::try_from(timeout).expect("it is under a second");
+        if let Err(error) = rustix::event::poll(&mut both, Some(&timeout)) {
+            assert_eq!(error, rustix::io::Errno::INTR, "open sockets can be waited for");
+        }
+        let [has_events, has_datagrams] = both.map(|source| !source.revents().is_empty());
+        self.has_datagrams = has_datagrams && self.socket.is_some();
+        has_events
     }
 
     /// Returns whether a socket has more to read.
     fn round(&mut self, now: Moment, events: &Events) -> bool {
         for event in events.iter().filter(|event| event.token() != BELL) {
-            if event.token() == DATAGRAMS {
-                self.has_datagrams = true;
-            } else if let Some((stream, _)) = self.seats.stir(event.token().0) {
+            if let Some((stream, _)) = self.seats.stir(event.token().0) {
                 stream.handle_event(event);
             }
         }

@@ -26,9 +26,11 @@ pub fn bind_steered(address: SocketAddr, count: usize) -> io::Result<Vec<UdpSock
         for [forced, limited] in
             [[libc::SO_RCVBUFFORCE, libc::SO_RCVBUF], [libc::SO_SNDBUFFORCE, libc::SO_SNDBUF]]
         {
-            set_option(&socket, forced, &WANTED_BUFFER_BYTES)
-                .or_else(|_| set_option(&socket, limited, &WANTED_BUFFER_BYTES))?;
+            set_option(&socket, libc::SOL_SOCKET, forced, &WANTED_BUFFER_BYTES)
+                .or_else(|_| set_option(&socket, libc::SOL_SOCKET, limited, &WANTED_BUFFER_BYTES))?;
         }
+        // A datagram that may not be cut into fragments needs no ID from a table that all cores share.
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_DO)?;
         socket.bind(&address.into())?;
         Ok(UdpSocket::from(socket))
     };
@@ -37,15 +39,15 @@ pub fn bind_steered(address: SocketAddr, count: usize) -> io::Result<Vec<UdpSock
         let mut steps = [libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, libc::BPF_RET | libc::BPF_A]
             .map(|code| sock_filter { code: code as u16, jt: 0, jf: 0, k: 0 });
         let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-        set_option(first, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
+        set_option(first, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
     }
     Ok(sockets)
 }
 
-fn set_option<T>(socket: &impl AsRawFd, name: libc::c_int, value: &T) -> io::Result<()> {
+fn set_option<T>(socket: &impl AsRawFd, level: libc::c_int, name: libc::c_int, value: &T) -> io::Result<()> {
     let (value, size) = (ptr::from_ref(value).cast(), size_of::<T>() as socklen_t);
     // SAFETY: the kernel only reads the value, which has the size given, and checks any pointer in it.
-    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, size) };
+    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 

@@ -1,11 +1,13 @@
 //! The client against two real doors.
 
 use std::collections::BTreeSet;
+use std::net::{TcpListener, UdpSocket};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use client::{Client, Decision, Driver, Endpoints, Options, Pending, Reply};
+use clockwork_door::Limits;
 use trust::fixture::Fixture;
 use wire::{AccountId, Kind, NodeId, Outcome, Request, Requests};
 
@@ -82,6 +84,17 @@ fn requests_and_answers_go_by_datagram_once_a_probe_has_come_back() {
         let after = nodes[0].stats();
         after.writes == before.writes && after.datagrams_received >= before.datagrams_received + 19
     });
+}
+
+#[test]
+fn a_node_whose_port_is_taken_for_datagrams_serves_on_streams() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // If this fails, somebody else has taken it.
+    let _squatter = UdpSocket::bind(listener.local_addr().unwrap());
+    let nodes = [Node::start_at(listener, 0, 100, Limits::default()), Node::start(1)];
+    let client = Client::connect(endpoints(&nodes), Options::default()).unwrap().with_timeout(LONG);
+    eventually(|| decision(client.balance(ACCOUNT)).node == NodeId(0));
+    assert_eq!(nodes[0].stats().datagrams_received, 0);
 }
 
 #[test]

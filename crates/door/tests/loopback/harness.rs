@@ -77,7 +77,10 @@ impl Node {
     }
 
     pub fn start_with(me: u8, room: usize, limits: Limits) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        Self::start_at(TcpListener::bind("127.0.0.1:0").unwrap(), me, room, limits)
+    }
+
+    pub fn start_at(listener: TcpListener, me: u8, room: usize, limits: Limits) -> Self {
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
         let config = DoorConfig {

@@ -2,6 +2,7 @@
 
 mod changes;
 mod frames;
+mod gateways;
 mod own_authority;
 mod sessions;
 
