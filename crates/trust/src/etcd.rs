@@ -7,11 +7,12 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 use crate::files::PemFile;
+use crate::policy::{HAS_TLS13, provider};
 use crate::{Folder, SessionError, TrustError};
 
 /// The PEM files that a client or a member of etcd speaks with.
@@ -48,13 +49,13 @@ impl Folder {
 pub struct EtcdCredentials(Arc<ClientConfig>);
 
 impl EtcdCredentials {
-    /// Reads the files. TLS 1.2 is allowed here alone, because Debian's etcd 3.4 speaks nothing later.
+    /// Reads the files.
     pub fn load(files: &EtcdFiles) -> Result<Self, TrustError> {
         let (certificate, key_file) = (PemFile::read(&files.certificate)?, PemFile::read(&files.key)?);
         let key = key_file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| key_file.unusable("it is empty"))?;
-        let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the default provider has the default versions")
+        let config = ClientConfig::builder_with_provider(provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect(HAS_TLS13)
             .with_root_certificates(PemFile::read(&files.authorities)?.roots()?)
             .with_client_auth_cert(certificate.all()?, key);
         Ok(Self(config.map_err(|error| certificate.unusable(error))?.into()))

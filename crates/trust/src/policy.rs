@@ -18,7 +18,7 @@ use rustls::{CertificateError as Flaw, ClientConfig, ServerConfig};
 use crate::files::PemFile;
 use crate::{Certificate, Folder, TrustError};
 
-const HAS_TLS13: &str = "the provider has TLS 1.3";
+pub(crate) const HAS_TLS13: &str = "the provider has TLS 1.3";
 
 /// The three files that a process needs.
 #[derive(PartialEq, Eq)]
@@ -109,7 +109,7 @@ impl Policy {
 }
 
 /// AES-128 comes first, for the sake of its SHA-256: most processors have instructions for that, and not SHA-384.
-fn provider() -> CryptoProvider {
+pub(crate) fn provider() -> CryptoProvider {
     let cipher_suites =
         vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
