@@ -42,7 +42,9 @@ impl History {
         // The check takes as much memory again as the history, after the nodes have ended.
         let checkable = machine.memory / 10 * 3;
         let spare_memory = (machine.memory / 10 * 8).saturating_sub(setup.state_bytes());
-        let packs_hot_account = setup.hot_share > 0.0 && most > spare_memory.min(checkable);
+        let is_sampled =
+            most > spare_memory.min(checkable) || args.history_share.is_some_and(|share| share < 1.0);
+        let packs_hot_account = setup.hot_share > 0.0 && is_sampled;
         let packed_share = if packs_hot_account { setup.hot_share * PLAIN_SHARE } else { 0.0 };
         let packed = (packed_share * (most / RECORD_BYTES) as f64) as u64 * Packed::BYTES as u64;
         ensure!(

@@ -35,6 +35,8 @@ pub(super) struct Line {
     link: Link<SocketAddr>,
     part: usize,
     address: SocketAddr,
+    /// A part that stayed silent once is not waited for again.
+    patience: Duration,
 }
 
 impl Line {
@@ -46,13 +48,18 @@ impl Line {
             match self.link.call(call) {
                 Ok(Reply::Refusal(why)) => bail!("part {part} refused: {why}"),
                 Ok(reply) => return Ok(reply),
-                Err(NetError::Io(_) | NetError::Closed | NetError::TimedOut) if began.elapsed() < SILENCE => {
+                Err(NetError::Io(_) | NetError::Closed | NetError::TimedOut)
+                    if began.elapsed() < self.patience =>
+                {
                     thread::sleep(REDIAL);
                 }
-                Err(error) => bail!(
-                    "cannot talk to part {part} at {address}: {error}; every part must run, with the same issuer's \
+                Err(error) => {
+                    self.patience = Duration::ZERO;
+                    bail!(
+                        "cannot talk to part {part} at {address}: {error}; every part must run, with the same issuer's \
                      certificate"
-                ),
+                    )
+                }
             }
         }
     }
@@ -68,7 +75,12 @@ pub(super) struct Directory {
 impl Directory {
     pub fn line_to(&self, part: usize) -> Line {
         let (address, credentials) = (self.addresses[part], self.credentials.clone());
-        Line { link: Link::new(address, credentials.identity().clone(), TERMS, credentials), part, address }
+        Line {
+            link: Link::new(address, credentials.identity().clone(), TERMS, credentials),
+            part,
+            address,
+            patience: SILENCE,
+        }
     }
 
     pub fn lines(&self) -> Vec<Line> {
