@@ -59,6 +59,20 @@ the cache matters, which fits the reading that the cost is the translation of th
 Only reasoned about: keeping accounts in the index's own cells would save one of the two waits, about a seventh. But they would
 take 107 bytes instead of 80, and would move under a snapshot's cursor. More shards divide all of the cost, and need no new code.
 
+## A second look, at 40 million accounts
+
+A bare loop over one account and one ID cell runs at 29 million a second, so we looked again for a clear gain, and **found none**.
+With 10,000 accounts, all in the cache, the ledger does 12.2 million, against 8.5 with 40 million (quiet machine). So memory is
+35 ns of a payment, just what that loop takes, and the other 82 ns are instructions. A profile with 2 GiB of IDs agrees: 41% of
+`apply_frame` is the two prefetches for the account, 12% the search for the ID, and nothing else stands out.
+
+| Side by side, three runs, load average about 50 | A slot, p50 |
+| --- | --- |
+| As it is (**kept**) | 356, 387, 426 µs |
+| The search hands over the empty cell, and filling it is inlined | 381, 387, 569 µs |
+| That, and no prefetch for the ID | 380, 394, 434 µs |
+| That, and batches of 128 instead | 383, 386, 446 µs |
+
 ## The worst calls
 
 | | p50 | Worst |

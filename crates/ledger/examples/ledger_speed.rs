@@ -114,10 +114,22 @@ impl Run {
         self.apply(calls, Kind::AUTHORIZE, &[], orders.into_iter());
     }
 
+    /// Undoes the entries that are applied ahead, and applies others, many times over.
+    fn undo(&mut self) {
+        let (mut calls, mut entries) = (Calls::default(), 0);
+        for _ in 0..1_000 {
+            self.last = self.ledger.applied();
+            entries += calls.time(|| self.ledger.undo_after(self.last.slot)) as u64;
+            (0..=self.most_ahead).for_each(|_| self.pay(&mut Calls::default()));
+        }
+        calls.report("undoing", entries * COMMANDS_IN_SLOT, "commands");
+    }
+
     /// Takes a snapshot with four polls in each slot.
     fn snapshot_under_load(&mut self) -> (Image, Vec<Part>) {
         let (mut applies, mut polls, mut parts) = (Calls::default(), Calls::default(), Vec::new());
         polls.time(|| self.ledger.begin_snapshot(2 << 20));
+        self.last = self.ledger.applied();
         let image = loop {
             if polls.0.len() % 4 == 0 {
                 self.pay(&mut applies);
@@ -169,6 +181,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         settings.id_memory as f64 / run.ledger.stats().remembered as f64
     );
 
+    if most_ahead > 0 {
+        run.undo();
+    }
     let (image, mut parts) = run.snapshot_under_load();
     drop(run);
     parts.sort_by_key(|part| part.key);
