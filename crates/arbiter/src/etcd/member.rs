@@ -14,7 +14,7 @@ use super::MemberError;
 use super::http::{Response, Stream};
 use crate::CALL_TIMEOUT;
 
-/// An attempt that is lost with a leader takes its stream along. These last through an election.
+/// An attempt that is lost with a leader takes its stream along. These last through a short election.
 const KEPT_STREAMS: usize = 3;
 const WARM_EVERY: Duration = Duration::from_millis(500);
 

@@ -3,8 +3,8 @@
 //! Every call is one transaction that ends by reading the record, and any member may be asked. A call is not
 //! made until something has failed, and the same blow may have taken a member of etcd. Waiting does not tell which:
 //! a member may be dead, silent, or cut off from the others, and a healthy one says nothing for seconds about
-//! what it has passed to a dead leader. So a call is sent again every [`HEDGE_AFTER`], to each member in turn,
-//! no attempt is given up for a later one, and the first reply wins.
+//! what it has passed to a dead leader. So a call is sent again at short gaps, to each member in turn. No
+//! attempt is given up for a later one, and the first reply wins.
 //!
 //! That is safe because a transaction changes the record only if it finds the epoch before its own. A second
 //! copy, however late, finds its own record or a later one, and only reports it. Nobody asks which copy won:
@@ -13,10 +13,11 @@
 mod command;
 mod http;
 mod member;
+mod pace;
 mod transaction;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, thread};
 
 pub use command::member_command;
@@ -30,11 +31,9 @@ use wire::{ArbiterRequest, ClusterId, Record};
 
 use self::http::Response;
 use self::member::Member;
+use self::pace::{LEAST_GAP, Pace};
 use self::transaction::Transaction;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, Report};
-
-/// A few times what a swap takes on a healthy etcd, and a small part of what a failover may take.
-const HEDGE_AFTER: Duration = Duration::from_millis(10);
 
 /// Why one member gave no reply that can be used.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +82,7 @@ pub(crate) struct Etcd {
     members: Vec<Arc<Member>>,
     /// The member that replied last, which is asked first.
     preferred: usize,
+    pace: Pace,
 }
 
 /// Which member was asked, and what came of it.
@@ -91,19 +91,25 @@ type Outcome = (usize, Result<Response, MemberError>);
 impl Etcd {
     pub(crate) fn new(cluster: ClusterId, config: &config::Etcd) -> Self {
         let members = config.members.iter().map(|member| Member::new(&member.url, &config.files).into());
-        Self { config: config.clone(), key: Key::of(cluster), members: members.collect(), preferred: 0 }
+        Self {
+            config: config.clone(),
+            key: Key::of(cluster),
+            members: members.collect(),
+            preferred: 0,
+            pace: Pace::new(Instant::now()),
+        }
     }
 
     fn commit(&mut self, transaction: &Transaction) -> Result<Report, ArbiterError> {
-        let (began, count) = (Instant::now(), self.members.len());
-        let deadline = began + CALL_TIMEOUT;
+        let (deadline, count) = (Instant::now() + CALL_TIMEOUT, self.members.len());
         let (sender, outcomes) = bounded(count);
         let mut failures: Vec<_> = (0..count).map(|_| MemberError::Net(NetError::TimedOut)).collect();
         let mut attempts = 0;
         while Instant::now() < deadline {
             self.attempt((self.preferred + attempts) % count, transaction, deadline, sender.clone());
             attempts += 1;
-            let next_attempt = deadline.min(Instant::now() + HEDGE_AFTER);
+            let now = Instant::now();
+            let next_attempt = deadline.min(now + self.pace.gap(now));
             while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
                 match outcome.and_then(|response| Ok((transaction::value(&response.body)?, response.date))) {
                     Ok((value, clock)) => {
@@ -118,6 +124,7 @@ impl Etcd {
                     break;
                 }
             }
+            self.pace.note_hedge(Instant::now());
         }
         let failures = self.config.members.iter().zip(failures);
         let failures: Vec<_> = failures.map(|(member, error)| format!("{}: {error}", member.url)).collect();
@@ -126,7 +133,7 @@ impl Etcd {
 
     /// Each attempt has a thread, which ends with the call's deadline unless a name server or a disk hangs.
     fn attempt(&self, index: usize, transaction: &Transaction, deadline: Instant, outcomes: Sender<Outcome>) {
-        const MOST_THREADS: usize = 2 * (CALL_TIMEOUT.as_millis() / HEDGE_AFTER.as_millis()) as usize;
+        const MOST_THREADS: usize = 2 * (CALL_TIMEOUT.as_millis() / LEAST_GAP.as_millis()) as usize;
         let (member, body) = (Arc::clone(&self.members[index]), transaction.to_string());
         if Arc::strong_count(&member) <= MOST_THREADS {
             let attempt =
