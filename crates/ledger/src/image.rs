@@ -43,7 +43,7 @@ pub struct Image {
     pub applied_epoch: Epoch,
     /// Covers the whole state. Copies at one slot have the same, however it is divided into parts.
     pub digest: Digest,
-    /// In the order of loading. Each came from this snapshot, or else is listed by the previous image.
+    /// In order, which is that of loading. Each came from this snapshot, or else is listed by the previous image.
     pub parts: Vec<PartKey>,
     pub(crate) totals: Totals,
 }

@@ -46,7 +46,7 @@ impl Draft {
 enum Stage {
     Idle,
     Writing(Draft),
-    Publishing { checkpoint: Arc<Checkpoint>, replay_from: LogPosition, written: u64 },
+    Publishing { checkpoint: Arc<Checkpoint>, replaced: Vec<PartId>, replay_from: LogPosition, written: u64 },
 }
 
 pub struct Checkpoints {
@@ -178,15 +178,12 @@ impl Checkpoints {
             return false;
         }
         if let Some(image) = draft.image.take_if(|_| draft.in_flight == 0) {
-            let earlier =
-                self.published.image.parts.iter().copied().zip(self.published.parts.iter().copied());
-            let files: BTreeMap<PartKey, PartId> = earlier.chain(draft.written.clone()).collect();
-            let checkpoint =
-                Arc::new(Checkpoint { parts: image.parts.iter().map(|key| files[key]).collect(), image });
+            let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
+            let checkpoint = Arc::new(checkpoint);
             let (replay_from, record, born_in) = (draft.replay_from, record.clone(), self.born_in);
             let written = draft.written.values().map(|id| id.bytes()).sum();
             cx.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, record, born_in });
-            self.stage = Stage::Publishing { checkpoint, replay_from, written };
+            self.stage = Stage::Publishing { checkpoint, replaced, replay_from, written };
             return false;
         }
         if draft.image.is_some() || draft.in_flight >= PARTS_IN_FLIGHT || !self.pace.allows(cx.awake) {
@@ -246,13 +243,15 @@ impl Checkpoints {
     }
 
     fn handle_published(&mut self, cx: &mut Context) {
-        let Stage::Publishing { checkpoint, replay_from, written } =
+        let Stage::Publishing { checkpoint, replaced, replay_from, written } =
             std::mem::replace(&mut self.stage, Stage::Idle)
         else {
             unreachable!("the caller matched the stage");
         };
         self.garbage.append(&mut self.spared);
-        self.garbage.extend(&std::mem::replace(&mut self.published, checkpoint).parts);
+        self.garbage.extend(replaced);
+        self.published = checkpoint;
+        // Equal parts share a file, so one that was replaced may still be listed.
         self.published.parts.iter().for_each(|id| _ = self.garbage.remove(id));
         self.replay_from = replay_from;
         let CheckpointStatus { slot, digest, bytes } = self.status();

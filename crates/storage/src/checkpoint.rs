@@ -1,8 +1,9 @@
 //! A checkpoint: the ledger's image, and the files that hold its parts.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use ledger::Image;
+use ledger::{Image, PartKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -58,9 +59,32 @@ impl Checkpoint {
         Self { image: Image::empty(), parts: Vec::new() }
     }
 
-    /// Whether it has a file for each of the image's parts. One that was read or received may not.
+    /// Whether the image's parts are in order, and it has a file for each. One that was read or received may not.
     pub fn is_consistent(&self) -> bool {
-        self.parts.len() == self.image.parts.len()
+        self.parts.len() == self.image.parts.len() && self.image.parts.is_sorted()
+    }
+
+    /// The next checkpoint, whose parts were either `written` or are this one's, and the files that it does not
+    /// take over from this one.
+    ///
+    /// There are thousands of parts and slots wait meanwhile, so it walks the two lists side by side.
+    pub fn followed_by(&self, image: Image, written: &BTreeMap<PartKey, PartId>) -> (Self, Vec<PartId>) {
+        let mut earlier = self.image.parts.iter().zip(self.parts.iter().copied());
+        let mut replaced = Vec::new();
+        let file_of = |key| {
+            if let Some(&id) = written.get(key) {
+                return id;
+            }
+            loop {
+                match earlier.next().expect("a part that was not written is listed by the previous image") {
+                    (next, id) if next == key => return id,
+                    (_, id) => replaced.push(id),
+                }
+            }
+        };
+        let parts = image.parts.iter().map(file_of).collect();
+        replaced.extend(earlier.map(|(_, id)| id));
+        (Self { image, parts }, replaced)
     }
 
     /// The length of all its parts.
