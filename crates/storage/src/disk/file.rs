@@ -4,13 +4,15 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
+use super::right_of_way::RightOfWay;
 use super::{Access, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
-use crate::folder::{PARTS, SCRATCH};
+use crate::folder::{LOG, PARTS, SCRATCH};
 
 /// A data folder on a real file system.
 #[derive(Debug)]
@@ -19,6 +21,7 @@ pub struct FileDisk {
     /// Held for as long as the disk is. A read-only disk has none.
     lock: Option<File>,
     faults: DiskFaults,
+    right_of_way: Arc<RightOfWay>,
 }
 
 impl FileDisk {
@@ -40,7 +43,12 @@ impl FileDisk {
 
     /// A view of the folder that takes no lock and opens files only for reading.
     pub(crate) fn read_only(root: &Path) -> Self {
-        Self { root: root.to_owned(), lock: None, faults: DiskFaults::default() }
+        Self {
+            root: root.to_owned(),
+            lock: None,
+            faults: DiskFaults::default(),
+            right_of_way: Arc::default(),
+        }
     }
 
     /// The handle by which a test makes this disk misbehave.
@@ -48,7 +56,7 @@ impl FileDisk {
         self.faults.clone()
     }
 
-    fn wrap(&self, file: File, access: Access) -> io::Result<OpenFile> {
+    fn wrap(&self, name: &str, file: File, access: Access) -> io::Result<OpenFile> {
         if access == Access::Direct {
             match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
                 // This file system has no direct I/O. After a failed sync its cache may show pages that the
@@ -57,7 +65,12 @@ impl FileDisk {
                 other => other?,
             }
         }
-        Ok(OpenFile { file, faults: self.faults() })
+        Ok(OpenFile {
+            file,
+            is_log: name == LOG,
+            faults: self.faults(),
+            right_of_way: Arc::clone(&self.right_of_way),
+        })
     }
 }
 
@@ -89,11 +102,12 @@ impl Disk for FileDisk {
             Err(Errno::OPNOTSUPP | Errno::INVAL) => file.set_len(bytes)?,
             other => other?,
         }
-        self.wrap(file, access)
+        self.wrap(name, file, access)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<OpenFile> {
-        self.wrap(File::options().read(true).write(self.lock.is_some()).open(self.root.join(name))?, access)
+        let file = File::options().read(true).write(self.lock.is_some()).open(self.root.join(name))?;
+        self.wrap(name, file, access)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -123,7 +137,9 @@ impl Disk for FileDisk {
 #[derive(Debug)]
 pub struct OpenFile {
     file: File,
+    is_log: bool,
     faults: DiskFaults,
+    right_of_way: Arc<RightOfWay>,
 }
 
 impl DiskFile for OpenFile {
@@ -137,11 +153,19 @@ impl DiskFile for OpenFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.faults.before_write()?;
+        if self.is_log {
+            self.right_of_way.note_log_write(bytes.len());
+        } else {
+            self.right_of_way.give_way(bytes.len());
+        }
         self.file.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.faults.before_sync()?;
-        self.file.sync_data()
+        let outcome = self.faults.before_sync().and_then(|()| self.file.sync_data());
+        if self.is_log {
+            self.right_of_way.note_log_sync();
+        }
+        outcome
     }
 }

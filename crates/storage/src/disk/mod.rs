@@ -6,6 +6,7 @@ mod file;
 mod memory;
 #[cfg(feature = "simulated")]
 mod memory_file;
+mod right_of_way;
 
 use std::io;
 
