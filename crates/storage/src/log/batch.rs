@@ -9,10 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Entry, Epoch, Malformed, Point, Reader, Record, Slot, UnixTime};
 
+use super::dense;
 use super::ring::{HEADER, PAYLOAD, Ring};
 use crate::LogPosition;
 use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
+
+/// Set in the length of a body that is stored in its dense form.
+const DENSE: u32 = 1 << 31;
 
 /// One write to the log.
 #[derive(Debug)]
@@ -29,7 +33,8 @@ pub struct Synced(pub(super) Range<LogPosition>);
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
     pub notes: Notes,
-    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | length u32 | body`.
+    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | length u32 | body`, with the body
+    /// in its dense form if that is shorter.
     pub entries: Vec<Entry>,
     /// Live entries of this batch and earlier ones are committed up to here.
     pub committed: Slot,
@@ -52,6 +57,11 @@ impl Notes {
 
 pub(super) fn entry_bytes(body_bytes: usize) -> usize {
     4 * 8 + 4 + body_bytes
+}
+
+/// What the entry takes of a batch, which is at most the [`entry_bytes`] of its body.
+pub(super) fn stored_bytes(entry: &Entry) -> usize {
+    entry_bytes(dense::length(entry).min(entry.body.len()))
 }
 
 pub(super) fn bytes_on_disk(note_bytes: usize, entry_bytes: usize) -> u64 {
@@ -98,9 +108,16 @@ impl Batch {
         packer.put(&committed.0.to_le_bytes());
         packer.put_sized(&postcard::to_stdvec(notes).expect("notes can be encoded"));
         packer.put(&(entries.len() as u32).to_le_bytes());
-        for Entry { epoch, point, time, body } in entries {
+        let mut dense = Vec::new();
+        for entry @ Entry { epoch, point, time, body } in entries {
             packer.put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
-            packer.put_sized(body);
+            dense::encode(entry, &mut dense);
+            if dense.len() < body.len() {
+                packer.put(&(DENSE | dense.len() as u32).to_le_bytes());
+                packer.put(&dense);
+            } else {
+                packer.put_sized(body);
+            }
         }
         packer.sectors[packer.at..].fill(0);
         ring.stamp(self.place.start, buffer.as_chunks_mut().0);
@@ -113,7 +130,7 @@ impl Contents {
         self.entries.is_empty() && self.notes == Notes::default()
     }
 
-    /// Reads the payloads of a batch's sectors, joined. The entries share `payload`.
+    /// Reads the payloads of a batch's sectors, joined.
     pub(super) fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         let mut reader = Reader::new(payload);
         let committed = Slot(reader.u64()?);
@@ -124,7 +141,10 @@ impl Contents {
                 epoch: Epoch(reader.u64()?),
                 point: Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) },
                 time: UnixTime(reader.u64()?),
-                body: payload.slice_ref(reader.sized()?),
+                body: match reader.u32()? {
+                    length if length & DENSE == 0 => payload.slice_ref(reader.bytes(length as usize)?),
+                    length => dense::decode(reader.bytes((length ^ DENSE) as usize)?)?.into(),
+                },
             });
         }
         Ok(Self { notes, entries, committed })

@@ -3,15 +3,20 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use wire::Slot;
+use wire::{Entry, Slot};
 
 use super::LogPosition;
+
+/// Enough for a log of 8 GiB in the smallest batches.
+const MOST_RESERVED: u64 = 1 << 21;
 
 #[derive(Debug)]
 pub(super) struct Span {
     pub place: Range<LogPosition>,
     /// Of the batch's last live entry.
     pub last_slot: Slot,
+    /// How long its entries' bodies are once they are read.
+    pub body_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -26,8 +31,16 @@ impl Index {
         Self { floor, spans: VecDeque::new() }
     }
 
-    pub fn push(&mut self, place: Range<LogPosition>, last_slot: Slot) {
-        self.spans.push_back(Span { place, last_slot });
+    /// Sets aside address space for a ring of so many pages, as moving megabytes of spans would miss a slot.
+    pub fn reserve(&mut self, pages: u64) {
+        self.spans.reserve(pages.min(MOST_RESERVED) as usize);
+    }
+
+    /// Adds a batch, which has entries.
+    pub fn push(&mut self, place: Range<LogPosition>, entries: &[Entry]) {
+        let last_slot = entries.last().expect("the batch has entries").point.slot;
+        let body_bytes = entries.iter().map(|entry| entry.body.len() as u64).sum();
+        self.spans.push_back(Span { place, last_slot, body_bytes });
     }
 
     /// `keep` is the slot of a live entry, or no later than the floor.

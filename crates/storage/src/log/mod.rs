@@ -4,6 +4,7 @@
 //! nothing: a [`Batch`] only shares the entries' bodies.
 
 mod batch;
+mod dense;
 mod end;
 mod file;
 mod index;
@@ -18,10 +19,12 @@ pub(crate) use batch::Contents;
 pub use batch::{Batch, Synced};
 pub(crate) use end::examine_end;
 pub(crate) use file::{Batches, LogFile, Stored};
-use index::Index;
+use index::{Index, Span};
 pub(crate) use replay::Replay;
 pub use ring::LogPosition;
 pub(crate) use ring::Ring;
+
+use crate::buffer::PAGE;
 
 /// A batch takes no further entry beyond this many bytes, or an eighth of the ring.
 const BATCH_BYTES: u64 = 8 << 20;
@@ -81,7 +84,8 @@ impl LogScrub {
 
 impl Log {
     /// A log whose batches fill `live`, all on disk.
-    fn resume(ring: Ring, index: Index, live: Range<LogPosition>, end: Point, committed: Slot) -> Self {
+    fn resume(ring: Ring, mut index: Index, live: Range<LogPosition>, end: Point, committed: Slot) -> Self {
+        index.reserve(ring.bytes() / PAGE as u64);
         Self {
             ring,
             index,
@@ -101,7 +105,7 @@ impl Log {
     pub fn append_entry(&mut self, entry: &Entry) {
         assert!(self.has_room_for(entry.body.len()), "the log has no room for the entry");
         assert!(entry.point.slot > self.end().slot, "entries go in the order of their slots");
-        self.pending_bytes += batch::entry_bytes(entry.body.len());
+        self.pending_bytes += batch::stored_bytes(entry);
         self.pending.entries.push(entry.clone());
     }
 
@@ -109,7 +113,7 @@ impl Log {
     pub fn append_trim(&mut self, keep: Point) {
         assert!(keep.slot <= self.end().slot, "a trim cannot lengthen the log");
         while let Some(voided) = self.pending.entries.pop_if(|entry| entry.point.slot > keep.slot) {
-            self.pending_bytes -= batch::entry_bytes(voided.body.len());
+            self.pending_bytes -= batch::stored_bytes(&voided);
         }
         self.committed = self.committed.min(keep.slot);
         if keep.slot < self.written.slot {
@@ -151,7 +155,7 @@ impl Log {
         self.head = place.end;
         self.index.forget_before(self.ring.oldest_beside(self.head));
         if !self.pending.entries.is_empty() {
-            self.index.push(place.clone(), self.written.slot);
+            self.index.push(place.clone(), &self.pending.entries);
         }
         self.pending_bytes = 0;
         let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
@@ -235,8 +239,12 @@ impl Log {
             return Some(LogRead { batches: self.head..self.head, after, through: after, max_bytes });
         };
         let start = first.place.start;
-        let last =
-            spans.take_while(|span| span.place.end - start <= max_bytes as u64).last().unwrap_or(first);
+        let mut body_bytes = first.body_bytes;
+        let fits = |span: &&Span| {
+            body_bytes += span.body_bytes;
+            (span.place.end - start).max(body_bytes) <= max_bytes as u64
+        };
+        let last = spans.take_while(fits).last().unwrap_or(first);
         Some(LogRead { batches: start..last.place.end, after, through: last.last_slot, max_bytes })
     }
 

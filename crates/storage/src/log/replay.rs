@@ -46,8 +46,8 @@ impl Replay {
             self.queued.retain(|entry| entry.point.slot <= keep.slot);
             self.index.trim(keep.slot);
         }
-        if let Some(last) = contents.entries.last().filter(|last| last.point.slot > self.checkpoint) {
-            self.index.push(place, last.point.slot);
+        if contents.entries.last().is_some_and(|last| last.point.slot > self.checkpoint) {
+            self.index.push(place, &contents.entries);
         }
         self.queued.extend(contents.entries.into_iter().filter(|entry| entry.point.slot > self.checkpoint));
         while let Some(entry) = self.queued.pop_front_if(|entry| entry.point.slot <= contents.committed) {
