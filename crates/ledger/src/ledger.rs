@@ -15,9 +15,9 @@ use crate::rules::{Command, State};
 use crate::undo::Turn;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
-/// A snapshot takes about 12 bytes for an account. With twice that much log between two snapshots, accounts
-/// are a third of what is written.
-const INTERVAL_BYTES_PER_ACCOUNT: u64 = 24;
+/// A snapshot takes up to about 12 bytes for an account. With four times that much in commands between two
+/// snapshots, accounts are at most a sixth of what is written.
+const INTERVAL_BYTES_PER_ACCOUNT: u64 = 48;
 const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
 
 /// How big a ledger is.

@@ -66,7 +66,7 @@ impl Layout {
     fn sharing(grid: Grid, memory: u64, free_disk: u64) -> Self {
         /// Four million requests a second, for the two minutes of a retry window.
         const MOST_IDS: u64 = 20 * GIB;
-        const MOST_LOG: u64 = 4 * GIB;
+        const MOST_LOG: u64 = 8 * GIB;
         const LEAST_LOG: u64 = 16 * MIB;
         let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
         let replica_memory = memory / 100 * 85 / replicas;
