@@ -7,7 +7,9 @@
 //! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
 
 use serde::{Deserialize, Serialize};
-use wire::{ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, NodeId, NodeSet, Point, UnixTime};
+use wire::{
+    ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, NodeId, NodeSet, Point, ShardSet, UnixTime,
+};
 
 use crate::Unfit;
 use crate::link::LinkState;
@@ -62,8 +64,8 @@ pub struct Report {
     pub hears: NodeSet,
     /// Why it should be left out.
     pub unfit: Option<Unfit>,
-    /// One bit for each shard whose copies it knows to disagree.
-    pub diverged: u64,
+    /// The shards whose copies it knows to disagree.
+    pub diverged: ShardSet,
     /// How many times the lanes should halve their frames to its shard.
     pub throttle: u8,
     /// The node that should keep its checkpoint and log for this one.
@@ -175,7 +177,7 @@ mod tests {
             standing: Standing::Joining { held: point, ready: true, believable: true },
             hears: NodeSet(most),
             unfit: Some(Unfit::Arbiter),
-            diverged: most,
+            diverged: ShardSet(most),
             throttle: u8::MAX,
             source: Some(NodeId(63)),
             checkpoint: Some(point),

@@ -48,7 +48,7 @@ pub struct OpenEpoch {
 impl OpenEpoch {
     pub fn new(cx: &Context, record: &Record) -> Self {
         let (members, closed) = (record.member_set(), Slot(record.first_slot.0 - 1));
-        let window = cx.config.receive_buffer_bytes / (members.len() - 1).max(1);
+        let window = Link::window(cx.config.receive_buffer_bytes, members.len() - 1);
         let link = |node| members.contains(node).then(|| Link::new(window, cx.config.tuning.loss_bound));
         let copies = members & cx.grid().copies_of(cx.shard());
         Self {

@@ -48,8 +48,8 @@ pub struct Plan {
 /// Works out the next epoch.
 pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     let reports = view.heard.iter().flatten().map(|heard| heard.report);
-    if let diverged @ 1.. = reports.fold(0, |shards, report| shards | report.diverged) {
-        return Err(Stuck::Diverged { shard: ShardId(diverged.trailing_zeros() as u8) });
+    if let Some(shard) = reports.flat_map(|report| report.diverged.iter()).min() {
+        return Err(Stuck::Diverged { shard });
     }
     let sealed = view.sealed();
     let mut anchors = sealed;

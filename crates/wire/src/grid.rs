@@ -1,11 +1,10 @@
 //! The shape of a cluster: replicas by shards.
 
 use std::fmt;
-use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::AccountId;
+use crate::{AccountId, NodeSet, ShardSet};
 
 /// Tells one cluster from another. Drawn at random by `init`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,6 +70,11 @@ impl Grid {
         (0..self.shards).map(ShardId)
     }
 
+    /// The shards for which `keep` holds.
+    pub fn shards_where(self, mut keep: impl FnMut(ShardId) -> bool) -> ShardSet {
+        self.shard_ids().filter(|&shard| keep(shard)).collect()
+    }
+
     /// The node that holds `shard` in `replica`.
     pub fn node(self, replica: u8, shard: ShardId) -> NodeId {
         NodeId(replica * self.shards + shard.0)
@@ -107,95 +111,5 @@ impl Grid {
     /// The node with this name, if the grid has one.
     pub fn find(self, name: &str) -> Option<NodeId> {
         self.nodes().iter().find(|&node| self.name(node) == name)
-    }
-}
-
-/// A set of nodes, one bit each.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NodeSet(pub u64);
-
-impl NodeSet {
-    /// No node.
-    pub const EMPTY: Self = Self(0);
-
-    /// Just `node`.
-    pub fn only(node: NodeId) -> Self {
-        Self(1 << node.0)
-    }
-
-    /// Whether `node` is in the set.
-    pub fn contains(self, node: NodeId) -> bool {
-        self.0 & Self::only(node).0 != 0
-    }
-
-    /// The set and `node`.
-    pub fn with(self, node: NodeId) -> Self {
-        self | Self::only(node)
-    }
-
-    /// The set but for `node`.
-    pub fn without(self, node: NodeId) -> Self {
-        self - Self::only(node)
-    }
-
-    /// How many nodes it has.
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Whether it has none.
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// The nodes, lowest first.
-    pub fn iter(self) -> impl Iterator<Item = NodeId> + Clone {
-        let mut left = self.0;
-        std::iter::from_fn(move || {
-            let lowest = (left != 0).then(|| NodeId(left.trailing_zeros() as u8));
-            left &= left.wrapping_sub(1);
-            lowest
-        })
-    }
-
-    /// The nodes for which `keep` holds.
-    pub fn filter(self, mut keep: impl FnMut(NodeId) -> bool) -> Self {
-        self.iter().filter(|&node| keep(node)).collect()
-    }
-}
-
-impl FromIterator<NodeId> for NodeSet {
-    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
-        nodes.into_iter().fold(Self::EMPTY, Self::with)
-    }
-}
-
-impl BitAnd for NodeSet {
-    type Output = Self;
-
-    fn bitand(self, other: Self) -> Self {
-        Self(self.0 & other.0)
-    }
-}
-
-impl BitOr for NodeSet {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl Sub for NodeSet {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-}
-
-impl fmt::Debug for NodeSet {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_set().entries(self.iter().map(|node| node.0)).finish()
     }
 }

@@ -11,14 +11,16 @@ mod grid;
 pub mod planted;
 mod record;
 mod request;
+mod sets;
 mod settings;
 mod time;
 
 pub use answer::{Answer, Class, Outcome, Position, Results};
 pub use codec::{Malformed, Reader};
 pub use entry::{Digest, Entry, Point};
-pub use grid::{ClusterId, Grid, Incarnation, NodeId, NodeSet, ShardId};
+pub use grid::{ClusterId, Grid, Incarnation, NodeId, ShardId};
 pub use record::{ArbiterReply, ArbiterRequest, Ended, Record};
 pub use request::{AccountId, Kind, Request, RequestId, Requests, Ticket};
+pub use sets::{NodeSet, ShardSet};
 pub use settings::{Settings, Tuning};
 pub use time::{Epoch, Moment, Slot, UnixTime};

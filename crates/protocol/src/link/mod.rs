@@ -82,15 +82,15 @@ impl Link {
             outgoing: Outgoing::new(WINDOWS.start, loss_bound),
             incoming: Incoming::default(),
             closed: Closed::default(),
-            window: Self::window(window) as u64,
+            window: window as u64,
             newest_head: 0,
             asked_to: 0,
         }
     }
 
-    /// How much may be in flight on a link whose share of the receiver's buffer is `share`.
-    pub fn window(share: usize) -> usize {
-        share.clamp(WINDOWS.start as usize, WINDOWS.end as usize)
+    /// How much may be in flight on each of the links on which `senders` share a receiver's `buffer`.
+    pub fn window(buffer: usize, senders: usize) -> usize {
+        (buffer / senders.max(1)).clamp(WINDOWS.start as usize, WINDOWS.end as usize)
     }
 
     pub fn send(&mut self, message: Message<'_>) {

@@ -20,7 +20,13 @@ struct End {
 
 impl End {
     fn new() -> Self {
-        Self { link: Link::new(0, 3), number: 0, repairs: 0, commands: Vec::new(), closed: Slot(0) }
+        Self {
+            link: Link::new(Link::window(0, 1), 3),
+            number: 0,
+            repairs: 0,
+            commands: Vec::new(),
+            closed: Slot(0),
+        }
     }
 
     fn frame(&mut self, slot: Slot, commands: &[u8]) -> Vec<Datagram> {

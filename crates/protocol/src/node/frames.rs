@@ -5,7 +5,7 @@ use wire::{Malformed, NodeId, NodeSet, Point, Record, Slot};
 
 use super::Node;
 use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
-use crate::link::{Link, Piece};
+use crate::link::Link;
 use crate::open::Divergence;
 use crate::{Disagreement, Event, Now};
 
@@ -62,7 +62,7 @@ impl Node {
         if !(report.standing.is_member() && self.report.standing.is_member()) {
             return;
         }
-        for shard in self.cx.grid().shard_ids().filter(|shard| report.diverged >> shard.0 & 1 == 1) {
+        for shard in self.cx.grid().shards_where(|shard| report.diverged.contains(shard)).iter() {
             self.diverge((shard, Disagreement::Reported(self.cx.name(from))));
         }
         if report.checkpoint != earlier {
@@ -83,9 +83,9 @@ impl Node {
 
     /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
     pub(super) fn diverge(&mut self, (shard, about): Divergence) {
-        if self.diverged >> shard.0 & 1 == 0 && !Bug::IgnoreDigests.is_planted() {
-            self.diverged |= 1 << shard.0;
-            self.served_shards &= !self.diverged;
+        if !self.diverged.contains(shard) && !Bug::IgnoreDigests.is_planted() {
+            self.diverged = self.diverged.with(shard);
+            self.served_shards = self.served_shards.without(shard);
             self.lane.give_up(shard);
             self.cx.tell(Event::Diverged { shard, about });
         }
@@ -100,52 +100,69 @@ impl Node {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
-        if let Some(to) = self.paths.poll_repeat(out) {
-            self.cx.counters.datagrams_sent += 1;
-            self.cx.counters.datagram_bytes_sent += out.len() as u64;
-            return Some(to);
-        }
-        let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
-        let (epoch, size) = (self.epoch(), self.cx.config.datagram_bytes[to.index()]);
-        let number = self.paths.next_number(to);
-        let is_padded = self.paths.is_doubted(to) && self.peers.alive().contains(to);
-
-        let mut link = self.holding.open_mut().and_then(|open| open.link(to));
-        let sending = link.as_mut().filter(|_| !is_padded);
-        let piece =
-            sending.map_or_else(Piece::default, |link| link.next_piece(number, size - PIECE_OVERHEAD));
-        let has_room_for_head = piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
-        let is_last =
-            is_padded || (has_room_for_head && link.as_ref().is_none_or(|link| !link.has_more_to_send()));
-        let head = is_last.then(|| {
-            self.paths.due = self.paths.due.without(to);
-            let (steered, reading) = (self.clock.steered(now), self.clock.reading(now));
-            let clocks = Clocks {
-                monotonic: now.monotonic,
-                wall: now.wall,
-                steered,
-                reading,
-                lag: self.peers.lag_of(to),
-            };
-            let (link, newest_head) = (link.as_mut().map(|link| link.state()), self.peers.newest_head_of(to));
-            Head { report: self.report, clocks, link, newest_head, is_padded }
-        });
-        let (cluster, from, incarnation) = (self.cx.config.cluster, self.cx.me(), self.cx.incarnation);
-        let header = Header { cluster, from, incarnation, epoch, number, offset: piece.range.start, head };
-        if is_padded {
-            header.encode_padded(
-                size.min(Link::window(self.cx.config.receive_buffer_bytes / self.cx.others().len())),
-                out,
-            );
-        } else {
-            header.encode(link.map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
-        }
-
-        self.paths.repeat(to, out, self.cx.config.tuning.repeats);
-        let counters = &mut self.cx.counters;
-        counters.datagrams_sent += 1;
-        counters.datagram_bytes_sent += out.len() as u64;
-        counters.repairs_sent += u64::from(piece.is_repair);
+        let to = self.paths.poll_repeat(out).or_else(|| {
+            let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
+            if self.paths.is_doubted(to) && self.peers.alive().contains(to) {
+                self.write_padding(now, to, out);
+            } else {
+                self.write_piece(now, to, out);
+            }
+            self.paths.repeat(to, out, self.cx.config.tuning.repeats);
+            Some(to)
+        })?;
+        self.cx.counters.datagrams_sent += 1;
+        self.cx.counters.datagram_bytes_sent += out.len() as u64;
         Some(to)
+    }
+
+    /// The next piece of the link to `to`, with a head if it is the frame's last and leaves room for one.
+    fn write_piece(&mut self, now: Now, to: NodeId, out: &mut Vec<u8>) {
+        let (mut header, size) = (self.next_header(to), self.cx.config.datagram_bytes[to.index()]);
+        let next = |link: &mut Link| link.next_piece(header.number, size - PIECE_OVERHEAD);
+        let piece = self.link(to).map(next).unwrap_or_default();
+        let has_room_for_head = piece.range.end - piece.range.start <= (size - HEAD_OVERHEAD) as u64;
+        let is_last = has_room_for_head && self.link(to).is_none_or(|link| !link.has_more_to_send());
+        header.offset = piece.range.start;
+        header.head = is_last.then(|| self.end_frame(now, to));
+        header.encode(self.link(to).map_or([&[], &[]], |link| link.bytes_of(&piece)), out);
+        self.cx.counters.repairs_sent += u64::from(piece.is_repair);
+    }
+
+    /// A whole frame that tests the path: a head, padded to the largest size that the receiver has room for.
+    fn write_padding(&mut self, now: Now, to: NodeId, out: &mut Vec<u8>) {
+        let head = Head { is_padded: true, ..self.end_frame(now, to) };
+        let room = Link::window(self.cx.config.receive_buffer_bytes, self.cx.others().len());
+        let size = self.cx.config.datagram_bytes[to.index()].min(room);
+        Header { head: Some(head), ..self.next_header(to) }.encode_padded(size, out);
+    }
+
+    fn next_header(&mut self, to: NodeId) -> Header {
+        Header {
+            cluster: self.cx.config.cluster,
+            from: self.cx.me(),
+            incarnation: self.cx.incarnation,
+            epoch: self.epoch(),
+            number: self.paths.next_number(to),
+            offset: 0,
+            head: None,
+        }
+    }
+
+    /// The head that ends the frame which `to` was due.
+    fn end_frame(&mut self, now: Now, to: NodeId) -> Head {
+        self.paths.due = self.paths.due.without(to);
+        let clocks = Clocks {
+            monotonic: now.monotonic,
+            wall: now.wall,
+            steered: self.clock.steered(now),
+            reading: self.clock.reading(now),
+            lag: self.peers.lag_of(to),
+        };
+        let (link, newest_head) = (self.link(to).map(Link::state), self.peers.newest_head_of(to));
+        Head { report: self.report, clocks, link, newest_head, is_padded: false }
+    }
+
+    fn link(&mut self, to: NodeId) -> Option<&mut Link> {
+        self.holding.open_mut()?.link(to)
     }
 }

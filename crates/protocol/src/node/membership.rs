@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{ArbiterReply, ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId, ShardSet, UnixTime};
 
 use super::{Holding, Node, Role};
 use crate::clock::Walls;
@@ -113,7 +113,7 @@ impl Node {
             self.succession = Succession::default();
         }
         self.clock.set(now, record.first_time);
-        self.served_shards = 0;
+        self.served_shards = ShardSet::EMPTY;
         let is_named = record.names(cx.me(), cx.incarnation);
         if let Holding::Copy(copy, role) = &mut self.holding {
             let trimmed =
@@ -128,12 +128,10 @@ impl Node {
                     cx.tell(Event::Began { epoch, members: names });
                     *role = Role::Open(OpenEpoch::new(cx, &record));
                     self.lane.take_back_frames(cx);
-                    let has_copies = |&shard: &ShardId| {
+                    let has_copies = |shard| {
                         (members & cx.grid().copies_of(shard)).len() >= record.settings.min_copies.into()
                     };
-                    let served =
-                        cx.grid().shard_ids().filter(has_copies).fold(0, |bits, shard| bits | 1 << shard.0);
-                    self.served_shards = served & !self.diverged;
+                    self.served_shards = cx.grid().shards_where(has_copies) - self.diverged;
                     (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
                 }
                 (_, Role::Joiner(catch_up)) => catch_up.handle_new_epoch(copy),
@@ -144,7 +142,7 @@ impl Node {
                 }
             }
         }
-        for shard in cx.grid().shard_ids().filter(|shard| self.served_shards >> shard.0 & 1 == 0) {
+        for shard in cx.grid().shard_ids().filter(|&shard| !self.served_shards.contains(shard)) {
             self.lane.give_up(shard);
         }
         self.record = Some(record);
@@ -162,7 +160,7 @@ impl Node {
     }
 
     fn reason_to_seal(&mut self, now: Now) -> Option<Reason> {
-        if self.report.standing != Standing::Open || self.diverged != 0 {
+        if self.report.standing != Standing::Open || !self.diverged.is_empty() {
             return None;
         }
         let time_is_behind = self.walls(now).earliest - self.clock.steered(now) > MAX_TIME_LAG;
@@ -185,7 +183,7 @@ impl Node {
         let scene = Scene { record, peers: &self.peers, own: &self.report, time_is_behind: false };
         match self.report.standing {
             Standing::Open => {
-                if let Some(sealers) = scene.sealers(&self.cx).filter(|_| self.diverged == 0) {
+                if let Some(sealers) = scene.sealers(&self.cx).filter(|_| self.diverged.is_empty()) {
                     self.seal(Reason::Heard(self.cx.names(sealers)));
                 } else if is_tick && self.reason_to_seal(now).is_some() {
                     self.liaison.read(&mut self.cx, limits.slot);

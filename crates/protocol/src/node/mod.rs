@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
-use wire::{Answer, Entry, Epoch, Moment, NodeId, NodeSet, Outcome, Record, Request, ShardId, Ticket};
+use wire::{
+    Answer, Entry, Epoch, Moment, NodeId, NodeSet, Outcome, Record, Request, ShardId, ShardSet, Ticket,
+};
 
 use crate::checkpoints::SCRUB_READER;
 use crate::clock::SlotClock;
@@ -62,10 +64,10 @@ pub struct Node {
     source: Source,
     /// What it tells the others, as of the last `advance`.
     report: Report,
-    /// One bit for each shard whose requests the lane takes.
-    served_shards: u64,
-    /// One bit for each shard whose copies disagree. Only a restart clears it.
-    diverged: u64,
+    /// The shards whose requests the lane takes.
+    served_shards: ShardSet,
+    /// The shards whose copies disagree. Only a restart clears it.
+    diverged: ShardSet,
     /// When it was last a member of an open epoch that missed nobody.
     whole_at: Moment,
     last_seen: Moment,
@@ -94,8 +96,8 @@ impl Node {
             succession: Succession::default(),
             source: Source::default(),
             report: Report::default(),
-            served_shards: 0,
-            diverged: 0,
+            served_shards: ShardSet::EMPTY,
+            diverged: ShardSet::EMPTY,
             whole_at: cx.awake,
             last_seen: now.monotonic,
             next_tick: now.monotonic,
@@ -114,7 +116,7 @@ impl Node {
     #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
         let shard = self.cx.grid().shard_for(request.account);
-        if self.served_shards >> shard.0 & 1 == 1 {
+        if self.served_shards.contains(shard) {
             self.lane.accept(shard, ticket, request);
         } else {
             self.lane.refuse(ticket, Outcome::UNAVAILABLE);
@@ -286,7 +288,7 @@ impl Node {
             }
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);
-                if found.is_empty() && self.diverged >> cx.shard().0 & 1 == 0 {
+                if found.is_empty() && !self.diverged.contains(cx.shard()) {
                     open.hold(cx, record, copy);
                     found.extend(open.deliver(cx, &mut self.lane));
                     found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));

@@ -77,11 +77,11 @@ impl Node {
     /// Whether gateways should send their requests here. A member holds on to them through a change of epoch,
     /// but not if that drags on: it may be cut off from a cluster that has gone on without it.
     pub fn is_serving(&self) -> bool {
-        self.served_shards != 0 && !self.is_stalled()
+        !self.served_shards.is_empty() && !self.is_stalled()
     }
 
     fn is_stalled(&self) -> bool {
-        self.diverged == 0 && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
+        self.diverged.is_empty() && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
     }
 
     /// Everything that an operator may want to know.
@@ -98,7 +98,7 @@ impl Node {
             Holding::Copy(_, Role::Sealed) => (State::Sealed, None),
         };
         Status {
-            state: if self.diverged == 0 { state } else { State::Diverged },
+            state: if self.diverged.is_empty() { state } else { State::Diverged },
             epoch: self.epoch(),
             members: self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set),
             hears: self.report.hears,
