@@ -244,3 +244,9 @@ stood still for good. The third campaign found it (seed 45909). A piece is now a
 
 With one command in a frame, a surge left a queue that outlasted every retry's deadline, so the lane worked flat out and no answer
 came in time. The fourth campaign found it (seed 58055). A lane now takes no more for a shard than it can frame in a second.
+
+## A peer whose name resolved late got small datagrams for good
+
+The size of a link's datagrams was worked out once, at the start, and was Ethernet's for a peer with no address yet. It was found
+by reading the code. The size now comes with the address, each time that either changes. A node whose own name did not resolve yet
+refused to start, and now listens on every interface.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use bytesize::{ByteSize, MIB};
+use bytesize::{ByteSize, KIB, MIB};
 use config::{Override, Size};
-use wire::Grid;
+use wire::{Grid, Settings};
 
 use crate::output::{count, size};
 
@@ -26,6 +26,12 @@ const DISK_FOR_BUDGET: f64 = 0.8;
 
 /// The log must hold what arrives while a joiner copies a checkpoint.
 const LEAST_LOG: Duration = Duration::from_secs(60);
+
+/// All lanes together may send a shard this many times its peak, so that a stall's backlog drains quickly even
+/// with a replica gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
+/// fills its queues, frames come late, and healthy nodes are evicted.
+const FRAMES_OVER_PEAK: f64 = 6.0;
+const LEAST_FRAMED_PER_S: f64 = 125e6;
 
 /// Requests a second for each core of a replica. Packets set this, not the ledger, and it leaves a lone replica
 /// room for the gateways of a lost one.
@@ -102,7 +108,7 @@ impl Demand {
         let profile =
             if self.profile_bytes == 0 { 0 } else { u64::from(self.profile_bytes) + ledger::LABEL_BYTES };
         let accounts = self.accounts as f64 / shards * (ledger::ACCOUNT_BYTES + profile) as f64;
-        let rate = self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / shards);
+        let rate = self.busiest_rate(spread.shards);
         let ids = rate * spread.retry_window.as_secs_f64() * REMEMBERED_BYTES;
         let [account_memory, id_memory] =
             [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64));
@@ -123,6 +129,14 @@ impl Demand {
         Ok(Budgets { account_memory, id_memory, disk_budget })
     }
 
+    /// The most that one lane should send one shard in a slot.
+    pub fn frame_bytes(&self, grid: Grid, slot: Duration) -> Size {
+        let per_s =
+            (self.busiest_rate(grid.shards) * LOGGED_BYTES * FRAMES_OVER_PEAK).max(LEAST_FRAMED_PER_S);
+        let for_a_lane = (per_s * slot.as_secs_f64() / grid.size() as f64) as u64;
+        Size(for_a_lane.min(Settings::default().frame_bytes.into()).next_multiple_of(KIB))
+    }
+
     /// A warning if the rate is more than the cores are likely to carry.
     pub fn lack_of_cores(&self, spread: Spread) -> Option<String> {
         let cores = u64::from(self.cores) * u64::from(spread.shards);
@@ -133,6 +147,10 @@ impl Demand {
                 count(likely)
             )
         })
+    }
+
+    fn busiest_rate(&self, shards: u8) -> f64 {
+        self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / f64::from(shards))
     }
 }
 
@@ -162,6 +180,14 @@ mod tests {
         assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 17);
         assert_eq!(shards(Demand { disk: ByteSize::gib(16), ..KESTREL }), 12);
         assert_eq!(shards(Demand { accounts: 1_000, rate: 10, ..KESTREL }), 1);
+    }
+
+    #[test]
+    fn frames_fit_a_gigabit_link_unless_the_rate_needs_more() {
+        let frame = |shards| KESTREL.frame_bytes(Grid { replicas: 2, shards }, Duration::from_millis(1));
+        assert_eq!(frame(16), Size(4 * KIB));
+        assert_eq!(frame(8), Size(8 * KIB));
+        assert_eq!(frame(1), Size(352 * KIB));
     }
 
     #[test]

@@ -145,7 +145,8 @@ impl Args {
             bail!("{shortage}; give each replica {shards} hosts of its own")
         })?;
         warnings.extend(demand.lack_of_cores(spread));
-        Ok((draft.with(&budgets.overrides()).with(&self.overrides), warnings))
+        let frames = Override::new("frame_bytes", demand.frame_bytes(cluster.grid, cluster.settings.slot()));
+        Ok((draft.with(&budgets.overrides()).with(&[frames]).with(&self.overrides), warnings))
     }
 
     fn draft(&self) -> anyhow::Result<Draft> {
