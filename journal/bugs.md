@@ -250,3 +250,7 @@ came in time. The fourth campaign found it (seed 58055). A lane now takes no mor
 The size of a link's datagrams was worked out once, at the start, and was Ethernet's for a peer with no address yet. It was found
 by reading the code. The size now comes with the address, each time that either changes. A node whose own name did not resolve yet
 refused to start, and now listens on every interface.
+## Hedged calls kept a slow etcd from ever catching up
+
+A call was sent again every 10 ms, mostly on a new stream, so six nodes made 600 handshakes a second of an etcd that was already
+short of processor time. `etcd_and_two_of_three_killed` found it, pinned to two busy cores. Hedges now back off (etcd.md).

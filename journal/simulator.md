@@ -51,7 +51,7 @@ a seed fail within the first 800.
   of such a link is bad. Padded heads can, and it is back in.
 - **The first bound on disk use** did not know of spare files. It now counts parts, and allows the spares their own limit.
 - **The first check of Rule 5** allowed no jump on one clock, even to a replica alone under an arbiter that tells no time.
-  It has no second clock, so that case is now allowed. The built-in arbiter always tells the time.
+  It has no second clock, so that case was allowed, until every arbiter told the time (etcd.md).
 
 ## Two races from the model
 
@@ -68,7 +68,7 @@ Each has a story of its own in `races.rs`, and the tests run 20 seeds of each. A
 | Change | Verdict |
 | --- | --- |
 | Long deadlines for settling, and at most 500 unfinished requests | Right for a stand-in door, but **weaker**: no run makes a retry storm. The chaos scenario `retry_storm` does. |
-| Rule 5 excuses a lone replica under an arbiter that tells no time | **Weaker**, and fitted to the code. No shipped arbiter is like that. One that is must tell the time, or Rule 5 must name the exception. |
+| Rule 5 excuses a lone replica under an arbiter that tells no time | **Weaker**, and fitted to the code. No shipped arbiter is like that. The excuse has since been removed (etcd.md). |
 | Calm gateways have a patience of 100 slots | Right, but kinder than the client's default of 60. With 60, 600 calm seeds passed too. |
 | The bound on disk use allows for spare files | Right: the allowance is the store's own limit, and the count of parts is new. |
 | A proof's new ID is sent at once | Right, and as strict: only the simulator's own rest went. |
