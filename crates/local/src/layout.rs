@@ -41,7 +41,8 @@ impl Layout {
     pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
         let disk =
             rustix::fs::statvfs(folder).map_err(|error| LocalError::File(folder.into(), error.into()))?;
-        Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize))
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize).sharing_cores(cores))
     }
 
     /// Says who keeps the record.
@@ -79,6 +80,20 @@ impl Layout {
             .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
     }
 
+    /// A node by itself would size its door as if it had the machine to itself, and a network with few packets.
+    fn sharing_cores(self, cores: usize) -> Self {
+        /// One replica's doors must be able to take all gateways. More threads than that only cost.
+        const CORES_FOR_A_THREAD: usize = 8;
+        /// The doors then take about an eighth of the machine.
+        const MESSAGES_PER_S_FOR_A_CORE: usize = 21_250;
+        const MOST_CORES: usize = 64;
+        let (grid, cores) = (self.grid, cores.min(MOST_CORES));
+        self.set("door_threads", cores.div_ceil(CORES_FOR_A_THREAD * usize::from(grid.shards))).set(
+            "turn_budget_per_s",
+            (cores * MESSAGES_PER_S_FOR_A_CORE / grid.size()).max(MESSAGES_PER_S_FOR_A_CORE),
+        )
+    }
+
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
         Self { grid, keeper: Keeper::default(), overrides: Vec::new() }
             .set("allow_faults", true)
@@ -99,7 +114,9 @@ mod tests {
             let grid = Grid { replicas, shards };
             let ports = Ports::reserve(grid).unwrap();
             for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
-                let draft = ports.draft(grid).with(&Layout::sharing(grid, memory, disk).overrides);
+                let draft = ports.draft(grid).with(
+                    &Layout::sharing(grid, memory, disk).sharing_cores((memory / GIB) as usize).overrides,
+                );
                 let config::Cluster { settings, tuning, .. } =
                     draft.check(Path::new("cluster.toml")).unwrap();
                 let nodes = grid.size() as u64;
