@@ -148,6 +148,12 @@ impl Setup {
         self.traffic(overtime).iter().map(|step| (step.rate * step.duration.as_secs_f64()) as u64).sum()
     }
 
+    /// Whether IDs take new memory fast enough to disturb the answers. A lighter run would be disturbed more by
+    /// nodes that are still touching all of theirs.
+    pub fn takes_ids_quickly(&self) -> bool {
+        self.steps.iter().any(|step| f64::from(step.rate) >= PEAK_RATE / 3.0)
+    }
+
     /// About how much all nodes will hold, in memory and again in their checkpoints.
     pub fn state_bytes(&self) -> u64 {
         let fastest = self.steps.iter().map(|step| u64::from(step.rate)).max().unwrap_or_default();

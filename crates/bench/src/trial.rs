@@ -69,7 +69,9 @@ impl<'a> Trial<'a> {
         is_stopped: &'a dyn Fn() -> bool,
     ) -> Result<Self> {
         let folder = TempDir::with_prefix_in("clockwork-bench-", args.parent())?;
-        let layout = Layout::filling(setup.grid, node::usable_memory(), folder.path())?.with(&args.overrides);
+        let layout = Layout::filling(setup.grid, node::usable_memory(), folder.path())?
+            .set("touch_id_memory", setup.takes_ids_quickly())
+            .with(&args.overrides);
         let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };
         let local = LocalCluster::create(binary, folder.path(), &layout.kept_by(keeper))?;
         let (began, opening) = (Instant::now(), Duration::ZERO);

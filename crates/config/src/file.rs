@@ -105,6 +105,9 @@ keys! {
         frame_key_bytes: Size = Size(16 * bytesize::GIB),
         /// The largest packet between nodes, such as 1500. By default each route's own.
         mtu: Option<usize> = None,
+        /// Whether a node takes all of `id_memory` as it starts, instead of as IDs come. In a virtual machine, taking
+        /// memory under load delays answers.
+        touch_id_memory: bool = true,
         /// Threads that talk to gateways. By default chosen from the number of cores.
         door_threads: Option<usize> = None,
         /// The messages a second that a node aims to get from its gateways, by giving them turns. Each takes a

@@ -52,6 +52,8 @@ pub struct Cluster {
     pub frame_key_bytes: u64,
     /// The largest packet between nodes. `None`: ask the route.
     pub mtu: Option<usize>,
+    /// Whether a node takes all of `id_memory` as it starts.
+    pub touch_id_memory: bool,
     /// Threads that talk to gateways. `None`: choose by the number of cores.
     pub door_threads: Option<usize>,
     /// The messages a second that a node aims to get from its gateways.

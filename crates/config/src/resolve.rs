@@ -58,6 +58,7 @@ pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
         certificates: Certificates { folder: certificates, chosen: None },
         frame_key_bytes: size_within("frame_key_bytes", file.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
+        touch_id_memory: file.touch_id_memory,
         door_threads: file.door_threads.map(|count| within("door_threads", count, 1..=64)).transpose()?,
         turn_budget_per_s: within("turn_budget_per_s", file.turn_budget_per_s, 1_000..=10_000_000)?,
         longest_turn_micros: within("longest_turn_micros", file.longest_turn_micros, 0..=8_000)?,

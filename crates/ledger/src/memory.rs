@@ -2,10 +2,13 @@
 //!
 //! The first touch of a huge page can take 4 ms in a virtual machine, which is four slots. So a growing
 //! region asks for its next pages well before it needs them, and other threads take the faults.
+//!
+//! Where the host too has yet to find the page, its work disturbs every thread of the machine. So the memory for
+//! IDs, which any steady traffic fills in the end, can be touched at the start instead.
 
 use std::sync::{Arc, Weak};
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, Sender, bounded, never, select_biased};
 
 use crate::region::Mapping;
 
@@ -25,12 +28,18 @@ pub struct OutOfMemory {
 /// Where a ledger's memory comes from. The default is ordinary pages, touched when first used.
 #[derive(Clone, Debug, Default)]
 pub struct Memory {
+    /// For pages that a region is about to grow into.
     warmer: Option<Sender<ColdPage>>,
+    /// For pages that are touched whenever none of those waits.
+    spare_time: Option<Sender<ColdPage>>,
 }
 
 /// Touches memory before a ledger grows into it.
 #[derive(Clone, Debug)]
-pub struct Warmer(Receiver<ColdPage>);
+pub struct Warmer {
+    soon: Receiver<ColdPage>,
+    spare_time: Receiver<ColdPage>,
+}
 
 struct ColdPage {
     mapping: Weak<Mapping>,
@@ -40,8 +49,27 @@ struct ColdPage {
 impl Memory {
     /// Huge pages, touched ahead of need by the threads that run the [`Warmer`].
     pub fn warmed() -> (Self, Warmer) {
-        let (sender, receiver) = crossbeam_channel::bounded(WAITING_PAGES);
-        (Self { warmer: Some(sender) }, Warmer(receiver))
+        let (warmer, soon) = bounded(WAITING_PAGES);
+        (Self { warmer: Some(warmer), spare_time: None }, Warmer { soon, spare_time: never() })
+    }
+
+    /// The same, and in their spare time those threads touch all of a new ledger's `id_memory`.
+    pub fn warmed_at_start() -> (Self, Warmer) {
+        let ((memory, warmer), (sender, spare_time)) = (Self::warmed(), bounded(WAITING_PAGES));
+        (Self { spare_time: Some(sender), ..memory }, Warmer { spare_time, ..warmer })
+    }
+
+    /// The same, for regions that may never fill their budget.
+    pub(crate) fn only_as_needed(&self) -> Self {
+        Self { spare_time: None, ..self.clone() }
+    }
+
+    /// Asks for the huge pages at `offsets` to be touched some time, if this memory is warmed at the start.
+    pub(crate) fn offer_to_warm(&self, mapping: &Arc<Mapping>, offsets: impl Iterator<Item = usize>) {
+        let Some(spare_time) = &self.spare_time else { return };
+        let mut pages = offsets.map(|offset| ColdPage { mapping: Arc::downgrade(mapping), offset });
+        // What the queue cannot take is warmed as it is needed.
+        _ = pages.try_for_each(|page| spare_time.try_send(page));
     }
 
     pub(crate) fn is_warmed(&self) -> bool {
@@ -60,7 +88,10 @@ impl Warmer {
     ///
     /// One thread keeps ahead of payments. Several make loading a checkpoint faster.
     pub fn run(self) {
-        for page in self.0 {
+        while let Ok(page) = select_biased! {
+            recv(self.soon) -> page => page,
+            recv(self.spare_time) -> page => page,
+        } {
             if let Some(mapping) = page.mapping.upgrade() {
                 mapping.touch(page.offset);
             }

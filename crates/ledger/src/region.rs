@@ -76,6 +76,7 @@ impl<T: FromBytes + IntoBytes> Region<T> {
             let _ = raw.advise(memmap2::Advice::HugePage);
         }
         let mapping = Arc::new(Mapping(raw));
+        memory.offer_to_warm(&mapping, (0..bytes).step_by(HUGE_PAGE));
         let mut region =
             Self { mapping, memory: memory.clone(), capacity, length: 0, asked: 0, items: PhantomData };
         region.expect(0);

@@ -92,8 +92,8 @@ impl State {
         Ok(Self {
             shard,
             account_memory: settings.account_memory,
-            accounts: Accounts::new(settings.account_memory, memory)?,
-            profiles: Profiles::new(settings.account_memory, memory)?,
+            accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
+            profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             remembered: Remembered::new(settings, memory)?,
         })
     }

@@ -97,6 +97,7 @@ impl Layout {
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
         Self { grid, keeper: Keeper::default(), overrides: Vec::new() }
             .set("allow_faults", true)
+            .set("touch_id_memory", false)
             .set("account_memory", Size(accounts))
             .set("id_memory", Size(ids))
             .set("log_bytes", Size(log))

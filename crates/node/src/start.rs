@@ -80,7 +80,7 @@ fn open_store(
     machine: Machine,
 ) -> Result<Store<FileDisk>, NodeError> {
     let identity = Identity { cluster: cluster.id, node: me, shard: cluster.grid.shard_of(me) };
-    let (memory, warmer) = Memory::warmed();
+    let (memory, warmer) = if cluster.touch_id_memory { Memory::warmed_at_start() } else { Memory::warmed() };
     let store = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
     for _ in 0..machine.warmer_threads() {
         let warmer = warmer.clone();
