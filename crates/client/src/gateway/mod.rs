@@ -13,6 +13,7 @@ mod requests;
 mod route;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -25,6 +26,9 @@ use self::route::Route;
 use crate::{Completion, Trouble};
 
 const NEVER: Moment = Moment(u64::MAX);
+/// After a node has failed it, a busy gateway that is still served waits this long before it dials any. Thousands
+/// lose a node together, and their handshakes would compete with the backlog that the survivors have just been given.
+const LEISURE: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(900);
 
 /// What a gateway's owner may choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +81,8 @@ pub struct Gateway<T> {
     requests: Requests<T>,
     /// The turn that the queued requests wait for.
     send_at: Option<Moment>,
+    /// Until then it dials only if no node serves it.
+    at_leisure_until: Moment,
     actions: VecDeque<Action>,
     random: Xoshiro256PlusPlus,
 }
@@ -92,6 +98,7 @@ impl<T> Gateway<T> {
             route: Route::new(grid, options.number),
             requests: Requests::new(options.max_outstanding),
             send_at: None,
+            at_leisure_until: Moment::default(),
             actions: VecDeque::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
@@ -174,9 +181,9 @@ impl<T> Gateway<T> {
     /// When to call `advance` if nothing happens before. Ask after `poll_output`, which makes room to send.
     pub fn next_deadline(&self) -> Moment {
         let can_send = self.route.active().is_some_and(|node| self.links[node.index()].has_room());
-        (self.open | self.route.wanted())
-            .iter()
-            .map(|node| self.links[node.index()].next_deadline())
+        let due = |node: NodeId| self.links[node.index()].next_deadline();
+        (self.open.iter().map(due))
+            .chain((self.route.wanted() - self.open).iter().map(|node| due(node).max(self.dials_from())))
             .chain(self.send_at.filter(|_| can_send))
             .fold(self.requests.next_deadline().min(self.route.next_deadline()), Moment::min)
     }
@@ -233,6 +240,7 @@ impl<T> Gateway<T> {
         let usable = self.open.filter(|node| self.links[node.index()].is_usable());
         if !(self.usable - usable).is_empty() {
             self.requests.repeat_unless_sent_to(usable);
+            self.take_leisure(now);
         }
         self.usable = usable;
 
@@ -250,12 +258,25 @@ impl<T> Gateway<T> {
                 self.close(now, node, None);
             }
         }
+        if now < self.dials_from() {
+            return;
+        }
         for node in (wanted - self.open).iter() {
             if let Some(connection) = self.links[node.index()].dial(now, self.cluster) {
                 self.open = self.open.with(node);
                 self.actions.push_back(Action::Connect(connection));
             }
         }
+    }
+
+    fn take_leisure(&mut self, now: Moment) {
+        if now >= self.at_leisure_until && self.requests.outstanding() > 0 {
+            self.at_leisure_until = now + self.random.random_range(LEISURE);
+        }
+    }
+
+    fn dials_from(&self) -> Moment {
+        self.route.active().map_or(Moment::default(), |_| self.at_leisure_until)
     }
 
     fn send_in_turn(&mut self, now: Moment) {
@@ -274,6 +295,9 @@ impl<T> Gateway<T> {
     }
 
     fn close(&mut self, now: Moment, node: NodeId, trouble: Option<Trouble>) {
+        if trouble.is_some() {
+            self.take_leisure(now);
+        }
         let link = &mut self.links[node.index()];
         self.open = self.open.without(node);
         self.usable = self.usable.without(node);

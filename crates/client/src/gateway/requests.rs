@@ -10,14 +10,14 @@ use std::mem;
 use std::time::Duration;
 
 use wire::gateway::Tag;
-use wire::{Answer, Class, Malformed, Moment, NodeId, NodeSet, Outcome, Request};
+use wire::{AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, NodeSet, Outcome, Request, RequestId};
 
 use super::NEVER;
 use crate::Completion;
 
 /// A request that a node could not settle rests this long before its next attempt, then twice as long.
-const FIRST_REST: Duration = Duration::from_millis(4);
-const LONGEST_REST: Duration = Duration::from_millis(64);
+const FIRST_REST_MILLIS: u8 = 4;
+const LONGEST_REST_MILLIS: u8 = 64;
 
 #[derive(Debug)]
 pub struct Requests<T> {
@@ -46,14 +46,17 @@ struct Place<T> {
     payload: Vec<u8>,
 }
 
+/// It is kept small: with thousands of gateways on a thread, each of its cache lines is a miss.
 #[derive(Debug)]
 struct Live<T> {
     token: T,
-    /// The request but for its payload.
-    head: Request<'static>,
+    kind: Kind,
+    id: RequestId,
+    account: AccountId,
+    amount: u64,
     deadline: Moment,
     stage: Stage,
-    last_rest: Duration,
+    last_rest_millis: u8,
     /// Whether an attempt was answered `unknown`, or lost with its connection.
     in_doubt: bool,
 }
@@ -125,15 +128,17 @@ impl<T> Requests<T> {
             tag
         });
         let Request { kind, id, account, amount, payload } = request;
-        let head = Request { kind, id, account, amount, payload: &[] };
         let place = &mut self.places[tag.0 as usize];
         payload.clone_into(&mut place.payload);
         place.live = Some(Live {
             token,
-            head,
+            kind,
+            id,
+            account,
+            amount,
             deadline,
             stage: Stage::Queued,
-            last_rest: Duration::ZERO,
+            last_rest_millis: 0,
             in_doubt: false,
         });
         self.live += 1;
@@ -154,8 +159,9 @@ impl<T> Requests<T> {
             // A node that is back from a silence still has the earlier attempt, and will answer that.
             if !place.sent_to.contains(node) {
                 place.sent_to = place.sent_to.with(node);
-                let head = live.head;
-                return Some((tag, Request { payload: &self.places[tag.0 as usize].payload, ..head }));
+                let Live { kind, id, account, amount, .. } = *live;
+                let payload = &self.places[tag.0 as usize].payload;
+                return Some((tag, Request { kind, id, account, amount, payload }));
             }
         }
     }
@@ -185,8 +191,8 @@ impl<T> Requests<T> {
         if !is_worth_retrying {
             self.complete(tag, answer, Some(node));
         } else if live.stage == Stage::Sent {
-            live.last_rest = (live.last_rest * 2).clamp(FIRST_REST, LONGEST_REST);
-            live.stage = Stage::RestingUntil(now + live.last_rest);
+            live.last_rest_millis = (live.last_rest_millis * 2).clamp(FIRST_REST_MILLIS, LONGEST_REST_MILLIS);
+            live.stage = Stage::RestingUntil(now + Duration::from_millis(live.last_rest_millis.into()));
             self.set_timer(tag);
         }
         Ok(())

@@ -71,6 +71,25 @@ fn an_idle_gateway_wakes_once_a_second_and_still_replaces_a_frozen_standby() {
 }
 
 #[test]
+fn a_busy_gateway_dials_at_leisure_while_it_is_served_and_at_once_when_it_is_not() {
+    let dials = |world: &World| world.nodes.iter().map(|node| node.dials).sum::<usize>();
+    for (second_crash, within) in [(false, 2_000), (true, 40)] {
+        let mut world = World::new(3, 1);
+        world.submit(1, millis(10_000));
+        world.run(millis(1));
+        let before = dials(&world);
+        world.crash(0);
+        world.run(millis(100));
+        assert_eq!((dials(&world), world.nodes[1].ids()), (before, vec![1]));
+        if second_crash {
+            world.crash(1);
+        }
+        world.run(millis(within));
+        assert!(world.route().contains(&Some(2)));
+    }
+}
+
+#[test]
 fn a_gateway_returns_home_once_that_serves_and_drops_what_it_no_longer_needs() {
     let mut world = World::new(3, 1);
     world.crash(0);
