@@ -14,7 +14,7 @@ use crate::acceptor::{Acceptor, Entrance};
 use crate::handoff::{self, Giver, Origin, Taker};
 use crate::keeper::{Bell, Keeper, Queues};
 use crate::lane::Lane;
-use crate::room::Sizer;
+use crate::room::Rationer;
 use crate::turns::Pacer;
 use crate::{DoorConfig, DoorStats, Limits};
 
@@ -63,7 +63,7 @@ pub fn open_with_limits(
         lane,
         keepers: ends,
         pacer: Pacer::new(config.turns),
-        sizer: Sizer::new(config.room),
+        rationer: Rationer::default(),
         wake_acceptor,
         threads: Vec::new(),
     };
@@ -90,7 +90,7 @@ pub struct Doors {
     lane: Arc<Lane>,
     keepers: Vec<KeeperEnds>,
     pacer: Pacer,
-    sizer: Sizer,
+    rationer: Rationer,
     wake_acceptor: Waker,
     threads: Vec<JoinHandle<()>>,
 }
@@ -117,7 +117,7 @@ impl Doors {
     /// Keeps an answer for the next `flush`.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        self.sizer.count_answer();
+        self.rationer.count_answer();
         self.keepers[usize::from(Origin::from(ticket).keeper)].answers.push(ticket, &answer);
     }
 
@@ -126,7 +126,7 @@ impl Doors {
     /// This is also the core's heartbeat. Unless it is called in every slot, the door falls silent.
     pub fn flush(&mut self, serving: bool) {
         let now = self.lane.now();
-        self.sizer.review(now, &self.lane.room);
+        self.rationer.review(now, &self.lane.room);
         let has_changed = self.lane.beat(now, self.pacer.period(now, self.lane.traffic()), serving);
         for keeper in &mut self.keepers {
             if keeper.answers.flush() || has_changed {

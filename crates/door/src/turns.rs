@@ -13,6 +13,9 @@ const PERIODS_MICROS: [u64; 13] =
     [0, 250, 500, 750, 1_000, 1_500, 2_000, 2_500, 3_000, 4_000, 5_000, 6_000, 8_000];
 /// How long traffic is watched before the period is chosen again: several periods, so a change has told.
 const WINDOW: Duration = Duration::from_millis(25);
+/// A period shortens only if this many windows in a row allow it. A pause looks like a lull, and the flood that
+/// follows it is the worst time to end the turns. Each change also costs a write to every gateway's stream.
+const WINDOWS_TO_SHORTEN: u32 = 8;
 
 /// The bounds within which a lane chooses its period.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +47,8 @@ pub struct Pacer {
     step: usize,
     since: Moment,
     before: Traffic,
+    /// How many windows in a row have allowed a shorter period, and the longest step that they chose.
+    lull: (u32, usize),
 }
 
 impl Pacer {
@@ -58,9 +63,19 @@ impl Pacer {
             let per_s = |count: u64| count * 1_000_000 / window.as_micros() as u64;
             let messages = per_s(total.messages - self.before.messages);
             let requests = per_s(total.requests - self.before.requests);
-            *self = Self { step: self.choose(messages, requests), since: now, before: total, ..*self };
+            (self.since, self.before) = (now, total);
+            self.move_to(self.choose(messages, requests));
         }
         Duration::from_micros(PERIODS_MICROS[self.step])
+    }
+
+    fn move_to(&mut self, chosen: usize) {
+        let (windows, step) = (self.lull.0 + 1, self.lull.1.max(chosen));
+        if chosen < self.step && windows < WINDOWS_TO_SHORTEN {
+            self.lull = (windows, step);
+        } else {
+            (self.step, self.lull) = (step, (0, 0));
+        }
     }
 
     /// If every gateway uses every turn, messages are inversely proportional to the period. Otherwise they
@@ -74,7 +89,7 @@ impl Pacer {
         } else {
             // A shorter period is tried only if it is sure to leave a margin, so that the choice does not flap.
             let ceiling = |step| scaled(step).map_or(requests, |scaled| scaled.min(requests));
-            (0..self.step).find(|&step| ceiling(step) <= budget_per_s / 10 * 9).unwrap_or(self.step)
+            (0..self.step).find(|&step| ceiling(step) <= budget_per_s / 50 * 49).unwrap_or(self.step)
         }
     }
 }
@@ -156,8 +171,16 @@ mod tests {
     fn turns_shorten_and_end_as_traffic_falls() {
         let mut lane = Lane::default();
         lane.run(2_000.0, 3e6);
-        assert_eq!(lane.run(40.0, 1e6), [1_000; 20]);
-        assert_eq!(lane.run(2_000.0, 10_000.0), [0; 20]);
+        assert_eq!(lane.run(40.0, 1e6)[8..], [1_000; 12]);
+        assert_eq!(lane.run(2_000.0, 10_000.0)[8..], [0; 12]);
+    }
+
+    #[test]
+    fn a_pause_of_the_node_does_not_end_the_turns() {
+        let mut lane = Lane::default();
+        let before = lane.run(2_000.0, 3e6)[19];
+        lane.now = lane.now + 10 * WINDOW;
+        assert_eq!(lane.pacer.period(lane.now, lane.total).as_micros(), before);
     }
 
     #[test]
