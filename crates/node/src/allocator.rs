@@ -23,6 +23,12 @@ pub fn keep_freed_memory() {
     }
 }
 
+/// Touches as much of the calling thread's heap as the backlog of a failover at the peak will need.
+pub(crate) fn touch_heap() {
+    const MEBIBYTES: usize = 128;
+    drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; MEBIBYTES]));
+}
+
 /// Other C libraries have no such settings.
 #[cfg(not(target_env = "gnu"))]
 pub fn keep_freed_memory() {}

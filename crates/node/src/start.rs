@@ -37,6 +37,9 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     machine::raise_descriptor_limit();
     let machine = Machine::inspect();
     machine.check_memory(&cluster.settings)?;
+    if cluster.touch_id_memory {
+        allocator::touch_heap();
+    }
     let node = cluster.node(me);
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
     let disk = FileDisk::open(&node.data_dir)?;
