@@ -2,10 +2,11 @@
 //!
 //! One thread does this for all, so that a seed gives the same traffic on any number of threads. It deals one
 //! short run of arrivals at a time. When it waits on a full queue, everything in that queue is therefore due
-//! before anything that the other senders still lack.
+//! before anything that the other senders still lack. A second thread makes or reads the runs meanwhile.
 
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use wire::UnixTime;
@@ -19,6 +20,8 @@ use crate::traffic::{Shape, Traffic};
 const GENERATED_RUN: usize = 4096;
 /// Up to a million arrivals in all: an eighth of a second at the highest rates.
 const QUEUED_RUNS: usize = 256;
+/// Few, so that a run is still in the cache when it is dealt.
+const RUNS_READ_AHEAD: usize = 8;
 /// The queues fill for this long before the first request can be due.
 const HEAD_START: Duration = Duration::from_millis(50);
 
@@ -36,6 +39,17 @@ impl Supply {
             next_start = UnixTime(start.0.saturating_add(shape.duration.as_nanos() as u64));
             Traffic::new(shape).map(move |arrival| arrival.starting_at(start))
         })))
+    }
+
+    /// Returns when it ends or fails, or nobody takes the runs.
+    fn pour(mut self, runs: &Loader<Arrival>) -> Result<(), TraceError> {
+        let mut run = Vec::new();
+        loop {
+            let read = self.read(&mut run);
+            if run.is_empty() || runs.send(&mut run).is_err() || read.is_err() {
+                return read;
+            }
+        }
     }
 
     fn read(&mut self, run: &mut Vec<Arrival>) -> Result<(), TraceError> {
@@ -71,20 +85,21 @@ impl Feed {
     }
 
     /// Returns when the supply ends or fails, or the senders have stopped.
-    pub fn run(mut self, mut supply: Supply, clock: Clock) {
+    pub fn run(mut self, supply: Supply, clock: Clock) {
+        let ((loader, runs), news) = (conveyor(RUNS_READ_AHEAD), self.news.clone());
+        let pour = move || supply.pour(&loader).unwrap_or_else(|error| _ = news.error.set(error));
+        // Never joined, like this one.
+        thread::Builder::new()
+            .name("load-supply".into())
+            .spawn(pour)
+            .expect("a process that has started its senders can start one more thread");
         let mut run = Vec::new();
         loop {
-            run.clear();
-            let read = supply.read(&mut run);
+            let has_run = runs.receive(&mut run).is_ok();
             // On a whole millisecond, so that an ID's time and its request's time move by the same amount.
             let start =
                 *self.news.start.get_or_init(|| UnixTime((clock.now() + HEAD_START).millis() * 1_000_000));
-            let wanted = self.deal(&run, start);
-            if let Err(error) = read {
-                self.news.error.get_or_init(|| error);
-                return;
-            }
-            if run.is_empty() || !wanted {
+            if !(has_run && self.deal(&run, start)) {
                 return;
             }
         }

@@ -128,12 +128,17 @@ impl<T> Gateways<T> {
         mut ended: impl FnMut(UnixTime, Completion<T>),
     ) -> io::Result<()> {
         let until = self.moment(wake_at);
-        let mut end = |completion| {
+        let mut end = |now, completion| {
             self.in_flight -= 1;
-            ended(self.clock.now(), completion);
+            ended(now, completion);
         };
-        self.turned_away.drain(..).for_each(&mut end);
-        self.driver.poll(until, |_, completion| end(completion))
+        self.turned_away.drain(..).for_each(|refusal| end(self.clock.now(), refusal));
+        // A gateway's answers of one round come together, and share one look at the clock.
+        let mut last = None;
+        self.driver.poll(until, |gateway, completion| {
+            last.take_if(|(before, _)| *before != gateway);
+            end(last.get_or_insert_with(|| (gateway, self.clock.now())).1, completion);
+        })
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Drives a cluster as its gateways would, and reports what they saw. `docs/load.md` is the guide.
 //!
 //! ```text
-//!   trace or traffic -> feed -> senders (each with its own gateways) -> recorder -> history file
+//!   trace or traffic -> feed -> senders (each with its own gateways) -> figures -> recorder -> history file
 //! ```
 //!
 //! Each arrow is a bounded queue between threads. The senders do nothing but send, receive and read the clock,

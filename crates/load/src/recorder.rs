@@ -1,16 +1,19 @@
 //! Takes every answer from the senders: into the figures, the history and the audit.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::{io, thread};
 
 use wire::{AccountId, Outcome};
 
 use crate::audit::{Audit, Audited};
-use crate::conveyor::Unloader;
+use crate::conveyor::{Loader, Unloader, conveyor};
 use crate::feed::News;
 use crate::history::{Exchange, Phase, Share};
 use crate::progress::Control;
 use crate::statistics::Statistics;
+
+/// Batches of answers that may wait for each of the two stages: a third of a second at peak.
+pub(crate) const QUEUED_BATCHES: usize = 1024;
 
 /// Where records go.
 pub(crate) trait History {
@@ -49,6 +52,26 @@ impl Named {
     }
 }
 
+/// Takes each batch into the figures, and passes it on.
+fn count(
+    senders: &Unloader<Exchange>,
+    onward: &Loader<Exchange>,
+    news: &News,
+    control: &Control,
+) -> Option<Statistics> {
+    let (mut batch, mut statistics) = (Vec::new(), None);
+    while senders.receive(&mut batch).is_ok() {
+        let start = *news.start.wait();
+        let statistics = statistics.get_or_insert_with(|| Statistics::new(start));
+        batch.iter().for_each(|exchange| statistics.note(exchange));
+        onward.send(&mut batch).expect("the recorder takes every batch");
+        let mut progress = control.progress();
+        progress.counts = statistics.counts();
+        progress.done = progress.counts.offered;
+    }
+    statistics.or_else(|| news.start.get().map(|&start| Statistics::new(start)))
+}
+
 pub(crate) struct Recorder<H> {
     history: Option<H>,
     share: Share,
@@ -75,23 +98,28 @@ impl<H: History> Recorder<H> {
         news: &News,
         control: &Control,
     ) -> Option<Statistics> {
-        let (mut batch, mut statistics) = (Vec::new(), None);
-        while senders.receive(&mut batch).is_ok() {
-            let start = *news.start.wait();
-            let statistics = statistics.get_or_insert_with(|| Statistics::new(start));
+        let (onward, counted) = conveyor(QUEUED_BATCHES);
+        thread::scope(|scope| {
+            let counter = thread::Builder::new()
+                .name("load-figures".into())
+                .spawn_scoped(scope, move || count(senders, &onward, news, control))
+                .expect("a process that has started its senders can start one more thread");
+            self.record(&counted, control);
+            counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    fn record(&mut self, counted: &Unloader<Exchange>, control: &Control) {
+        let mut batch = Vec::new();
+        while counted.receive(&mut batch).is_ok() {
             // One pass for each job, so that the cache misses of neighbouring records overlap.
-            batch.iter().for_each(|exchange| statistics.note(exchange));
             if let Some(audit) = &mut self.audit {
                 batch.iter().for_each(|exchange| audit.note(exchange));
             }
             if batch.iter().try_for_each(|exchange| self.write(exchange)).is_err() {
                 control.stop();
             }
-            let mut progress = control.progress();
-            progress.counts = statistics.counts();
-            progress.done = progress.counts.offered;
         }
-        statistics.or_else(|| news.start.get().map(|&start| Statistics::new(start)))
     }
 
     #[inline]

@@ -24,7 +24,7 @@ use crate::history_file::{HistoryFile, PackingHistory};
 use crate::part::Part;
 use crate::plan::{Accounts, Generated, Plan, Source};
 use crate::progress::{Control, Progress, Stage};
-use crate::recorder::{History, Recorder};
+use crate::recorder::{History, QUEUED_BATCHES, Recorder};
 use crate::report::Report;
 use crate::sender::Sender;
 use crate::statistics::Statistics;
@@ -32,8 +32,6 @@ use crate::sweep::{Question, Sweeper};
 use crate::trace::{Arrival, TraceReader};
 use crate::traffic::HOT_ACCOUNT;
 
-/// Batches of answers that may wait for the recorder: a third of a second at peak.
-const QUEUED_ANSWER_BATCHES: usize = 1024;
 /// A lane shares its room among gateways, so a sweep needs several to fill it.
 const SWEEPING_GATEWAYS: u32 = 16;
 const SWEEPING_GATEWAYS_OF_ALL_PARTS: u32 = 128;
@@ -126,6 +124,15 @@ fn named(name: &str) -> thread::Builder {
 
 fn join<T>(ended: thread::Result<T>) -> T {
     ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// The first touch of memory is slow, and a failover's backlog would need it at the worst moment. This helps only
+/// if the allocator keeps what is freed.
+fn touch_heap(gateways: usize) {
+    const BYTES_PER_GATEWAY: usize = 192 << 10;
+    const MOST_GATEWAYS: usize = 512;
+    let buffers = vec![vec![1_u8; BYTES_PER_GATEWAY]; gateways.min(MOST_GATEWAYS)];
+    drop(std::hint::black_box(buffers));
 }
 
 /// How many requests were left unknown.
@@ -275,8 +282,7 @@ impl Run {
         thread::scope(|scope| {
             // An early return drops the feed, which ends the senders.
             let (feed, queues) = Feed::new(part, count, news.clone());
-            let ((to_recorder, answers), (tell, connected)) =
-                (conveyor(QUEUED_ANSWER_BATCHES), bounded(count));
+            let ((to_recorder, answers), (tell, connected)) = (conveyor(QUEUED_BATCHES), bounded(count));
             let spawn = move |(index, queue)| {
                 let (to_recorder, tell) = (to_recorder.clone(), tell.clone());
                 named("load-sender").spawn_scoped(scope, move || {
@@ -313,6 +319,7 @@ impl Run {
         // Nobody listens if another sender has already failed.
         let tell = |result| drop(connected.send(result));
         let Ok(gateways) = self.connect(numbers).map_err(|error| tell(Err(error))) else { return Ok(0) };
+        touch_heap(gateways.count());
         tell(Ok(()));
         let sender = Sender::new(gateways, own.count(), self.clock, queue, recorder);
         sender.run(&self.control, self.plan.settle).inspect_err(|_| self.control.stop())

@@ -4,12 +4,17 @@ use rand::Rng;
 
 use crate::part::Part;
 
+/// With this many signposts for each gateway, a search nearly always ends where it begins.
+const SIGNPOSTS_PER_GATEWAY: usize = 8;
+
 /// The gateways of one part.
 #[derive(Clone, Debug)]
 pub(super) struct Senders {
     numbers: Vec<u32>,
     /// The share of all traffic that comes from each and from those before it.
     running_shares: Vec<f64>,
+    /// For each of many equal stretches of the shares, the first gateway that reaches into it.
+    signposts: Vec<u32>,
 }
 
 impl Senders {
@@ -21,7 +26,13 @@ impl Senders {
             *sum += share_before(gateway + 1) - share_before(gateway);
             Some(*sum)
         });
-        Self { running_shares: running_shares.collect(), numbers: part.among(gateways).collect() }
+        let running_shares: Vec<f64> = running_shares.collect();
+        let stretches = (running_shares.len() * SIGNPOSTS_PER_GATEWAY).next_power_of_two();
+        let whole = *running_shares.last().expect("every part has a gateway");
+        let signposts = (0..stretches)
+            .map(|stretch| stretch as f64 / stretches as f64 * whole)
+            .map(|start| running_shares.partition_point(|&share| share < start) as u32);
+        Self { signposts: signposts.collect(), running_shares, numbers: part.among(gateways).collect() }
     }
 
     /// The share of all traffic that they send.
@@ -31,7 +42,11 @@ impl Senders {
 
     #[inline]
     pub fn draw(&self, random: &mut impl Rng) -> u32 {
-        let point = random.random::<f64>() * self.share();
-        self.numbers[self.running_shares.partition_point(|&share| share < point)]
+        let fraction = random.random::<f64>();
+        let mut place = self.signposts[(fraction * self.signposts.len() as f64) as usize] as usize;
+        while self.running_shares[place] < fraction * self.share() {
+            place += 1;
+        }
+        self.numbers[place]
     }
 }
