@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use client::{Completion, Driver, Endpoints, GatewayIndex, Options};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use wire::{Moment, Request, UnixTime};
 
@@ -25,6 +26,9 @@ pub(crate) fn make_room_for(gateways: u32, replicas: u8) -> anyhow::Result<()> {
         "{gateways} gateways need {needed} open files, but the limit is {limit}; raise it (`ulimit -Hn`) or use \
          fewer gateways"
     );
+    // The kernel takes tens of milliseconds to enlarge the table of descriptors, and a failover needs more of them.
+    // One high descriptor has it done now. If that fails, it is only done later.
+    let _ = fcntl_dupfd_cloexec(io::stderr(), (2 * needed).min(limit - 1) as i32);
     Ok(())
 }
 
