@@ -254,3 +254,13 @@ refused to start, and now listens on every interface.
 
 A call was sent again every 10 ms, mostly on a new stream, so six nodes made 600 handshakes a second of an etcd that was already
 short of processor time. `etcd_and_two_of_three_killed` found it, pinned to two busy cores. Hedges now back off (etcd.md).
+
+## Redials made a failover at the peak take 255 ms
+
+Thousands of gateways redialled a dead replica within 10 ms, over and over, while their backlog waited. The first `bench --scenario kill`
+with 2,000 gateways found it. A busy gateway that is still served now dials at leisure (peak-faults.md).
+
+## An overloaded door served whoever came first
+
+With hundreds of connections the limit of three times the free room swung with each slot's answers, and the busiest gateways got
+two or three fair shares. `bench --scenario overload` found it. An overloaded lane now has a ration (peak-faults.md).
