@@ -59,8 +59,9 @@ fn main() -> anyhow::Result<()> {
 
 /// It gets the allocator and the priority that a Clockwork node takes for itself.
 fn run_node(name: &str, cluster_file: &Path) -> anyhow::Result<()> {
-    node::keep_freed_memory();
-    node::Priority::Urgent.adopt();
+    host::keep_freed_memory();
+    host::Priority::Urgent.adopt();
+    host::avoid_disk_interrupts();
     let cluster = Cluster::load(cluster_file)?;
     let me = cluster.find(name)?;
     match serde_json::from_slice(&fs::read(Backend::file_beside(cluster_file))?)? {

@@ -29,7 +29,7 @@ pub struct Args {
     /// Full copies of the ledger
     #[arg(long, value_name = "R", default_value_t = 2, help_heading = "Cluster")]
     pub(crate) replicas: u8,
-    /// Nodes in each replica [default: one for each 8 cores, up to 4]
+    /// Nodes in each replica [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P", help_heading = "Cluster")]
     pub(crate) shards: Option<u8>,
     /// Keep the record in three members of etcd, in place of the built-in arbiter

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use load::traffic::Mix;
 use load::{Accounts, Generated};
+use local::Layout;
 use serde::Serialize;
 use wire::{Grid, NodeSet, Settings};
 
@@ -65,7 +66,7 @@ pub(crate) struct Setup {
 impl Setup {
     pub fn choose(args: &Args, machine: Machine) -> anyhow::Result<Self> {
         let Args { scenario, replicas, profile_bytes, hot_share, seconds, warm_seconds, threads, .. } = *args;
-        let grid = config::grid(replicas, args.shards.unwrap_or((machine.cores / 8).clamp(1, 4) as u8))?;
+        let grid = config::grid(replicas, args.shards.unwrap_or(Layout::shards_for(machine.cores)))?;
         ensure!(replicas > 1 || !scenario.takes_a_replica(), "`{scenario}` needs --replicas 2 or more");
         ensure!(
             args.rates.is_empty() || scenario == Scenario::Steady,

@@ -73,7 +73,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     if let Command::Load(_) | Command::Bench(_) = command {
         // The load's page faults would be counted as the cluster's waits.
-        ::node::keep_freed_memory();
+        host::keep_freed_memory();
     }
     match command {
         Command::Demo => demo::run(),

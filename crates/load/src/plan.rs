@@ -149,14 +149,14 @@ impl Plan {
         self.sharing.as_ref().map_or(Part::WHOLE, |sharing| sharing.part)
     }
 
-    /// A trace's `rate` is not known ahead, so it gets all that the tool may take: three cores in eight, as the
+    /// A trace's `rate` is not known ahead, so it gets all that the tool may take: a little under half, as the
     /// nodes often share the machine. A part has its machine to itself, and leaves one core for recording.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
         const RATE_PER_SENDER: f64 = 100_000.0;
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let cores = if self.sharing.is_some() { cores - 1 } else { cores * 3 / 8 };
+        let cores = if self.sharing.is_some() { cores - 1 } else { cores * 7 / 16 };
         let (parts, gateways) = (f64::from(self.part().count()), self.part().among(self.gateways).len());
         let wanted = rate.map_or(usize::MAX, |rate| (rate / parts / RATE_PER_SENDER).ceil() as usize);
         let wanted = wanted.max(gateways / GATEWAYS_PER_SENDER as usize);

@@ -126,13 +126,11 @@ fn join<T>(ended: thread::Result<T>) -> T {
     ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// The first touch of memory is slow, and a failover's backlog would need it at the worst moment. This helps only
-/// if the allocator keeps what is freed.
-fn touch_heap(gateways: usize) {
-    const BYTES_PER_GATEWAY: usize = 192 << 10;
-    const MOST_GATEWAYS: usize = 512;
-    let buffers = vec![vec![1_u8; BYTES_PER_GATEWAY]; gateways.min(MOST_GATEWAYS)];
-    drop(std::hint::black_box(buffers));
+/// The heap that a failover's backlog needs. The first touch of memory is slow, and would come at the worst moment.
+fn backlog_mebibytes(gateways: usize) -> usize {
+    const GATEWAYS_PER_MEBIBYTE: usize = 5;
+    const MOST: usize = 96;
+    gateways.div_ceil(GATEWAYS_PER_MEBIBYTE).min(MOST)
 }
 
 /// How many requests were left unknown.
@@ -319,7 +317,8 @@ impl Run {
         // Nobody listens if another sender has already failed.
         let tell = |result| drop(connected.send(result));
         let Ok(gateways) = self.connect(numbers).map_err(|error| tell(Err(error))) else { return Ok(0) };
-        touch_heap(gateways.count());
+        host::touch_heap(backlog_mebibytes(gateways.count()));
+        host::avoid_disk_interrupts();
         tell(Ok(()));
         let sender = Sender::new(gateways, own.count(), self.clock, queue, recorder);
         sender.run(&self.control, self.plan.settle).inspect_err(|_| self.control.stop())

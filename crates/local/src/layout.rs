@@ -45,6 +45,12 @@ impl Layout {
         Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize).sharing_cores(cores))
     }
 
+    /// The shards that suit a machine of so many `cores`. One shard's thread cannot keep up with the bursts of
+    /// what 32 cores can offer, and each further one costs every node more frames and the disk more syncs.
+    pub fn shards_for(cores: usize) -> u8 {
+        (cores / 16).clamp(1, 4) as u8
+    }
+
     /// Says who keeps the record.
     #[must_use]
     pub fn kept_by(self, keeper: Keeper) -> Self {

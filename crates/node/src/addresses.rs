@@ -9,14 +9,14 @@ use std::thread;
 use std::time::Duration;
 
 use config::{Address, Cluster};
+use host::Priority;
 use rustix::net::sockopt;
 use trust::ENVELOPE_BYTES;
 use wire::NodeId;
 
-use crate::NodeError;
 use crate::datagrams::MAX_DATAGRAM;
 use crate::inbox::{Inbox, Input};
-use crate::threads::{self, Priority};
+use crate::{NodeError, threads};
 
 const RETRY_EVERY: Duration = Duration::from_millis(200);
 const REFRESH_EVERY: Duration = Duration::from_secs(5);

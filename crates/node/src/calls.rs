@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
+use host::Priority;
 use net::{Link, Server, Service, Terms};
 use protocol::{CallId, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,7 @@ use trust::Credentials;
 use wire::{ArbiterReply, ArbiterRequest, NodeId, NodeSet};
 
 use crate::inbox::{Inbox, Input};
-use crate::threads::{self, Priority};
-use crate::{NodeError, keys};
+use crate::{NodeError, keys, threads};
 
 /// Holds the largest entry or part, and the list of parts of the largest checkpoint.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use host::Priority;
 use ledger::Ledger;
 use storage::{FileDisk, Job, Queue, Store};
 
-use crate::NodeError;
 use crate::inbox::{Inbox, Input};
-use crate::threads::{self, Priority};
+use crate::{NodeError, threads};
 
 /// They mostly wait for the disk. There are enough that a joiner's read of the log need not queue behind a
 /// checkpoint's writes.

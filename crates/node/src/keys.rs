@@ -23,14 +23,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use config::{Address, Cluster};
+use host::Priority;
 use net::{Connection, NetError, Terms};
 use trust::{Credentials, FrameKeys, Identity, Serial, Session};
 use wire::NodeId;
 
-use crate::NodeError;
 use crate::calls::{PEER_TERMS, PeerCall, PeerReply};
 use crate::inbox::{Inbox, Input};
-use crate::threads::{self, Priority};
+use crate::{NodeError, threads};
 
 /// A peer that takes longer is frozen or cut off, and a fresh try will find it sooner when it is back.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -14,7 +14,6 @@
 
 mod addresses;
 pub mod admin;
-mod allocator;
 mod calls;
 mod clock;
 mod datagrams;
@@ -32,11 +31,8 @@ mod monitor;
 mod ports;
 mod start;
 mod threads;
-mod time_slice;
 
-pub use allocator::keep_freed_memory;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use machine::{raise_descriptor_limit, usable_memory};
 pub use start::run;
-pub use threads::Priority;

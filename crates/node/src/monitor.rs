@@ -2,14 +2,14 @@
 
 use std::net::TcpListener;
 
+use host::Priority;
 use protocol::State;
 use trust::Credentials;
 
 use crate::admin::{CALL_TIMEOUT, NodeReport};
 use crate::http::{self, Response};
 use crate::inbox::{Inbox, Input};
-use crate::threads::{self, Priority};
-use crate::{NodeError, metrics};
+use crate::{NodeError, metrics, threads};
 
 pub(crate) fn serve(listener: TcpListener, credentials: Credentials, inbox: Inbox) -> Result<(), NodeError> {
     threads::spawn("monitor", Priority::Normal, move || {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use config::Cluster;
 use door::{DoorConfig, Doors, Turns};
+use host::Priority;
 use ledger::Memory;
 use storage::{FileDisk, Identity, Store};
 use trust::Credentials;
@@ -20,11 +21,13 @@ use crate::inbox::Inbox;
 use crate::keys::Renewer;
 use crate::machine::{self, Machine};
 use crate::ports::Ports;
-use crate::threads::{self, Priority};
-use crate::{NodeError, addresses, admin, allocator, monitor};
+use crate::{NodeError, addresses, admin, monitor, threads};
 
 /// Requests in flight at one node: more than a tenth of a second of the whole peak.
 const DOOR_ROOM: usize = 1 << 19;
+
+/// The heap that the backlog of a failover at the peak needs.
+const BACKLOG_MEBIBYTES: usize = 128;
 
 /// Runs node `me` of the cluster, with the calling thread as its core thread.
 ///
@@ -32,13 +35,13 @@ const DOOR_ROOM: usize = 1 << 19;
 /// threads behind. When this returns, print the error and exit. The core thread logs through `tracing`, so
 /// the subscriber must never block.
 pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
-    allocator::keep_freed_memory();
+    host::keep_freed_memory();
     threads::stop_process_on_panic();
     machine::raise_descriptor_limit();
     let machine = Machine::inspect();
     machine.check_memory(&cluster.settings)?;
     if cluster.touch_id_memory {
-        allocator::touch_heap();
+        host::touch_heap(BACKLOG_MEBIBYTES);
     }
     let node = cluster.node(me);
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
@@ -67,8 +70,9 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
         node.gateways
     );
 
-    // Threads inherit a priority, so the doors start after this and the others before.
+    // Threads inherit a priority and their cores, so the doors start after this and the others before.
     Priority::Urgent.adopt();
+    host::avoid_disk_interrupts();
     let doors = open_doors(ports.gateways, cluster, me, credentials, machine, &inbox)?;
     let outside = Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);

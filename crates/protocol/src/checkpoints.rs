@@ -61,6 +61,8 @@ pub struct Checkpoints {
     /// Garbage that a joiner was still copying when last looked at.
     spared: BTreeSet<PartId>,
     is_removing: bool,
+    /// Whether the log is so full that the checkpoint must go on even while entries wait.
+    is_hurried: bool,
     steps_left: u32,
     pace: Pace,
     scrub: Scrub,
@@ -85,6 +87,7 @@ impl Checkpoints {
             garbage: BTreeSet::new(),
             spared: BTreeSet::new(),
             is_removing: false,
+            is_hurried: false,
             steps_left: 0,
             pace: Pace::default(),
             scrub: Scrub::default(),
@@ -118,6 +121,10 @@ impl Checkpoints {
         !matches!(self.stage, Stage::Idle)
     }
 
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
     /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
         if matches!(self.stage, Stage::Idle) {
@@ -144,16 +151,15 @@ impl Checkpoints {
         pinned: impl Iterator<Item = &'a Arc<Checkpoint>>,
     ) {
         let fullness = log.share_after(self.replay_from);
-        self.steps_left = if fullness > CHECKPOINT_FROM { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
+        self.is_hurried = fullness > CHECKPOINT_FROM;
+        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
         self.scrub(cx, log);
         match &self.stage {
             Stage::Idle => self.remove_garbage(cx, pinned),
             Stage::Writing(draft) if draft.is_blank() => return self.remove_garbage(cx, pinned),
             _ => return,
         }
-        if self.is_wanted
-            || (fullness > CHECKPOINT_FROM && self.next_replay_from(ledger, log) > self.replay_from)
-        {
+        if self.is_wanted || (self.is_hurried && self.next_replay_from(ledger, log) > self.replay_from) {
             self.begin(cx, ledger, log);
         }
     }

@@ -113,7 +113,7 @@ impl Servers {
     /// It gets the priority that a Clockwork node takes, if that is allowed, and dies with this process.
     fn command(&self, program: &Path, user: &[&str]) -> Command {
         let mut command = Command::new("nice");
-        command.arg("-n").arg((node::Priority::Urgent as i32).to_string());
+        command.arg("-n").arg((host::Priority::Urgent as i32).to_string());
         command.args(["setpriv", "--pdeathsig=KILL"]).args(user).arg(program).current_dir(&self.folder);
         command
     }

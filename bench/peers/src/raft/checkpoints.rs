@@ -51,7 +51,7 @@ impl Checkpoints {
     }
 
     pub fn run(mut self, pieces: &Receiver<Piece>) {
-        node::Priority::Background.adopt();
+        host::Priority::Background.adopt();
         for piece in pieces {
             match piece {
                 Piece::Part(part) => self.write(part),

@@ -139,7 +139,7 @@ fn open_store(cluster: &Cluster, me: NodeId) -> anyhow::Result<(Arc<Store<FileDi
     let (memory, warmer) = Memory::warmed();
     for warmer in vec![warmer; WARMER_THREADS] {
         thread::Builder::new().name("warmer".into()).spawn(move || {
-            node::Priority::Background.adopt();
+            host::Priority::Background.adopt();
             warmer.run();
         })?;
     }

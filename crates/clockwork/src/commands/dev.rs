@@ -22,7 +22,7 @@ pub struct Args {
     /// Full copies of the ledger [default: 2]
     #[arg(long, value_name = "R")]
     replicas: Option<u8>,
-    /// Nodes in each replica [default: 1]
+    /// Nodes in each replica [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P")]
     shards: Option<u8>,
     /// How many missed frames mark a node as crashed [default: 50]
@@ -78,7 +78,9 @@ impl Args {
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
-        let grid = config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(1))?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let grid =
+            config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::filling(grid, node::usable_memory(), &self.dir)?.with(&self.overrides());
         let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };

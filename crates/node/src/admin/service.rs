@@ -3,15 +3,15 @@
 use std::net::TcpListener;
 
 use config::Cluster;
+use host::Priority;
 use net::Server;
 use storage::DiskFaults;
 use trust::{Credentials, Identity};
 use wire::Grid;
 
 use super::{CALL_TIMEOUT, Reply, Request, TERMS};
-use crate::NodeError;
 use crate::inbox::{Inbox, Input, Responder};
-use crate::threads::{self, Priority};
+use crate::{NodeError, threads};
 
 const SEATS: usize = 32;
 

@@ -255,10 +255,11 @@ impl Node {
         };
         copy.apply(cx, &mut return_results);
         let went_ahead = goes_ahead && !copy.has_more_to_apply() && copy.apply_ahead(return_results);
-        // Results leave first, unless there is a backlog: checkpoints must go on through that, or the log fills.
-        let results_are_waiting = (has_entries || went_ahead) && !copy.has_more_to_apply();
-        let has_more = results_are_waiting || copy.checkpoints.work(cx, &mut copy.ledger, record);
-        let is_busy = has_more || copy.has_more_to_apply();
+        // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
+        let has_applied = has_entries || went_ahead;
+        let may_checkpoint = !has_applied || copy.checkpoints.is_hurried();
+        let has_stepped = may_checkpoint && copy.checkpoints.work(cx, &mut copy.ledger, record);
+        let is_busy = has_applied || has_stepped;
         self.hurry_news();
         is_busy
     }

@@ -6,7 +6,7 @@
 
 #![allow(unsafe_code)]
 
-/// Call it before the node's threads are started.
+/// Call it before the process's threads are started.
 #[cfg(target_env = "gnu")]
 pub fn keep_freed_memory() {
     const MIB: i32 = 1 << 20;
@@ -23,12 +23,11 @@ pub fn keep_freed_memory() {
     }
 }
 
-/// Touches as much of the calling thread's heap as the backlog of a failover at the peak will need.
-pub(crate) fn touch_heap() {
-    const MEBIBYTES: usize = 128;
-    drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; MEBIBYTES]));
-}
-
 /// Other C libraries have no such settings.
 #[cfg(not(target_env = "gnu"))]
 pub fn keep_freed_memory() {}
+
+/// Touches this much of the calling thread's heap, so that a backlog will find it ready.
+pub fn touch_heap(mebibytes: usize) {
+    drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; mebibytes]));
+}
