@@ -8,7 +8,8 @@ use serde_json::Value;
 
 use crate::support::{Background, clockwork, decide, eventually, exists, signal, states, status_when};
 
-const DEV: &str = "dev --dir . --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
+const DEV: &str =
+    "dev --dir . --shards 1 --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
 
 /// Starts `dev`, and gives the pids of its nodes and then of its arbiter.
 fn start(folder: &Path, options: &str) -> (Background, Vec<u64>) {

@@ -171,7 +171,7 @@ fn dev_uses_a_plain_etcd_on_loopback_but_not_two_separate_ones() {
     lender.local.kill_all();
     let [first, second] = [0, 1].map(|member| PlainEtcd::start(&lender, member));
     let folder = tempfile::tempdir().unwrap();
-    let (folder, dev) = (folder.path(), format!("dev --dir . {SIZES} --etcd {}", first.url));
+    let (folder, dev) = (folder.path(), format!("dev --dir . --shards 1 {SIZES} --etcd {}", first.url));
     clockwork(folder, &format!("{dev},{}", second.url)).fails_with("separate etcds");
 
     let mut running = Background::start(folder, &dev);
