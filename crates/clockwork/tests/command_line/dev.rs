@@ -8,8 +8,7 @@ use serde_json::Value;
 
 use crate::support::{Background, clockwork, decide, eventually, exists, signal, states, status_when};
 
-const DEV: &str =
-    "dev --dir . --shards 1 --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
+const DEV: &str = "dev --dir . --set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
 
 /// Starts `dev`, and gives the pids of its nodes and then of its arbiter.
 fn start(folder: &Path, options: &str) -> (Background, Vec<u64>) {
@@ -41,7 +40,7 @@ fn sigterm_stops_every_process_and_the_same_command_resumes_the_ledger() {
 fn a_dead_node_is_reaped_but_not_restarted_and_can_be_started_by_hand() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let (mut dev, pids) = start(folder, "");
+    let (mut dev, pids) = start(folder, "--shards 1");
     signal(pids[0], Signal::KILL);
     dev.wait_for("r0s0 has ended");
     assert!(!exists(pids[0]) && exists(pids[1]) && exists(pids[2]));
@@ -56,7 +55,7 @@ fn a_dead_node_is_reaped_but_not_restarted_and_can_be_started_by_hand() {
 #[test]
 fn no_process_outlives_a_dev_that_is_killed_outright() {
     let folder = tempfile::tempdir().unwrap();
-    let (mut dev, pids) = start(folder.path(), "");
+    let (mut dev, pids) = start(folder.path(), "--shards 1");
     dev.end_with(Signal::KILL);
     // Whoever inherits them may be slow to reap, but a zombie has no command line.
     let runs = |pid: &u64| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
