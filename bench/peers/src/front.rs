@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{iter, mem};
 
+use anyhow::Context;
 use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
@@ -16,8 +17,9 @@ use tokio::sync::mpsc::UnboundedSender;
 use trust::Credentials;
 use wire::{Answer, NodeId, Outcome, Position, Results, ShardId, Slot, Ticket};
 
-/// As in a Clockwork node.
+/// Both as in a Clockwork node.
 const DOOR_ROOM: usize = 1 << 19;
+const BACKLOG: i32 = 4_096;
 
 /// Encoded requests, and where each one's answer goes.
 #[derive(Debug, Default)]
@@ -51,7 +53,6 @@ pub struct Front {
     pub gather: Duration,
     /// The most requests in a batch.
     pub batch_size: usize,
-    pub door_threads: usize,
 }
 
 impl Front {
@@ -61,12 +62,16 @@ impl Front {
             cluster: cluster.id,
             grid: cluster.grid,
             me,
-            threads: self.door_threads,
-            turns: Turns::default(),
+            threads: cluster.door_threads.context("set `door_threads` in the cluster file")?,
+            turns: Turns {
+                budget_per_s: cluster.turn_budget_per_s,
+                longest: Duration::from_micros(cluster.longest_turn_micros),
+            },
             room: DOOR_ROOM,
             slot: cluster.settings.slot(),
         };
         let listener = TcpListener::bind(cluster.node(me).gateways.listen_on()?)?;
+        rustix::net::listen(&listener, BACKLOG)?;
         // It looks more often than once a slot, so the door need not wake it.
         let mut doors = door::open(listener, config, credentials, Arc::new(|| ()))?;
         let mut next_look = Instant::now();

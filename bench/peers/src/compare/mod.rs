@@ -1,5 +1,6 @@
 //! The search for each peer's rates, and the table.
 
+mod csv;
 mod servers;
 mod system;
 mod trial;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
 use clap::ValueEnum;
+use config::Override;
 use load::Wait;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -54,9 +56,9 @@ pub struct Args {
     /// Try these rates instead of searching
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     rates: Vec<NonZero<u32>>,
-    /// Leave out the trial in which the leader, or a replica of Clockwork, is killed
-    #[arg(long)]
-    no_kill: bool,
+    /// In how many more trials the leader, or a replica of Clockwork, is killed
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    kills: usize,
     /// How many accounts [default: 10 million; 250,000 for a database, which takes long to open them]
     #[arg(long, value_name = "N")]
     accounts: Option<u32>,
@@ -66,6 +68,12 @@ pub struct Args {
     /// Where the data goes, and so which disk it uses
     #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    /// Set a key of every peer's cluster file. Doors have 2 threads and turns of up to 3 ms unless this says otherwise
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// Add a row for each trial without a kill to this file, for `bench/plot`
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
 
     /// The `clockwork` to measure
     #[arg(long, value_name = "FILE", default_value = "target/release/clockwork", help_heading = "Clockwork")]
@@ -135,18 +143,19 @@ fn measure(trial: &Trial<'_>) -> anyhow::Result<[String; 5]> {
     let holding = highest_holding(&findings);
     let busiest =
         findings.iter().max_by_key(|finding| finding.answered_per_s as u64).expect("a rate was tried");
-    let stall = if args.no_kill || peer.is_database() {
+    let stall = if args.kills == 0 || peer.is_database() {
         "not measured".into()
     } else {
         let rate = holding.map_or(0, |finding| finding.rate / 2).max(lightest.rate);
-        format!("{} at {rate}/s", Wait(trial.run(rate, Fault::Kill)?.longest_ms))
+        let stalls = (0..args.kills).map(|_| Ok(Wait(trial.run(rate, Fault::Kill)?.longest_ms).to_string()));
+        format!("{} at {rate}/s", stalls.collect::<anyhow::Result<Vec<_>>>()?.join(", "))
     };
     let at_least = if findings.iter().any(Finding::is_saturated) { "" } else { "over " };
     Ok([
         trial.name(),
         format!("p99 {} at {}/s", Wait(lightest.p99_ms), lightest.rate),
-        holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Wait(it.p99_ms), it.cores)),
-        format!("{at_least}{:.0}/s, {}", busiest.answered_per_s, busiest.cores),
+        holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Wait(it.p99_ms), it.cost)),
+        format!("{at_least}{:.0}/s, {}", busiest.answered_per_s, busiest.cost),
         stall,
     ])
 }

@@ -15,6 +15,9 @@ use super::{Args, Peer};
 use crate::{Backend, raft};
 
 const RAFT_MEMBERS: u8 = 5;
+/// All peers get the same door.
+const DOOR_THREADS: usize = 2;
+const LONGEST_TURN_MICROS: u64 = 3_000;
 const LAST_LINES: usize = 4;
 
 /// Dropping it ends every process.
@@ -31,7 +34,10 @@ impl System {
             Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1)?),
             Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1)?),
         };
-        let layout = Layout::filling(grid, node::usable_memory(), folder)?;
+        let layout = Layout::filling(grid, node::usable_memory(), folder)?
+            .set("door_threads", DOOR_THREADS)
+            .set("longest_turn_micros", LONGEST_TURN_MICROS)
+            .with(&args.overrides);
         let mut local = LocalCluster::create(&binary, &folder.join("nodes"), &layout)?;
         let mut servers = Servers::new(folder);
         let tuning = args.database_tuning(peer);
@@ -99,49 +105,75 @@ impl System {
     pub fn usage(&self) -> anyhow::Result<Usage> {
         let doors: Vec<_> = self.local.processes().filter_map(|process| self.local.pid(process)).collect();
         let servers = self.servers.pids();
-        let mut usage = Usage { at: Instant::now(), doors: BTreeMap::new(), servers: BTreeMap::new() };
-        for stat in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
+        let mut usage = Usage {
+            at: Instant::now(),
+            doors: Counts::new(),
+            servers: Counts::new(),
+            written: Counts::new(),
+        };
+        for process in procfs::process::all_processes()?.flatten() {
+            let Ok(stat) = process.stat() else { continue };
             let (pid, parent) = (stat.pid as u32, stat.ppid as u32);
-            if doors.contains(&pid) {
-                usage.doors.insert(pid, stat.utime + stat.stime);
+            let ticks = if doors.contains(&pid) {
+                &mut usage.doors
             } else if servers.contains(&pid) || servers.contains(&parent) {
-                usage.servers.insert(pid, stat.utime + stat.stime);
-            }
+                &mut usage.servers
+            } else {
+                continue;
+            };
+            ticks.insert(pid, stat.utime + stat.stime);
+            usage.written.extend(process.io().map(|io| (pid, io.write_bytes)));
         }
         Ok(usage)
     }
 }
 
-/// The ticks that each process has run for.
+/// A running total for each process.
+type Counts = BTreeMap<u32, u64>;
+
+/// What the processes have used so far.
 pub struct Usage {
     at: Instant,
-    doors: BTreeMap<u32, u64>,
-    servers: BTreeMap<u32, u64>,
+    /// Ticks of those that have doors.
+    doors: Counts,
+    /// Ticks of a database behind them.
+    servers: Counts,
+    /// Bytes for the disk.
+    written: Counts,
 }
 
 impl Usage {
-    pub fn since(&self, before: &Self) -> Cores {
-        let ticks_of_a_core = (self.at - before.at).as_secs_f64() * procfs::ticks_per_second() as f64;
-        let cores = |now: &BTreeMap<u32, u64>, before: &BTreeMap<u32, u64>| {
-            let ticks: u64 = now.iter().map(|(pid, ticks)| ticks - before.get(pid).unwrap_or(&0)).sum();
-            ticks as f64 / ticks_of_a_core
+    pub fn since(&self, before: &Self) -> Cost {
+        let per_s = |now: &Counts, then: &Counts| {
+            let growth: u64 = now.iter().map(|(pid, count)| count - then.get(pid).unwrap_or(&0)).sum();
+            growth as f64 / (self.at - before.at).as_secs_f64()
         };
-        Cores {
+        let cores = |now, then| per_s(now, then) / procfs::ticks_per_second() as f64;
+        Cost {
             doors: cores(&self.doors, &before.doors),
             servers: (!self.servers.is_empty()).then(|| cores(&self.servers, &before.servers)),
+            written_per_s: per_s(&self.written, &before.written),
         }
     }
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Cores {
-    /// Of the processes that have doors.
+pub struct Cost {
+    /// The cores of the processes that have doors.
     doors: f64,
-    /// Of a database behind them.
+    /// Those of a database behind them.
     servers: Option<f64>,
+    /// The bytes of all copies together.
+    pub written_per_s: f64,
 }
 
-impl fmt::Display for Cores {
+impl Cost {
+    pub fn cores(&self) -> f64 {
+        self.doors + self.servers.unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(servers) = self.servers {
             write!(f, "{servers:.1}+")?;

@@ -12,8 +12,8 @@ use load::traffic::Mix;
 use load::{Accounts, Generated, Load, Plan, Source, Stage, Wait};
 use tempfile::{NamedTempFile, TempDir};
 
-use super::system::{Cores, System};
-use super::{Args, Peer};
+use super::system::{Cost, System};
+use super::{Args, Peer, csv};
 
 const WARMING: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
@@ -45,7 +45,7 @@ pub struct Finding {
     pub longest_ms: f64,
     /// The load tool's own part of `p99_ms`.
     pub late_ms: f64,
-    pub cores: Cores,
+    pub cost: Cost,
 }
 
 impl Finding {
@@ -60,10 +60,10 @@ impl Finding {
 
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rate, answered_per_s, cores, .. } = self;
+        let Self { rate, answered_per_s, cost, .. } = self;
         let [p50, p99, longest, late] = [self.p50_ms, self.p99_ms, self.longest_ms, self.late_ms].map(Wait);
         write!(f, "{rate}/s: answered {answered_per_s:.0}/s, p50 {p50}, p99 {p99} (sent late {late}), ")?;
-        write!(f, "longest {longest}, {cores}")
+        write!(f, "longest {longest}, {cost}, {:.0} B to disk for each", cost.written_per_s / answered_per_s)
     }
 }
 
@@ -91,6 +91,9 @@ impl Trial<'_> {
         ensure!(report.is_clean(), "{} broke a promise at {rate}/s:\n{report}", self.name());
         let killed = if fault == Fault::Kill { ", one killed" } else { "" };
         eprintln!("{} {finding}{killed}{terms}, {} answers checked", self.name(), report.decided);
+        if let (Some(path), Fault::None) = (&self.args.csv, fault) {
+            csv::append(path, &self.name(), &finding)?;
+        }
         Ok(finding)
     }
 
@@ -126,7 +129,7 @@ impl Trial<'_> {
             system.kill_one()?;
         }
         self.wait_until(system, || began.elapsed() >= WARMING + length)?;
-        let cores = system.usage()?.since(&before);
+        let cost = system.usage()?.since(&before);
         self.wait_until(system, || load.is_finished())?;
 
         let report = load.wait()?;
@@ -139,7 +142,7 @@ impl Trial<'_> {
             p99_ms: span.worst_10s_p99_ms,
             longest_ms: span.figures.max_ms,
             late_ms: span.late_p99_ms,
-            cores,
+            cost,
         })
     }
 

@@ -22,7 +22,6 @@ use crate::front::{Batch, Decided, Finished, Front};
 
 const GATHER: Duration = Duration::from_micros(250);
 const CLIENT_THREADS: usize = 4;
-const DOOR_THREADS: usize = 2;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Tuning {
@@ -58,7 +57,7 @@ pub fn run<D: Database, F: Future<Output = anyhow::Result<D>>>(
         partitions.push(send);
     }
     let batch_size = tuning.transaction_size;
-    let front = Front { partitions, finished, gather: GATHER, batch_size, door_threads: DOOR_THREADS };
+    let front = Front { partitions, finished, gather: GATHER, batch_size };
     front.run(cluster, me, cluster.credentials_of(&cluster.identity_of(me))?)
 }
 

@@ -10,8 +10,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, iter, thread};
+use std::{io, iter, mem, thread};
 
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
@@ -75,6 +76,31 @@ fn bytes_of(entry: &EntryOf<Types>) -> usize {
         + if let EntryPayload::Normal(proposal) = &entry.payload { proposal.body.len() } else { 0 }
 }
 
+/// The commands come first and as they are, so that the ring stores them as densely as Clockwork's own. The rest
+/// of the entry follows, and then where that begins.
+fn encode(mut entry: EntryOf<Types>) -> Vec<u8> {
+    /// Room for the rest of an ordinary entry.
+    const REST_BYTES: usize = 64;
+    let commands = match &mut entry.payload {
+        EntryPayload::Normal(proposal) => mem::take(&mut proposal.body),
+        EntryPayload::Blank | EntryPayload::Membership(_) => Bytes::new(),
+    };
+    let mut body = Vec::with_capacity(commands.len() + REST_BYTES);
+    body.extend_from_slice(&commands);
+    let mut body = postcard::to_extend(&entry, body).expect("an entry can be encoded");
+    body.extend_from_slice(&(commands.len() as u32).to_le_bytes());
+    body
+}
+
+fn decode(body: &Bytes) -> io::Result<EntryOf<Types>> {
+    let length = u32::from_le_bytes(*body.last_chunk().expect("the ring has checked its sums")) as usize;
+    let mut entry: EntryOf<Types> = postcard::from_bytes(&body[length..]).map_err(io::Error::other)?;
+    if let EntryPayload::Normal(proposal) = &mut entry.payload {
+        proposal.body = body.slice(..length);
+    }
+    Ok(entry)
+}
+
 enum Write {
     Entries(Vec<EntryOf<Types>>, IOFlushed<Types>),
     TruncateAfter(Option<LogIdOf<Types>>),
@@ -105,7 +131,7 @@ impl LogStore {
         let read = self.disk.lock().plan_read(Slot(index), READ_BYTES).ok_or_else(overwritten)?;
         let done = self.store.run(Job::ReadLog { reader: 0, read }).map_err(io::Error::other)?;
         let Done::LogRead { entries: Some(entries), .. } = done else { return Err(overwritten()) };
-        entries.iter().map(|entry| postcard::from_bytes(&entry.body).map_err(io::Error::other)).collect()
+        entries.iter().map(|entry| decode(&entry.body)).collect()
     }
 }
 
@@ -220,7 +246,7 @@ impl Writer {
     }
 
     fn append(&self, entry: &EntryOf<Types>) {
-        let body = postcard::to_stdvec(entry).expect("an entry can be encoded");
+        let body = encode(entry.clone());
         while !self.log.disk.lock().has_room_for(body.len()) {
             if self.log.disk.lock().is_synced() {
                 thread::sleep(WAIT_FOR_ROOM);

@@ -70,9 +70,6 @@ pub struct Tuning {
     /// Each member's threads for openraft and its links
     #[arg(long, value_name = "N", default_value_t = 2)]
     raft_threads: usize,
-    /// Each member's threads for gateways
-    #[arg(long, value_name = "N", default_value_t = 2)]
-    door_threads: usize,
     /// How long a leader may be silent before an election. The default is Clockwork's for a crash
     #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u64).range(10..))]
     silence_ms: u64,
@@ -129,7 +126,6 @@ pub fn run(cluster: &Cluster, me: NodeId, tuning: Tuning) -> anyhow::Result<()> 
         finished,
         gather: Duration::from_micros(tuning.gather_micros),
         batch_size: proposer::BATCH_SIZE,
-        door_threads: tuning.door_threads,
     };
     front.run(cluster, me, credentials)
 }
