@@ -37,6 +37,8 @@ impl System {
         let layout = Layout::filling(grid, node::usable_memory(), folder)?
             .set("door_threads", DOOR_THREADS)
             .set("longest_turn_micros", LONGEST_TURN_MICROS)
+            // A trial would be over before all of it had been touched.
+            .set("touch_id_memory", false)
             .with(&args.overrides);
         let mut local = LocalCluster::create(&binary, &folder.join("nodes"), &layout)?;
         let mut servers = Servers::new(folder);
@@ -105,54 +107,43 @@ impl System {
     pub fn usage(&self) -> anyhow::Result<Usage> {
         let doors: Vec<_> = self.local.processes().filter_map(|process| self.local.pid(process)).collect();
         let servers = self.servers.pids();
-        let mut usage = Usage {
-            at: Instant::now(),
-            doors: Counts::new(),
-            servers: Counts::new(),
-            written: Counts::new(),
-        };
-        for process in procfs::process::all_processes()?.flatten() {
-            let Ok(stat) = process.stat() else { continue };
+        let written = procfs::vmstat()?.get("pgpgout").context("the kernel does not count writes")? << 10;
+        let mut usage = Usage { at: Instant::now(), doors: Ticks::new(), servers: Ticks::new(), written };
+        for stat in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
             let (pid, parent) = (stat.pid as u32, stat.ppid as u32);
-            let ticks = if doors.contains(&pid) {
-                &mut usage.doors
+            if doors.contains(&pid) {
+                usage.doors.insert(pid, stat.utime + stat.stime);
             } else if servers.contains(&pid) || servers.contains(&parent) {
-                &mut usage.servers
-            } else {
-                continue;
-            };
-            ticks.insert(pid, stat.utime + stat.stime);
-            usage.written.extend(process.io().map(|io| (pid, io.write_bytes)));
+                usage.servers.insert(pid, stat.utime + stat.stime);
+            }
         }
         Ok(usage)
     }
 }
 
-/// A running total for each process.
-type Counts = BTreeMap<u32, u64>;
+/// How long each process has run.
+type Ticks = BTreeMap<u32, u64>;
 
-/// What the processes have used so far.
+/// What has been used so far.
 pub struct Usage {
     at: Instant,
-    /// Ticks of those that have doors.
-    doors: Counts,
-    /// Ticks of a database behind them.
-    servers: Counts,
-    /// Bytes for the disk.
-    written: Counts,
+    doors: Ticks,
+    servers: Ticks,
+    /// The whole machine's bytes to disk. A process's own count can be a hundred times too high for buffered writes.
+    written: i64,
 }
 
 impl Usage {
     pub fn since(&self, before: &Self) -> Cost {
-        let per_s = |now: &Counts, then: &Counts| {
-            let growth: u64 = now.iter().map(|(pid, count)| count - then.get(pid).unwrap_or(&0)).sum();
-            growth as f64 / (self.at - before.at).as_secs_f64()
+        let seconds = (self.at - before.at).as_secs_f64();
+        let cores = |now: &Ticks, before: &Ticks| {
+            let ticks: u64 = now.iter().map(|(pid, ticks)| ticks - before.get(pid).unwrap_or(&0)).sum();
+            ticks as f64 / procfs::ticks_per_second() as f64 / seconds
         };
-        let cores = |now, then| per_s(now, then) / procfs::ticks_per_second() as f64;
         Cost {
             doors: cores(&self.doors, &before.doors),
             servers: (!self.servers.is_empty()).then(|| cores(&self.servers, &before.servers)),
-            written_per_s: per_s(&self.written, &before.written),
+            written_per_s: (self.written - before.written) as f64 / seconds,
         }
     }
 }

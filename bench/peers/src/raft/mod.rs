@@ -59,10 +59,10 @@ type Raft = openraft::Raft<Types, Machine>;
 #[command(next_help_heading = "Tuning openraft")]
 pub struct Tuning {
     /// How often a member sends the leader what its door has admitted
-    #[arg(long, value_name = "MICROS", default_value_t = 250)]
+    #[arg(long, value_name = "MICROS", default_value_t = 500)]
     gather_micros: u64,
     /// How many entries the leader has in flight. What arrives meanwhile joins the next
-    #[arg(long, value_name = "N", default_value_t = 4)]
+    #[arg(long, value_name = "N", default_value_t = 8)]
     entries_in_flight: usize,
     /// Propose as soon as there is room, instead of once a millisecond
     #[arg(long)]
