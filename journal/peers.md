@@ -3,8 +3,8 @@
 Kestrel runs five-way consensus groups. To say what Clockwork gains, they must be measured doing the same job, and
 set up so that somebody who likes them would agree. `bench/peers/README.md` says how they are set up now.
 
-**Every figure here is from a small trial on a busy machine**: 1 to 20 s, at the lowest priority, at a load average
-of 40 to 90 on 32 cores. They show that the peers work, and they chose some settings. They compare nothing.
+**The figures before "On a quiet machine" are from small trials on a busy one**: 1 to 20 s, at the lowest priority,
+at a load average of 40 to 90 on 32 cores. They chose the first settings, and compare nothing.
 
 ## One door in front of all
 
@@ -43,9 +43,7 @@ Settings, at 300,000/s from 500 gateways, three rounds of 2 s:
 | 1 thread | 13.6, 7.1, 7.4 | 4.2, 5.7, 5.9 |
 
 No setting stands out of the noise: the waits rose and fell with the load tool's own lateness. In an earlier
-round the same setting gave 3.7 and 8.1 ms. So the defaults are reasoned, not tuned: one entry in flight makes a
-request wait out another's commit, and many make more syncs on one disk. `bench/peers/tune` repeats this on a quiet
-machine, and should be run before a figure is quoted.
+round the same setting gave 3.7 and 8.1 ms. So the tuning was done again, below.
 
 One change did show. The leader at first proposed whenever it had room, and the group took about 5 cores at
 20,000/s, which would have made Raft look wasteful. One entry a millisecond took fewer cores and had the lower p99
@@ -83,3 +81,92 @@ In etcd, comparing each key that was read would make all five members look it up
 a partition. Keeping balances and IDs in the front process would save the reads too, but etcd would then be only a
 log, and that is the Raft peer. A stored procedure would save PostgreSQL one round trip on the loopback, but needs
 a loop over rows for the debits of one account. Neither was tried.
+
+## On a quiet machine
+
+A fresh VM of 32 AMD EPYC vCPUs and one disk ran only the peer and the load tool, with 2,000 gateways. Its memory was
+touched once beforehand. Every answer was checked in every trial, and none broke a promise. Waits are in ms; "missed"
+means that over 1% were not decided. "Late" is the p99 of the load tool's own lateness, which is part of the waits.
+
+Two things had to be mended first. Clockwork's log had learned to store a payment in half the bytes, but Raft wrapped
+its commands so that the ring did not recognize them; they now come first in an entry, as they are. And bytes to disk
+were first taken from each process, which gave PostgreSQL 270 KB a request, or 1.3 GB/s. They now come from the
+machine's own count. `run` installed etcd there by itself; PostgreSQL was already present.
+
+### Tuning
+
+Raft at 2 million/s, 2 million accounts, one trial of 3 s for each figure, at `759f677`:
+
+| | p50 | p99 | Cores |
+| --- | --- | --- | --- |
+| 4 entries in flight, a batch every 250 µs, 2 threads of each kind | 9.2, 7.9, 9.0 | 20.3, 22.3, 20.3 | 13.7, 13.7, 13.8 |
+| 1 in flight | 237 | missed | 11.8 |
+| 2 in flight | 13.2 | 25.4 | 12.2 |
+| 8 in flight | 8.1 | 19.0 | 14.1 |
+| Unpaced; and with 2 in flight | 11.7; 11.4 | 24.1; 22.7 | 12.6; 12.0 |
+| A batch every 100 µs; 1,000 µs | 8.9; 8.5 | 27.0; 18.6 | 14.3; 13.3 |
+| 1 thread for Raft; 4 | 10.8; 8.7 | 29.9; 24.3 | 12.7; 14.0 |
+| 1 thread for the door | 10.4 | 99.6 | 12.3 |
+| 1 thread of each kind, a batch every 500 µs | 9.9 | 18.2 | 11.1 |
+| The first row, with the data in memory | 6.1 | 14.6 | 14.0 |
+| The first row, with 6 million/s offered: 4.23 million decided | 447 | missed | 15.5 |
+
+Only too few entries in flight clearly hurts. We took 8 and 500 µs, for small gains that are within the noise. Below,
+on another VM and with twice the accounts, they gave 10.1 to 10.6 and 27 to 31 at this rate, so they may be no gain at
+all. With one thread of each kind Raft would use about 2.5 cores fewer than is shown below.
+
+With 50,000 accounts, etcd at 5,000/s had p50/p99 of 6.4/20.8 on 2 partitions and 9.2/30.0 on 8, so it got 2 below.
+PostgreSQL at 10,000/s had 3.5/5.4 on 3.3 cores with 4 partitions and 3.9/6.0 on 6.1 with 16, and kept 16 for its
+ceiling. At 5,000/s it had 3.0/5.6.
+
+### The comparison
+
+Trials of 5 s after 2 s of warming, with 4 million accounts (100,000 for a database), on the crates of `69aeea0`.
+Raft and Clockwork took turns at each rate. Each cell is p50/p99 (late), cores, bytes to disk for each request.
+
+| Offered | Raft, five members | Clockwork 3x1 | Clockwork 2x2 |
+| --- | --- | --- | --- |
+| 10,000 | 2.9/4.0 (0.4), 5.1, 5,435 | 1.9/2.9 (0.4), 1.9, 3,308 | 2.0/3.1 (0.4), 2.5, 4,201 |
+| 100,000 | 3.4/5.3 (0.4), 6.9, 2,292 | 2.6/4.0 (0.3), 3.2, 1,113 | 2.7/4.0 (0.3), 4.0, 1,110 |
+| 500,000 | 7.3/15.5 (3.6), 10.0, 269 | 4.5/14.6 (3.3), 5.6, 225 | 5.3/15.6 (3.8), 6.6, 104 |
+| again | 8.3/17.6 (4.0), 9.8, 280 | 4.4/14.9 (3.4), 5.5, 233 | 3.6/14.0 (3.1), 6.2, 136 |
+| 1 million | 7.3/16.2 (2.4), 12.6, 259 | 4.8/9.0 (0.4), 7.2, 144 | 4.6/10.9 (0.8), 8.2, 122 |
+| again | 6.0/15.2 (2.4), 12.9, 267 | 4.8/11.5 (0.4), 7.0, 150 | 4.8/12.9 (2.0), 8.5, 127 |
+| 1.5 million | 7.6/17.4 (3.1), 13.5, 220 | 6.5/14.8 (0.9), 8.1, 141 | 5.1/31.2 (1.2), 8.8, 102 |
+| 2 million | 10.6/31.5 (6.6), 14.0, 262 | 7.8/14.9 (0.5), 8.7, 152 | 5.4/12.9 (0.7), 8.9, 116 |
+| again | 10.1/27.1 (5.3), 14.1, 261 | 7.8/17.0 (0.4), 8.6, 147 | 5.5/10.6 (1.1), 9.1, 115 |
+| data in memory | 6.3/15.7 (3.2), 13.9 | 5.2/12.1 (0.3), 8.0 | 4.1/6.8 (0.4), 8.6 |
+| 3 million | 12.9/64.8 (13), 14.9, 255 | 203/missed, 8.6, 89: decided 2.88M | 6.2/13.8 (1.6), 10.1, 111 |
+| again | 14.6/58.7 (11), 14.8, 254 | 143/missed, 8.2, 111: 2.68M | 5.9/12.8 (1.4), 9.6, 111 |
+| 4 million | 51/missed (71), 15.5, 233: 4.07M | 252/missed, 8.8, 75: 3.62M | 8.8/46.7 (3.1), 10.8, 94 |
+| 5.5 million | 310/missed (153), 15.7, 228: 4.09M | 260/missed, 8.9, 73: 3.78M | 10.9/403 (2.7), 10.5, 73 |
+| 8 million | | | 709/missed (696), 10.8, 49: 6.51M |
+| Longest wait at a kill, 1 million/s | 264, 303 | 179, 197 | 293, 252 |
+
+| etcd, offered | | PostgreSQL, offered | |
+| --- | --- | --- | --- |
+| 1,000 | 5.4/16.8, 5.1, 17,797 | 1,000 | 2.8/5.1, 1.7, 14,555 |
+| 5,000 | 6.9/25.2, 6.2, 4,586 | 10,000 | 4.2/7.4, 6.5, 4,591 |
+| 20,000 | 11.6/28.2, 6.2, 1,612 | 30,000 | 4.9/35.4, 7.6, 2,459 |
+| 50,000 | 48/158, 7.0, 959 | 100,000 | 28/94, 8.8, 1,576 |
+| 100,000 | 432/missed, 7.4, 897: 58,000 | 300,000 | 95/179, 10.4, 1,268 |
+| with 8 partitions | 359/missed, 9.2, 874: 65,000 | 700,000 | 321/missed, 11.7, 1,168: 438,000 |
+
+### What we learned
+
+- **We expected the slots to raise the ceiling of one shard. They do not.** Raft decided 4.1 million/s and 3x1 only
+  3.8, and Raft kept up with 3 million/s where 3x1 fell behind. The likely reason, not profiled: a Clockwork node
+  does its lane, links and ledger on one thread, and a Raft member spreads the same over several.
+- Like for like, they gave 35 to 45% fewer cores and disk bytes from 1 to 2 million/s, and a median 1 to 3 ms shorter there.
+  Three copies instead of five would explain nearly all of that saving, and is what the slots are for.
+- The highest rate within 10 ms is poorly known. At 500,000/s all three had the same p99 while the load tool was over
+  3 ms late: it takes only five threads at that rate, and is the likely limit. So Raft's true figure lies somewhere
+  from 100,000 to under 1 million. Beside Raft the tool was also late at higher rates, as the two together fill most
+  of the cores. That counts against Raft here, and would not on separate machines.
+- Clockwork 2x2 missed 10 ms at every rate from 500,000/s on this disk, and met it at 2 million/s in memory. These
+  trials begin just after the accounts are opened, when the disk's tails are at their worst. The host also held back
+  the vCPUs for 14 s in all during the first trials up to 2 million/s, and 7 s during the kills.
+- All three stalls are several times the 50 ms that it takes to notice a crash, and the load tool was 10 to 31 ms late
+  in them. Clockwork's failover and overload were worked on after this commit, and the comparison was not repeated.
+- Not measured: the stall of etcd, as our front does not move to another member, and of PostgreSQL, where nothing
+  here promotes the standby.
