@@ -61,7 +61,7 @@ pub fn exchange(steps: Vec<Step>) {
         match step {
             Step::Send { of_gateway, of_node, millis_later } => {
                 now = now + Duration::from_millis(millis_later.into());
-                pilot.advance(now, true);
+                pilot.advance(now, true, Duration::ZERO);
                 up.send(pilot.courier(), of_gateway);
                 down.send(&mut node, of_node);
             }

@@ -15,7 +15,7 @@ use wire::{Malformed, Moment};
 
 use crate::{Courier, Way};
 
-/// Nearly every answer comes sooner than this.
+/// Nearly every answer comes sooner than this, counted from the gateway's next turn.
 const FIRST_WAIT: Duration = Duration::from_millis(7);
 /// The wait doubles up to this while the node says that nothing is lost.
 const LONGEST_WAIT: Duration = Duration::from_millis(28);
@@ -80,8 +80,11 @@ impl Pilot {
 
     /// Asks the node for a note if it is time, and returns when to come back. Call it after every note, and
     /// whenever `awaits_answers` changes.
+    ///
+    /// Answers come a `period` of turns apart. Were that taken for silence, a node that lengthens the turns to get
+    /// fewer packets would get a question in each.
     #[inline]
-    pub fn advance(&mut self, now: Moment, awaits_answers: bool) -> Option<Moment> {
+    pub fn advance(&mut self, now: Moment, awaits_answers: bool, period: Duration) -> Option<Moment> {
         if !self.courier.is_open() {
             if awaits_answers && now >= self.probe_at {
                 self.probe(now);
@@ -91,7 +94,7 @@ impl Pilot {
         self.probe_at = now + PROBE_EVERY;
         if !awaits_answers {
             (self.asked, self.ask_at, self.wait) = (None, None, FIRST_WAIT);
-        } else if self.asked != Some(Way::Stream) && now >= *self.ask_at.get_or_insert(now + self.wait) {
+        } else if self.asked != Some(Way::Stream) && now >= *self.ask_at.get_or_insert(now + period + self.wait) {
             let way = if self.asked.is_none() { Way::Datagram } else { Way::Stream };
             self.courier.ask(way);
             self.asked = Some(way);

@@ -149,7 +149,7 @@ impl World {
             self.unanswered.insert(tag, self.tick);
         }
         self.requests += requests;
-        self.pilot.advance(Moment(0) + TICK * self.tick as u32, !self.unanswered.is_empty());
+        self.pilot.advance(Moment(0) + TICK * self.tick as u32, !self.unanswered.is_empty(), Duration::ZERO);
         self.up.send(self.tick, self.pilot.courier(), &messages);
     }
 

@@ -293,8 +293,10 @@ impl<T> Seat<T> {
             let (_, stream) = self.streams[node.index()].as_mut().expect("its link is open");
             stream.send(messages, buffers)
         });
-        let flush =
-            |node: NodeId| self.streams[node.index()].as_mut()?.1.flush(now, awaited.contains(node), buffers);
+        let flush = |node: NodeId| {
+            let (_, stream) = self.streams[node.index()].as_mut()?;
+            stream.flush(now, awaited.contains(node), self.gateway.period(node), buffers)
+        };
         busy.iter().filter_map(flush).fold(self.gateway.next_deadline(), Moment::min)
     }
 }

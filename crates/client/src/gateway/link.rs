@@ -189,6 +189,10 @@ impl Link {
         Moment(session.first_turn.0 + since_first.next_multiple_of(period))
     }
 
+    pub fn period(&self) -> Duration {
+        self.session().map_or(Duration::ZERO, |session| session.period)
+    }
+
     pub fn next_deadline(&self) -> Moment {
         self.due
     }

@@ -208,6 +208,11 @@ impl<T> Gateway<T> {
         self.open.filter(|node| self.links[node.index()].unanswered() > 0)
     }
 
+    /// The time between the turns that `node` gives it, which is zero if it may send at once.
+    pub fn period(&self, node: NodeId) -> Duration {
+        self.links[node.index()].period()
+    }
+
     /// Whether it has dialled a node that has yet to greet it.
     pub fn is_connecting(&self) -> bool {
         self.links.iter().any(Link::is_greeting)

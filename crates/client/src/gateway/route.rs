@@ -104,8 +104,10 @@ impl Route {
 
 /// Every node, in the order in which gateway `number` prefers them.
 ///
-/// Gateways that share a home differ in their second choice, so a dead node's load is spread over all nodes of
-/// the other replicas. Neighbours in the order are of different replicas, as a replica may fail as a whole.
+/// Neighbours in the order are of different replicas, as a replica may fail as a whole. Gateways that share a home
+/// move to one node of each other replica. Scattered over all, they would give a survivor no less to do when a
+/// replica is lost, and many more machines to talk to. That node is not their home's sibling, which will be busy
+/// with bringing it back.
 fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
     let (replicas, shards) = (u32::from(grid.replicas), u32::from(grid.shards));
     let (home_replica, home_shard) = (number % replicas, number / replicas % shards);
@@ -118,7 +120,7 @@ fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
     for step in 0..shards {
         order.push(node(home_replica, home_shard + step));
         order.extend((0..others).map(|other| {
-            node(home_replica + 1 + (round + other) % others, home_shard + step + round / others % shards)
+            node(home_replica + 1 + (round + other) % others, home_shard + step + 1)
         }));
     }
     order
@@ -143,14 +145,15 @@ mod tests {
     }
 
     #[test]
-    fn gateways_spread_evenly_over_every_pair_of_home_and_standby() {
+    fn gateways_of_one_home_spread_evenly_over_one_node_of_each_other_replica() {
         let grid = Grid { replicas: 3, shards: 4 };
         let mut pairs = BTreeMap::new();
         for number in 0..12 * 8 * 5 {
             let order = ranking(grid, number);
             assert_ne!(grid.replica_of(order[0]), grid.replica_of(order[1]));
+            assert_ne!(grid.shard_of(order[0]), grid.shard_of(order[1]));
             *pairs.entry((order[0], order[1])).or_insert(0) += 1;
         }
-        assert_eq!(pairs.into_values().collect::<Vec<_>>(), [5; 12 * 8]);
+        assert_eq!(pairs.into_values().collect::<Vec<_>>(), [20; 12 * 2]);
     }
 }
