@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -135,9 +136,16 @@ impl Desk {
     fn say(&self, part: u32, round: u32, saying: Saying) -> Result<Reply, String> {
         let mut attendance = self.note(part, Some(Instant::now()))?;
         let count = attendance.heard.len();
+        let has_left = attendance.heard[part as usize].is_none();
         let said = attendance.rounds.entry(round).or_insert_with(|| vec![None; count]);
         let first = said[part as usize].get_or_insert_with(|| saying.clone());
         if first.is_ok() && *first != saying {
+            if has_left {
+                // It has come early for the next load, and must keep asking until that load's part 0 has the port.
+                drop(attendance);
+                thread::sleep(HOLD);
+                return Ok(Reply::Nothing);
+            }
             return Err(format!("another process is part {part}; give each its own --part"));
         }
         if let Some(sayings) = attendance.close(round) {
@@ -154,5 +162,21 @@ impl Desk {
         let (bytes, has_more) =
             history.read(bucket, piece).map_err(|error| format!("it cannot read its history: {error}"))?;
         Ok(Reply::Records { bytes: bytes.into(), has_more })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_process_for_a_part_is_refused_unless_the_first_has_left() {
+        let desk = Desk::new(1, Clock::new());
+        let arrive =
+            |name| desk.answer(Call::Say { part: 0, round: 0, saying: Ok(Bytes::from_static(name)) });
+        assert!(matches!(arrive(b"first"), Reply::Sayings(_)));
+        assert!(matches!(arrive(b"second"), Reply::Refusal(_)));
+        desk.answer(Call::Leave { part: 0 });
+        assert!(matches!(arrive(b"second"), Reply::Nothing));
     }
 }
