@@ -207,7 +207,6 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
     let rate = |dice: &mut Dice| dice.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
-        news_at_once: true,
         repeats: 0,
         apply_on_arrival: dice.one_in(2),
         crash_after,

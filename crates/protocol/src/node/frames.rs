@@ -9,6 +9,10 @@ use crate::link::Link;
 use crate::open::Divergence;
 use crate::{Disagreement, Event, Now};
 
+/// In a wider grid, confirmations, results and repairs wait for the next slot's frame. Datagrams of their own to so
+/// many peers would delay all the others by more than the wait that they save.
+const MOST_NODES_TO_HURRY: usize = 8;
+
 impl Node {
     /// Takes a datagram that came from the address of `from`. One that is malformed changes nothing.
     pub fn handle_datagram(&mut self, now: Now, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
@@ -93,8 +97,11 @@ impl Node {
 
     /// Makes a frame due at once on each link with news. A path in doubt carries nothing but padding anyway.
     pub(super) fn hurry_news(&mut self) {
+        if self.cx.grid().size() > MOST_NODES_TO_HURRY {
+            return;
+        }
         let news = self.holding.open_mut().map_or(NodeSet::EMPTY, |open| open.news_for());
-        let hurried = news.filter(|node| self.cx.config.tuning.news_at_once && !self.paths.is_doubted(node));
+        let hurried = news.filter(|node| !self.paths.is_doubted(node));
         self.paths.due = self.paths.due | (hurried & self.cx.others());
     }
 
