@@ -2,6 +2,7 @@
 
 mod cluster_file;
 mod commands;
+mod network;
 mod output;
 mod placement;
 mod sizing;

@@ -1,6 +1,7 @@
 //! Which processes of a cluster share a machine, and so fail together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use config::{Address, Cluster};
 use wire::{NodeId, NodeSet};
@@ -22,6 +23,12 @@ impl<'a> Placement<'a> {
 
     pub fn most_nodes_on_a_machine(&self) -> usize {
         self.nodes_by_machine.values().map(|nodes| nodes.len()).max().expect("a grid has a node")
+    }
+
+    /// Whether frames cross a network.
+    pub fn spans_machines(&self) -> bool {
+        let is_loopback = |machine: &String| machine.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
+        self.nodes_by_machine.len() > 1 && !self.nodes_by_machine.keys().all(is_loopback)
     }
 
     /// One sentence for each way in which the loss of one machine would count as more than one failure.

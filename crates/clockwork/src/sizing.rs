@@ -33,6 +33,11 @@ const LEAST_LOG: Duration = Duration::from_secs(60);
 const FRAMES_OVER_PEAK: f64 = 6.0;
 const LEAST_FRAMED_PER_S: f64 = 125e6;
 
+/// A joiner copies full budgets in this long, which leaves a minute of three to load them and catch up. It goes no
+/// faster, because frames share the link. Any link is taken to have the least rate to spare.
+const COPY_TIME: Duration = Duration::from_secs(120);
+const LEAST_COPIED_PER_S: u64 = 64 * MIB;
+
 /// Requests a second for each core of a replica. Packets set this, not the ledger, and it leaves a lone replica
 /// room for the gateways of a lost one.
 const RATE_FOR_A_CORE: u64 = 50_000;
@@ -80,6 +85,11 @@ pub struct Budgets {
 }
 
 impl Budgets {
+    pub fn copy_bytes_per_s(self) -> Size {
+        let needed = (self.account_memory.0 + self.id_memory.0) / COPY_TIME.as_secs();
+        Size(needed.max(LEAST_COPIED_PER_S) / MIB * MIB)
+    }
+
     pub fn overrides(self) -> [Override; 3] {
         [
             Override::new("account_memory", self.account_memory),

@@ -94,7 +94,9 @@ impl Pilot {
         self.probe_at = now + PROBE_EVERY;
         if !awaits_answers {
             (self.asked, self.ask_at, self.wait) = (None, None, FIRST_WAIT);
-        } else if self.asked != Some(Way::Stream) && now >= *self.ask_at.get_or_insert(now + period + self.wait) {
+        } else if self.asked != Some(Way::Stream)
+            && now >= *self.ask_at.get_or_insert(now + period + self.wait)
+        {
             let way = if self.asked.is_none() { Way::Datagram } else { Way::Stream };
             self.courier.ask(way);
             self.asked = Some(way);

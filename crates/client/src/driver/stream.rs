@@ -118,7 +118,13 @@ impl Stream {
 
     /// Sends what is due, and returns when to come back.
     #[inline]
-    pub fn flush(&mut self, now: Moment, awaits_answers: bool, period: Duration, buffers: &mut Buffers) -> Option<Moment> {
+    pub fn flush(
+        &mut self,
+        now: Moment,
+        awaits_answers: bool,
+        period: Duration,
+        buffers: &mut Buffers,
+    ) -> Option<Moment> {
         let due = self.path.as_mut().and_then(|path| {
             let due = path.pilot.advance(now, awaits_answers, period);
             path.send(&[], &mut self.outbox, buffers);

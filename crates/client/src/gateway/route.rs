@@ -119,9 +119,9 @@ fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
     let mut order = Vec::with_capacity(grid.size());
     for step in 0..shards {
         order.push(node(home_replica, home_shard + step));
-        order.extend((0..others).map(|other| {
-            node(home_replica + 1 + (round + other) % others, home_shard + step + 1)
-        }));
+        order.extend(
+            (0..others).map(|other| node(home_replica + 1 + (round + other) % others, home_shard + step + 1)),
+        );
     }
     order
 }

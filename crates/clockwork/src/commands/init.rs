@@ -11,6 +11,7 @@ use trust::{Authority, DEFAULT_LIFETIME, Role};
 use wire::{Epoch, Record, Settings};
 
 use crate::cluster_file::ClusterFile;
+use crate::network;
 use crate::output::{say, say_budgets, table};
 use crate::placement::Placement;
 use crate::sizing::{Demand, Spread};
@@ -128,11 +129,17 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    /// Gives the draft the budgets that the demand calls for, and says what is unwise about its hosts.
-    fn fit(&self, draft: Draft) -> anyhow::Result<(Draft, Vec<String>)> {
-        let cluster = draft.check(&self.cluster.path)?;
+    /// Gives the draft the timing and the budgets that its hosts and the demand call for, and says what is unwise.
+    fn fit(&self, mut draft: Draft) -> anyhow::Result<(Draft, Vec<String>)> {
+        let path = &self.cluster.path;
+        let cluster = draft.check(path)?;
         let placement = Placement::of(&cluster);
         let mut warnings = placement.warnings();
+        if placement.spans_machines() {
+            draft = draft.with(&[network::slot_for(cluster.grid)]).with(&self.overrides);
+            let slot = draft.check(path)?.settings.slot();
+            draft = draft.with(&network::tuning_for(slot)).with(&self.overrides);
+        }
         let Some(demand) = &self.demand else { return Ok((draft, warnings)) };
 
         let spread = Spread {
@@ -145,8 +152,12 @@ impl Args {
             bail!("{shortage}; give each replica {shards} hosts of its own")
         })?;
         warnings.extend(demand.lack_of_cores(spread));
-        let frames = Override::new("frame_bytes", demand.frame_bytes(cluster.grid, cluster.settings.slot()));
-        Ok((draft.with(&budgets.overrides()).with(&[frames]).with(&self.overrides), warnings))
+        let slot = draft.check(path)?.settings.slot();
+        let flows = [
+            Override::new("frame_bytes", demand.frame_bytes(cluster.grid, slot)),
+            Override::new("copy_bytes_per_s", budgets.copy_bytes_per_s()),
+        ];
+        Ok((draft.with(&budgets.overrides()).with(&flows).with(&self.overrides), warnings))
     }
 
     fn draft(&self) -> anyhow::Result<Draft> {

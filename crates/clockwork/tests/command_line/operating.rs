@@ -45,6 +45,21 @@ fn init_sizes_the_grid_and_the_budgets_from_the_ledger_and_the_machines() {
 }
 
 #[test]
+fn init_chooses_other_timing_for_a_network_unless_told() {
+    let timing = |hosts: &str, more: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        clockwork(folder.path(), &format!("init --hosts {hosts} --arbiter 192.0.2.9 {more}")).exits(0);
+        let Cluster { settings, tuning, .. } = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
+        (settings.slot_micros, tuning.crash_after, tuning.apply_on_arrival)
+    };
+    let ten = ["192.0.2.1,192.0.2.2"; 5].join(",");
+    assert_eq!(timing("localhost,127.0.0.2", ""), (1_000, 50, false));
+    assert_eq!(timing("192.0.2.1,192.0.2.2", ""), (1_000, 70, true));
+    assert_eq!(timing(&ten, ""), (2_000, 35, true));
+    assert_eq!(timing(&ten, "--set slot_micros=500 --set apply_on_arrival=false"), (500, 140, false));
+}
+
+#[test]
 fn init_warns_of_processes_that_would_fail_together() {
     let warnings = |hosts: &str, arbiter: &str| {
         let folder = tempfile::tempdir().unwrap();

@@ -1,0 +1,35 @@
+//! The timing that suits a cluster whose frames cross a network.
+//!
+//! The defaults are for one machine, where a hop is nearly free and no link stalls. Between machines a hop takes
+//! longer than a sync, packets are what runs out first, and a healthy link is now and then silent for 50 ms.
+
+use std::time::Duration;
+
+use config::Override;
+use wire::{Grid, Settings, Tuning};
+
+/// A node sends each peer a frame in every slot. Beyond this many nodes, halving that gains what the wait loses.
+const MOST_NODES_FOR_SHORT_SLOTS: usize = 8;
+
+/// It outlasts most silences of a healthy link. At the peak a failover takes nearly three times as long, because what
+/// has piled up must cross the network too.
+const CRASHED_AFTER: Duration = Duration::from_millis(70);
+
+/// A survivor that takes over the gateways of a lost replica doubles their turns, and so gets no more packets.
+const TURN_BUDGET_PER_S: u64 = 35_000;
+const LONGEST_TURN: Duration = Duration::from_millis(8);
+
+pub fn slot_for(grid: Grid) -> Override {
+    let usual = Settings::default().slot_micros;
+    Override::new("slot_micros", if grid.size() > MOST_NODES_FOR_SHORT_SLOTS { 2 * usual } else { usual })
+}
+
+pub fn tuning_for(slot: Duration) -> [Override; 4] {
+    let slots = (CRASHED_AFTER.as_micros() / slot.as_micros()) as u32;
+    [
+        Override::new("crash_after", slots.max(Tuning::default().loss_bound + 1)),
+        Override::new("apply_on_arrival", true),
+        Override::new("turn_budget_per_s", TURN_BUDGET_PER_S),
+        Override::new("longest_turn_micros", LONGEST_TURN.as_micros()),
+    ]
+}
