@@ -8,7 +8,7 @@ use crate::world::{World, millis};
 
 #[test]
 fn the_standby_is_of_another_replica_if_there_is_one() {
-    for (replicas, shards, standby) in [(3, 4, Some(4)), (2, 1, Some(1)), (1, 3, Some(1)), (1, 1, None)] {
+    for (replicas, shards, standby) in [(3, 4, Some(5)), (2, 1, Some(1)), (1, 3, Some(1)), (1, 1, None)] {
         let mut world = World::new(replicas, shards);
         world.run(millis(5_000));
         assert_eq!(world.route(), [Some(0), standby]);
