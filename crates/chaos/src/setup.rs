@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use config::{Override, Size};
+use load::traffic::Mix;
 use local::{Keeper, Layout};
 use wire::{Grid, Settings, Tuning};
 
@@ -14,6 +15,7 @@ const MIB: u64 = 1 << 20;
 pub(crate) struct Setup {
     pub grid: Grid,
     pub rate: u32,
+    pub mix: Mix,
     pub accounts: load::Accounts,
     /// How long a gateway tries a request before it is unknown.
     pub deadline: Duration,
@@ -31,6 +33,7 @@ pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
     Setup {
         grid: Grid { replicas, shards },
         rate: 4_000,
+        mix: Mix::All,
         accounts,
         deadline: Duration::from_secs(2),
         keeper: Keeper::BuiltIn,
@@ -55,6 +58,11 @@ impl Setup {
 
     pub fn at_rate(self, rate: u32) -> Self {
         Self { rate, ..self }
+    }
+
+    /// With holds, partial approvals and controls in the load.
+    pub fn with_cards(self) -> Self {
+        Self { mix: Mix::Cards, ..self }
     }
 
     pub fn deadline(self, millis: u64) -> Self {

@@ -1,6 +1,6 @@
 //! From attempts to requests.
 //!
-//! The attempts with one account and ID make at most two requests: an original (an authorization or a credit)
+//! The attempts with one account and ID make at most two requests: an original (any kind of change)
 //! and its reversal. All that either can know of the other is found here, so the replay remembers no IDs.
 //!
 //! A request is *unsettled* if an attempt ended `unknown` and none was decided. It may have landed anywhere,
@@ -21,12 +21,15 @@ pub(crate) struct Account<'a> {
     /// One attempt of each payment that was only ever refused.
     pub refused: Vec<&'a Record>,
     pub unsettled: Unsettled,
+    /// Whether it uses holds, partial approvals or controls.
+    pub uses_cards: bool,
 }
 
 /// The unsettled requests of an account, and the most that they can move its balance.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Unsettled {
     pub requests: u64,
+    pub first_sent_ns: Option<u64>,
     pub debits: i128,
     pub credits: i128,
 }
@@ -69,6 +72,7 @@ pub(crate) fn gather<'a>(
         let attempts = same_id.iter().map(|filed| filed.record);
         for attempt in attempts.clone() {
             report.count(attempt);
+            account.uses_cards |= attempt.uses_cards();
             check_validity(attempt, terms, report);
         }
         let originals = attempts.clone().filter(|attempt| attempt.kind != Kind::REVERSE);
@@ -89,7 +93,12 @@ impl<'a> Account<'a> {
             Fate::Refused(attempt) if matches!(attempt.kind, Kind::AUTHORIZE | Kind::CREDIT) => {
                 self.refused.push(attempt);
             }
-            Fate::Unsettled(attempt) if attempt.kind != Kind::READ => self.unsettled.requests += 1,
+            Fate::Unsettled(attempt) if !attempt.kind.is_read() => {
+                let sent =
+                    attempts.filter(|attempt| attempt.may_have_landed()).map(|attempt| attempt.sent_ns);
+                self.unsettled.first_sent_ns = sent.chain(self.unsettled.first_sent_ns).min();
+                self.unsettled.requests += 1;
+            }
             _ => {}
         }
     }
@@ -137,7 +146,7 @@ fn judge<'a>(
     let first = decided.clone().min_by_key(|attempt| attempt.answered_ns);
 
     if let Some(first) = first {
-        let answer = |attempt: &Record| (attempt.outcome, attempt.position(), attempt.balance);
+        let answer = |attempt: &Record| (attempt.outcome, attempt.position(), attempt.balance, attempt.moved);
         for retry in decided {
             if !retry.asks_the_same_as(first) {
                 report.breach(Promise::AtMostOnce, "one ID was decided for two requests", [first, retry]);
@@ -168,7 +177,7 @@ fn check_validity(attempt: &Record, terms: &Terms, report: &mut Report) {
     let error = (terms.ledger_time_error + terms.clock_error).as_millis() as i128;
     let earliest = i128::from(attempt.sent_ns / 1_000_000) - error;
     let latest = i128::from(attempt.answered_ns.div_ceil(1_000_000)) + error;
-    let made = (attempt.kind != Kind::READ).then(|| i128::from(attempt.id_millis()));
+    let made = (!attempt.kind.is_read()).then(|| i128::from(attempt.id_millis()));
     let is_future_at = |now| made.is_some_and(|made| made > now + FUTURE_MILLIS);
     let may_be_old = made.is_some_and(|made| made + terms.retry_window.as_millis() as i128 <= latest);
 

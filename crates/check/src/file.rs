@@ -9,7 +9,7 @@ use memmap2::Mmap;
 use rayon::prelude::*;
 use zerocopy::FromBytes;
 
-use crate::Record;
+use crate::{Kind, Record};
 
 /// Why there is no verdict.
 #[derive(Debug, thiserror::Error)]
@@ -87,7 +87,9 @@ pub(crate) fn validate(histories: &[&[Record]]) -> Result<(), HistoryError> {
 fn flaw(record: &Record) -> Option<&'static str> {
     if *record == Record::default() {
         Some("is all zeros")
-    } else if record.request_padding != [0; 3] || record.answer_padding != [0; 4] {
+    } else if record.kind.is_plain()
+        && (record.detail != [0; 3] || (record.moved > 0 && record.kind != Kind::REVERSE))
+    {
         Some("has padding that is not zero")
     } else if record.outcome.0 > 127 {
         Some("has an outcome over 127")

@@ -5,6 +5,7 @@
 //!
 //! 1. `attempts`: all attempts with one account and ID tell one story, and each refusal has a reason.
 //! 2. `replay`: an account's answers, in the order of their positions, are what one ledger would say.
+//!    `cards` does this for an account that uses holds, partial approvals or controls.
 //! 3. `order`: positions are unique, and agree with real time across all accounts.
 //!
 //! A history too large for one machine is judged a bucket of accounts at a time, with [`check_bucket`]. The buckets'
@@ -16,6 +17,7 @@
 //! This crate depends on no other crate of the workspace, so that it cannot share a mistake with them.
 
 mod attempts;
+mod cards;
 pub mod command;
 mod file;
 mod order;
@@ -54,6 +56,8 @@ pub struct Terms {
     pub retry_window: Duration,
     /// How far ledger time may be from the history's clock.
     pub ledger_time_error: Duration,
+    /// How much further behind it may be for a moment, which delays expiries and midnights.
+    pub ledger_time_lag: Duration,
     /// How far the clocks of the machines that wrote the histories may be from each other.
     pub clock_error: Duration,
 }
@@ -67,6 +71,7 @@ impl Terms {
             limit,
             retry_window: Duration::from_secs(120),
             ledger_time_error: Duration::from_secs(5),
+            ledger_time_lag: Duration::ZERO,
             clock_error: Duration::ZERO,
         }
     }

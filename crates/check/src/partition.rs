@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use crate::{Kind, Record};
+use crate::Record;
 
 /// An ordinary bucket is about this long, so that it is sorted and judged within a core's cache.
 const BUCKET_RECORDS: usize = 1 << 15;
@@ -29,7 +29,7 @@ impl<'a> Bucket<'a> {
     pub fn sorted(self) -> Vec<Filed<'a>> {
         let records = self.0.concat();
         let file = |&record: &&'a Record| {
-            let id = (record.kind != Kind::READ).then_some([record.id_high, record.id_low]);
+            let id = (!record.kind.is_read()).then_some([record.id_high, record.id_low]);
             Filed { account: record.account, id, record }
         };
         let mut filed: Vec<_> = records.par_iter().with_min_len(BUCKET_RECORDS).map(file).collect();

@@ -38,9 +38,8 @@ pub struct Record {
     pub gateway: u32,
     /// What it asked for.
     pub kind: Kind,
-    /// Zero.
-    #[serde(skip)]
-    pub request_padding: [u8; 3],
+    /// Zero for kinds 1 to 4. A further kind is known only if the top bit is set; the rest is [`Record::detail`].
+    pub detail: [u8; 3],
     /// Taken before it first left.
     pub sent_ns: u64,
     /// Taken after the answer arrived, or the gateway gave up.
@@ -57,9 +56,8 @@ pub struct Record {
     pub outcome: Outcome,
     /// 0 for the load, 1 for a retry that settles an `unknown`, then [`Record::FINAL_READ`] and [`Record::FIRST_READ`].
     pub phase: u8,
-    /// Zero.
-    #[serde(skip)]
-    pub answer_padding: [u8; 4],
+    /// The amount that the answer names, or what a summary or statement shows to be held, up to 2^32-1.
+    pub moved: u32,
 }
 
 impl Record {
@@ -67,6 +65,17 @@ impl Record {
     pub const FINAL_READ: u8 = 2;
     /// The phase of reads before a load. If one is an account's first answer, it stands for the opening balance.
     pub const FIRST_READ: u8 = 3;
+
+    /// The greatest [`Record::detail`].
+    pub const MOST_DETAIL: u32 = (1 << 23) - 1;
+
+    /// The record with this detail, and marked as having one.
+    #[must_use]
+    pub fn with_detail(self, detail: u32) -> Self {
+        assert!(detail <= Self::MOST_DETAIL, "a detail has 23 bits");
+        let [low, middle, high, _] = detail.to_le_bytes();
+        Self { detail: [low, middle, high | 0x80], ..self }
+    }
 
     /// The whole ID.
     pub fn id(&self) -> u128 {
@@ -76,6 +85,18 @@ impl Record {
     /// The Unix millisecond at which the ID was made.
     pub fn id_millis(&self) -> u64 {
         self.id_high >> 16
+    }
+
+    /// A hold's lifetime in milliseconds, or the second at which a capped day starts. In a request that names a
+    /// hold, how many milliseconds older that is.
+    pub fn detail(&self) -> u32 {
+        let [low, middle, high] = self.detail;
+        u32::from_le_bytes([low, middle, high, 0]) & Self::MOST_DETAIL
+    }
+
+    /// The hold that it names. That has the same ID, but for the time and for zeros in the lowest 16 bits.
+    pub fn hold(&self) -> u128 {
+        self.id().wrapping_sub(u128::from(self.detail()) << 80) & !0xffff
     }
 
     /// Where a decided request is in the order.
@@ -94,9 +115,17 @@ impl Record {
 
     /// Whether the kind is known, and the amount is one that the kind allows.
     pub(crate) fn makes_sense(&self) -> bool {
+        let is_money = (1..=i64::MAX as u64).contains(&self.amount);
         match self.kind {
-            Kind::AUTHORIZE | Kind::CREDIT => (1..=i64::MAX as u64).contains(&self.amount),
+            Kind::AUTHORIZE | Kind::CREDIT => is_money,
             Kind::READ | Kind::REVERSE => true,
+            _ if self.detail[2] & 0x80 == 0 => false,
+            Kind::AUTHORIZE_UP_TO | Kind::INCREASE_HOLD | Kind::CAPTURE | Kind::RELEASE => is_money,
+            Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO => is_money && self.detail() > 0,
+            Kind::CLOSE_HOLD | Kind::FREEZE | Kind::UNFREEZE => self.amount == 0,
+            Kind::SET_DAILY_CAP => self.detail() < 86_400,
+            Kind::SET_PAYMENT_CAP | Kind::SET_LIMIT => true,
+            Kind::READ_SUMMARY | Kind::READ_STATEMENT => true,
             _ => false,
         }
     }
@@ -106,9 +135,15 @@ impl Record {
         self.class() != Class::Refused && self.makes_sense()
     }
 
+    /// Whether its account needs more than the rules of plain payments.
+    pub(crate) fn uses_cards(&self) -> bool {
+        !self.kind.is_plain() && self.may_have_landed()
+    }
+
     /// Whether `other`, which has the same account and ID, asks for the same thing.
     pub(crate) fn asks_the_same_as(&self, other: &Self) -> bool {
-        self.kind == other.kind && (self.kind == Kind::REVERSE || self.amount == other.amount)
+        self.kind == other.kind
+            && (self.kind == Kind::REVERSE || (self.amount, self.detail) == (other.amount, other.detail))
     }
 }
 
@@ -118,6 +153,9 @@ impl fmt::Display for Record {
         write!(f, "{}", self.outcome)?;
         if self.class() == Class::Decided {
             write!(f, ", balance {} at {}", self.balance, self.position())?;
+        }
+        if !self.kind.is_plain() || self.moved > 0 {
+            write!(f, ", detail {}, moved {}", self.detail(), self.moved)?;
         }
         let Self { gateway, node, phase, sent_ns, answered_ns, .. } = self;
         write!(f, " (gateway {gateway}, node {node}, phase {phase}, sent {sent_ns}, answered {answered_ns})")
@@ -187,6 +225,40 @@ named_byte! {
         CREDIT = 2, "credit";
         READ = 3, "read";
         REVERSE = 4, "reverse";
+        AUTHORIZE_UP_TO = 5, "authorize_up_to";
+        PLACE_HOLD = 6, "place_hold";
+        PLACE_HOLD_UP_TO = 7, "place_hold_up_to";
+        INCREASE_HOLD = 8, "increase_hold";
+        CAPTURE = 9, "capture";
+        RELEASE = 10, "release";
+        CLOSE_HOLD = 11, "close_hold";
+        READ_SUMMARY = 12, "read_summary";
+        FREEZE = 19, "freeze";
+        UNFREEZE = 20, "unfreeze";
+        SET_PAYMENT_CAP = 21, "set_payment_cap";
+        SET_DAILY_CAP = 22, "set_daily_cap";
+        SET_LIMIT = 23, "set_limit";
+        READ_STATEMENT = 24, "read_statement";
+    }
+}
+
+impl Kind {
+    /// Whether it only reads, so that its ID means nothing.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::READ | Self::READ_SUMMARY | Self::READ_STATEMENT)
+    }
+
+    /// Whether it has nothing to do with holds, partial approvals or controls.
+    pub(crate) fn is_plain(self) -> bool {
+        matches!(self, Self::AUTHORIZE | Self::CREDIT | Self::READ | Self::REVERSE)
+    }
+
+    pub(crate) fn names_a_hold(self) -> bool {
+        matches!(self, Self::INCREASE_HOLD | Self::CAPTURE | Self::RELEASE | Self::CLOSE_HOLD)
+    }
+
+    pub(crate) fn is_reversible(self) -> bool {
+        self == Self::AUTHORIZE || (Self::AUTHORIZE_UP_TO.0..=Self::CAPTURE.0).contains(&self.0)
     }
 }
 
@@ -200,6 +272,15 @@ named_byte! {
         ALREADY_REVERSED = 4, "already_reversed";
         NOTHING_TO_REVERSE = 5, "nothing_to_reverse";
         OVERFLOW = 6, "overflow";
+        LEDGER_FULL = 9, "ledger_full";
+        FROZEN = 10, "frozen";
+        OVER_PAYMENT_CAP = 11, "over_payment_cap";
+        OVER_DAILY_CAP = 12, "over_daily_cap";
+        UNKNOWN_HOLD = 13, "unknown_hold";
+        EXCEEDS_HOLD = 14, "exceeds_hold";
+        TOO_MANY_HOLDS = 15, "too_many_holds";
+        ALREADY_EXPIRED = 16, "already_expired";
+        BALANCE_BELOW_LIMIT = 17, "balance_below_limit";
         UNAVAILABLE = 64, "unavailable";
         OVERLOADED = 65, "overloaded";
         TOO_OLD = 66, "too_old";

@@ -5,6 +5,7 @@
 //! balance. Each answer is judged from its neighbour alone, so one fault makes one breach, not a cascade.
 
 use crate::attempts::{Account, Fate, Step, Unsettled};
+use crate::cards::Cards;
 use crate::{Kind, Outcome, Promise, Record, Report, Terms};
 
 pub(crate) fn check(account: &Account, terms: &Terms, report: &mut Report) {
@@ -18,6 +19,8 @@ pub(crate) struct Replay<'a> {
     previous: Option<Record>,
     /// What the unsettled requests may still explain.
     unsettled: Unsettled,
+    /// Takes over, if the account needs it.
+    cards: Option<Cards<'a>>,
 }
 
 impl<'a> Replay<'a> {
@@ -31,7 +34,8 @@ impl<'a> Replay<'a> {
                 account.steps.iter().rev().any(|step| step.placed.record.phase == Record::FINAL_READ);
             report.accounts_without_final_read += u64::from(!is_audited);
         }
-        Self { account, terms, previous: None, unsettled: account.unsettled }
+        let cards = account.uses_cards.then(|| Cards::new(terms, account.unsettled.first_sent_ns));
+        Self { account, terms, previous: None, unsettled: account.unsettled, cards }
     }
 
     /// Judges the account's next request.
@@ -45,6 +49,9 @@ impl<'a> Replay<'a> {
         }
         if record.outcome == Outcome::UNKNOWN_ACCOUNT {
             return report.breach(Promise::EffectsSurvive, "an account that was opened is gone", [record]);
+        }
+        if let Some(cards) = &mut self.cards {
+            return cards.take(step, report);
         }
         let found = i128::from(record.balance) - effect(step);
         let previous = self.previous;
@@ -133,6 +140,7 @@ fn is_right_outcome(step: &Step, found: i128, limit: i64) -> bool {
     let adding = |amount| if fits(found + i128::from(amount)) { Outcome::OK } else { Outcome::OVERFLOW };
 
     match record.kind {
+        _ if record.moved > 0 => false,
         Kind::AUTHORIZE if earlier.is_some() => outcome == Outcome::ALREADY_REVERSED,
         Kind::AUTHORIZE => {
             let after = found - i128::from(record.amount);

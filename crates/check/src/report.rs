@@ -74,9 +74,12 @@ pub struct Report {
     pub unknown: u64,
     /// The accounts that the history names.
     pub accounts: u64,
+    /// The answers that were held to the rules for holds, partial approvals and controls.
+    pub card_answers: u64,
     /// Payments and reversals that may or may not have landed.
     pub unsettled_requests: u64,
-    /// Accounts with such a request. Their balances are checked only to within its amount.
+    /// Accounts with such a request. Their balances are checked only to within its amount, or, if they use
+    /// holds, partial approvals or controls, only until it was sent.
     pub accounts_partly_judged: u64,
     /// Accounts with no final read. What became of them after their last answer is not known.
     pub accounts_without_final_read: u64,
@@ -123,6 +126,7 @@ impl Report {
         self.refused += other.refused;
         self.unknown += other.unknown;
         self.accounts += other.accounts;
+        self.card_answers += other.card_answers;
         self.unsettled_requests += other.unsettled_requests;
         self.accounts_partly_judged += other.accounts_partly_judged;
         self.accounts_without_final_read += other.accounts_without_final_read;
@@ -156,6 +160,9 @@ impl fmt::Display for Report {
             f,
             "{records} records on {accounts} accounts: {decided} decided, {refused} refused, {unknown} unknown."
         )?;
+        if self.card_answers > 0 {
+            writeln!(f, "{} answers were held to the rules for holds and controls.", self.card_answers)?;
+        }
         if self.accounts_partly_judged > 0 {
             let (accounts, requests) = (self.accounts_partly_judged, self.unsettled_requests);
             writeln!(

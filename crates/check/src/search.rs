@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 pub struct SecondOpinion {
     /// How many accounts have an order that explains their answers.
     pub linearizable: u64,
-    /// How many were too long, or too tangled, to search.
+    /// How many were too long or too tangled to search, or use holds, partial approvals or controls.
     pub skipped: u64,
     /// The accounts that have no such order.
     pub not_linearizable: Vec<u64>,
@@ -67,7 +67,7 @@ pub fn second_opinion(histories: &[&[Record]], terms: &Terms) -> SecondOpinion {
 }
 
 fn search(records: &[Filed], terms: &Terms) -> CheckResult {
-    if records.len() > MOST_RECORDS {
+    if records.len() > MOST_RECORDS || records.iter().any(|filed| filed.record.uses_cards()) {
         return CheckResult::Unknown;
     }
     let mut operations = Vec::<Operation<OneAccount>>::new();

@@ -299,7 +299,7 @@ fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
     assert!(matches!(judge(&good.as_bytes()[..48]), Err(HistoryError::Ragged { .. })));
     for bad in [
         Record::default(),
-        Record { answer_padding: [1; 4], ..good },
+        Record { moved: 1, ..good },
         Record { outcome: Outcome(200), ..good },
         Record { phase: 4, ..good },
         good.during(2, 1),
@@ -307,4 +307,40 @@ fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
         assert!(matches!(judge([good, bad].as_bytes()), Err(HistoryError::Malformed { record: 2, .. })));
     }
     assert!(matches!(HistoryFile::open(&folder.path().join("absent")), Err(HistoryError::Unreadable { .. })));
+}
+
+/// The hold with ID `1 << 16`, for 60, which expires after 20 s.
+fn hold() -> Record {
+    Record { moved: 60, ..request(Kind::PLACE_HOLD, 1 << 16, 60).with_detail(20_000) }.ok(1, 40)
+}
+
+fn capture(step: u64, amount: u32) -> Record {
+    Record { moved: amount, ..request(Kind::CAPTURE, 1 << 16 | step, amount.into()).with_detail(0) }
+}
+
+#[test]
+fn a_hold_expires_once_and_within_the_error_of_ledger_time() {
+    let before = [hold(), capture(1, 25).ok(2, 40)];
+    let then = |rest: &[Record]| [&before, rest].concat();
+    accepts(&then(&[read().ok(16_000, 75)]));
+    accepts(&then(&[read().ok(24_000, 40), read().ok(24_001, 75)]));
+    breaks(Promise::FreshReads, &then(&[read().ok(14_000, 75)]));
+    breaks(Promise::FreshReads, &then(&[read().ok(26_000, 40)]));
+    breaks(Promise::FreshReads, &then(&[read().ok(19_000, 75), read().ok(19_001, 40)]));
+    breaks(Promise::RightOutcome, &then(&[capture(2, 36).ok(3, 40)]));
+    breaks(Promise::RightOutcome, &then(&[capture(2, 5).ok(26_000, 70)]));
+}
+
+#[test]
+fn partial_approvals_and_controls_are_held_to_their_rules() {
+    let up_to = |moved| Record { moved, ..request(Kind::AUTHORIZE_UP_TO, 1, 150).with_detail(0) };
+    accepts(&[up_to(100).ok(1, 0), Record { moved: 100, ..reverse(1) }.ok(2, 100)]);
+    breaks(Promise::EffectsSurvive, &[up_to(90).ok(1, 10)]);
+    breaks(Promise::AtMostOnce, &[up_to(100).ok(1, 0), up_to(150).ok(1, 0).during(2, 2)]);
+
+    let control = |kind, amount| request(kind, 9, amount).with_detail(0).ok(1, 100);
+    breaks(Promise::RightOutcome, &[control(Kind::FREEZE, 0), authorize(1, 5).ok(2, 95)]);
+    let capped = [control(Kind::SET_DAILY_CAP, 8), authorize(1, 5).ok(2, 95)];
+    accepts(&[capped[0], capped[1], authorize(2, 5).ok(86_400_000, 90)]);
+    breaks(Promise::RightOutcome, &[capped[0], capped[1], authorize(2, 5).ok(3, 90)]);
 }

@@ -39,4 +39,7 @@ pub use gateway::{Action, ConnectionId, Gateway, Options};
 pub use handle::{Client, Pending};
 pub use reply::{Completion, Decision, Reply};
 pub use trust::{Credentials, Folder, Role, TrustError};
-pub use wire::{AccountId, ClusterId, Grid, Kind, NodeId, Outcome, Position, Request, RequestId};
+pub use wire::{
+    AccountId, ClusterId, Grid, Instruction, Kind, NodeId, OpenHold, Outcome, Position, Request, RequestId,
+    Statement,
+};

@@ -1,6 +1,6 @@
 //! How a request ended, after all of its attempts.
 
-use wire::{Answer, Class, NodeId, Outcome, Position};
+use wire::{Answer, Class, NodeId, Outcome, Position, Statement};
 
 /// The end of one request, in the flat form that a history records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub struct Completion<T> {
     pub position: Position,
     /// The balance just after the request. Zero unless it was decided.
     pub balance: i64,
-    /// Empty unless a profile was read.
+    /// The answer's payload.
     pub payload: Vec<u8>,
     /// The node whose answer ended the request. `None` if the gateway ended it itself.
     pub node: Option<NodeId>,
@@ -31,7 +31,7 @@ impl<T> Completion<T> {
         let reply = match outcome.class() {
             Class::Decided => {
                 let node = node.expect("only a node decides");
-                Reply::Decided(Decision { outcome, position, balance, profile: payload, node })
+                Reply::Decided(Decision { outcome, position, balance, payload, node })
             }
             Class::Refused => Reply::Refused(outcome),
             Class::Unknown => Reply::Unknown,
@@ -52,17 +52,17 @@ pub enum Reply {
     Unknown,
 }
 
-/// What the ledger decided. A retry gets the same outcome, position and balance.
+/// What the ledger decided. A retry gets the same outcome, position, balance and amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decision {
     /// `ok`, or why it was declined.
     pub outcome: Outcome,
     /// Its place in the one total order.
     pub position: Position,
-    /// The balance just after it.
+    /// The available balance just after it.
     pub balance: i64,
-    /// Empty unless a profile was read.
-    pub profile: Vec<u8>,
+    /// The profile, if that was read. Otherwise see [`Self::amount`] and [`Self::statement`].
+    pub payload: Vec<u8>,
     /// The node that answered.
     pub node: NodeId,
 }
@@ -71,5 +71,16 @@ impl Decision {
     /// Whether it was carried out, rather than declined.
     pub fn is_ok(&self) -> bool {
         self.outcome == Outcome::OK
+    }
+
+    /// How much was approved, held, captured or given back. Every `ok` to a partial approval, to a request about
+    /// a hold, or to the reversal of either, says so.
+    pub fn amount(&self) -> Option<u64> {
+        self.payload.as_slice().try_into().ok().map(u64::from_le_bytes)
+    }
+
+    /// What `read_summary` or `read_statement` found.
+    pub fn statement(&self) -> Option<Statement> {
+        Statement::decode(&self.payload).ok()
     }
 }

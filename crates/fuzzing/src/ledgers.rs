@@ -37,12 +37,27 @@ struct Command {
 }
 
 impl Command {
-    fn encode(&self, now_millis: u64, out: &mut Vec<u8>) {
+    /// A request about a hold names the `hold` that was asked for last.
+    fn encode(&self, now_millis: u64, hold: &mut RequestId, out: &mut Vec<u8>) {
         let mut payload = self.limit.value().to_le_bytes().to_vec();
         payload.resize(self.payload_bytes.into(), self.id);
+        let kind = Kind(self.kind % 26);
+        match (kind, self.payload_bytes % 4) {
+            (_, 0) => {}
+            (Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO | Kind::SET_DAILY_CAP, _) => {
+                payload = u32::from(self.payload_bytes).to_le_bytes().into();
+            }
+            (Kind::INCREASE_HOLD | Kind::CAPTURE | Kind::RELEASE | Kind::CLOSE_HOLD, _) => {
+                payload = hold.0.to_le_bytes().into()
+            }
+            _ => {}
+        }
         let id = RequestId::new(now_millis.wrapping_add_signed(self.id_millis.into()), self.id.into());
+        if matches!(kind, Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO) {
+            *hold = id;
+        }
         for account in (0..=self.more % 64).map(|step| AccountId(self.account.wrapping_add(step).into())) {
-            let (kind, amount) = (Kind(self.kind % 20), self.amount.value());
+            let amount = self.amount.value();
             Request { kind, id, account, amount, payload: &payload }.encode(out);
         }
     }
@@ -82,10 +97,10 @@ impl Shard {
 }
 
 fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
-    slots.iter().scan((wire::Point::default(), START), |(end, time), slot| {
+    slots.iter().scan((wire::Point::default(), START, RequestId::default()), |(end, time, hold), slot| {
         *time = *time + Duration::from_millis(slot.millis_later.into());
         let (mut commands, mut body) = (Vec::new(), Vec::new());
-        slot.commands.iter().for_each(|command| command.encode(time.millis(), &mut commands));
+        slot.commands.iter().for_each(|command| command.encode(time.millis(), hold, &mut commands));
         Entry::push_frame(&mut body, NodeId(slot.lane), &commands);
         let entry =
             Entry::new(end.digest, Epoch(1), end.slot.next(), *time, edited(&body, &slot.edits).into());

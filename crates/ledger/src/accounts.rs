@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::num::Wrapping;
 
 use wire::{AccountId, Malformed, Reader};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::annex::Annexes;
 use crate::image::{Sum, part_buffer};
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
@@ -21,7 +22,11 @@ use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What an account is charged of `account_memory`: its cache line and its share of the index.
 pub const ACCOUNT_BYTES: u64 = 80;
-const STEP_ACCOUNTS: usize = 2048;
+const STEP_ACCOUNTS: u32 = 2048;
+/// Finding an annex takes about as long as writing this many plain accounts.
+const ANNEX_ACCOUNTS: u32 = 32;
+/// Set in the widths of a record that an annex follows.
+const HAS_ANNEX: u16 = 1 << 15;
 /// Widths, and three fields of up to eight bytes.
 const LONGEST_RECORD: usize = 2 + 3 * 8;
 
@@ -30,18 +35,54 @@ const LONGEST_RECORD: usize = 2 + 3 * 8;
 #[repr(C, align(64))]
 pub struct Account {
     number: u64,
+    /// The available balance.
     pub balance: i64,
     pub limit: i64,
     /// The last snapshot that wrote it out early.
     stamp: u32,
     /// Its profile's row plus one, or zero.
     profile: u32,
-    spare: [u64; 4],
+    /// What is left of all its open holds.
+    pub held: u64,
+    /// None of them expires before this. It only saves a search, so copies need not agree on it.
+    pub next_expiry_millis: u64,
+    pub open_holds: u32,
+    /// Its controls' row plus one, or zero.
+    pub controls: u32,
+    spare: u64,
 }
 
 impl Account {
     pub fn new(number: AccountId, balance: i64, limit: i64) -> Self {
-        Self { number: number.0, balance, limit, ..Self::default() }
+        Self { number: number.0, balance, limit, next_expiry_millis: u64::MAX, ..Self::default() }
+    }
+
+    pub fn number(&self) -> AccountId {
+        AccountId(self.number)
+    }
+
+    /// Whether it has neither holds nor controls.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.open_holds | self.controls == 0
+    }
+
+    pub fn posted(&self) -> i64 {
+        self.balance.strict_add_unsigned(self.held)
+    }
+
+    /// Appends its annex to `out`, and returns the annex's digest.
+    #[cold]
+    fn write_annex(&self, annexes: &Annexes, out: &mut Vec<u8>) -> Sum {
+        let start = out.len();
+        annexes.encode(self, out);
+        Wrapping(xxh3_64_with_seed(&out[start..], self.number))
+    }
+
+    #[inline]
+    fn digest_with_annex(&self, annexes: &Annexes) -> Sum {
+        self.digest()
+            + if self.is_plain() { Sum::default() } else { self.write_annex(annexes, &mut Vec::new()) }
     }
 
     pub fn profile(&self) -> Option<ProfileRow> {
@@ -76,6 +117,7 @@ impl AccountKey {
 
 pub struct Accounts {
     rows: Array<Region<Account>>,
+    annexes: Annexes,
     index: Index,
     table: Value<Table>,
     segment_cells: usize,
@@ -89,18 +131,24 @@ impl Accounts {
         // Over twice what it needs, as address space is free.
         let mut index = Index::new(capacity * 4 / segment_cells + 8, segment_cells, capacity, memory)?;
         let (rows, table) = (Array::new(Region::new(capacity, memory)?), Value::new(index.new_table()));
-        Ok(Self { rows, index, table, segment_cells, scan: Scan::default() })
+        let annexes = Annexes::new(budget, memory)?;
+        Ok(Self { rows, annexes, index, table, segment_cells, scan: Scan::default() })
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        let Self { rows, index, table, segment_cells: _, scan: _ } = self;
+        let Self { rows, annexes, index, table, segment_cells: _, scan: _ } = self;
         rows.turn(turn);
+        annexes.turn(turn);
         index.turn(turn);
         table.turn(turn);
     }
 
     pub fn count(&self) -> u64 {
         self.rows.len() as u64
+    }
+
+    pub fn annexes(&self) -> &Annexes {
+        &self.annexes
     }
 
     /// Where the search for an account starts.
@@ -133,23 +181,23 @@ impl Accounts {
         &self.rows[row.0]
     }
 
-    /// The one way to change an account. The stamp comes first, so that an undo does not take it back.
+    /// The one way to change an account or its annex. The stamp comes first, so that an undo does not take it back.
     #[inline]
-    fn edit(&mut self, row: Row) -> &mut Account {
+    pub fn edit(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
         if self.scan.unvisited.contains(&row.0) && self.rows[row.0].stamp != self.scan.stamp {
             self.rows.edit_for_good(row.0).stamp = self.scan.stamp;
-            self.scan.write(&self.rows[row.0]);
+            self.scan.write(&self.rows[row.0], &self.annexes);
         }
-        self.rows.edit(row.0)
+        (self.rows.edit(row.0), &mut self.annexes)
     }
 
     #[inline]
     pub fn set_balance(&mut self, row: Row, balance: i64) {
-        self.edit(row).balance = balance;
+        self.edit(row).0.balance = balance;
     }
 
     pub fn set_profile(&mut self, row: Row, profile: ProfileRow) {
-        self.edit(row).profile = profile.0 + 1;
+        self.edit(row).0.profile = profile.0 + 1;
     }
 
     /// Adds an account that does not exist yet. `None` if there is no room.
@@ -169,7 +217,7 @@ impl Accounts {
 
     /// A full pass.
     pub fn sum(&self) -> Sum {
-        self.rows.iter().map(Account::digest).sum()
+        self.rows.iter().map(|account| account.digest_with_annex(&self.annexes)).sum()
     }
 
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
@@ -187,12 +235,14 @@ impl Accounts {
         if scan.unvisited.is_empty() {
             return scan.finish_part();
         }
-        for account in self.rows[scan.unvisited.clone()].iter().take(STEP_ACCOUNTS) {
+        let mut work = 0;
+        for account in &self.rows[scan.unvisited.clone()] {
             scan.unvisited.start += 1;
             if account.stamp != scan.stamp {
-                scan.write(account);
+                scan.write(account, &self.annexes);
             }
-            if !scan.ready.is_empty() {
+            work += 1 + u32::from(!account.is_plain()) * ANNEX_ACCOUNTS + account.open_holds;
+            if work >= STEP_ACCOUNTS || !scan.ready.is_empty() {
                 break;
             }
         }
@@ -217,13 +267,18 @@ impl Accounts {
         let mut batch = Vec::with_capacity(BATCH);
         while !reader.is_empty() {
             while batch.len() < BATCH && !reader.is_empty() {
-                let [step, balance, limit] = unpack(reader.u16()?.into(), &mut reader)?.map(unzigzag);
+                let widths = reader.u16()?;
+                let [step, balance, limit] = unpack(widths.into(), &mut reader)?.map(unzigzag);
                 number.0 = number.0.wrapping_add_signed(step);
-                batch.push((AccountKey::new(number), Account::new(number, balance, limit)));
+                let mut account = Account::new(number, balance, limit);
+                if widths & HAS_ANNEX != 0 {
+                    self.annexes.load(&mut account, &mut reader)?;
+                }
+                sum += account.digest_with_annex(&self.annexes);
+                batch.push((AccountKey::new(number), account));
             }
             prefetch_batch::<SEARCH_LINES, _>(&batch, |&(key, _)| self.address_in_index(key));
             for (key, account) in batch.drain(..) {
-                sum += account.digest();
                 let growth = self.index.growth(&self.table, key.hash);
                 let row = growth.and_then(|growth| self.push(key, account, growth.segments));
                 row.ok_or(Malformed("the checkpoint's accounts do not fit in account_memory"))?;
@@ -235,7 +290,7 @@ impl Accounts {
 
 /// The accounts' side of the running snapshot, or of the last one.
 ///
-/// A part is a run of records: `widths u16 | number less the previous record's | balance | limit`.
+/// A part is a run of records: `widths u16 | number less the previous record's | balance | limit | [annex]`.
 #[derive(Default)]
 struct Scan {
     stamp: u32,
@@ -251,7 +306,7 @@ struct Scan {
 
 impl Scan {
     #[inline]
-    fn write(&mut self, account: &Account) {
+    fn write(&mut self, account: &Account, annexes: &Annexes) {
         if self.filling.is_empty() {
             self.filling = part_buffer(self.part_bytes);
         }
@@ -264,6 +319,10 @@ impl Scan {
         self.filling.truncate(start + 2 + length);
         self.previous_number = account.number;
         self.sum += account.digest();
+        if !account.is_plain() {
+            self.filling[start..start + 2].copy_from_slice(&(widths as u16 | HAS_ANNEX).to_le_bytes());
+            self.sum += account.write_annex(annexes, &mut self.filling);
+        }
         if self.filling.len() + LONGEST_RECORD > self.part_bytes {
             self.finish_part();
         }

@@ -26,7 +26,7 @@ pub struct Part {
 /// Names a part among those of one copy's images. Another copy may use the same key for other bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PartKey {
-    /// Balances and limits. Every snapshot writes them all.
+    /// Balances, limits, holds and controls. Every snapshot writes them all.
     Accounts(u32),
     /// Profiles. Where two parts have an account's, the higher number is right.
     Profiles(u32),

@@ -16,7 +16,7 @@ use crate::undo::Turn;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
 /// A snapshot takes up to about 12 bytes for an account. With four times that much in commands between two
-/// snapshots, accounts are at most a sixth of what is written.
+/// snapshots, accounts are at most a sixth of what is written. An annex is charged about four times what it writes.
 const INTERVAL_BYTES_PER_ACCOUNT: u64 = 48;
 const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
 
@@ -27,6 +27,8 @@ pub struct Stats {
     pub accounts: u64,
     /// How many of them have a profile.
     pub profiles: u64,
+    /// How many holds are open, or have expired and are yet to be swept away.
+    pub holds: u64,
     /// How much of `account_memory` is taken.
     pub account_bytes: u64,
     /// How many requests are remembered.
@@ -132,6 +134,7 @@ impl Ledger {
     fn execute(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) -> Reached {
         let last = self.newest();
         assert!(entry.point.slot > last.point.slot, "entries are applied in order, and once");
+        self.state.begin_entry(entry.time.millis());
         for (lane, commands) in entry.frames() {
             self.apply_frame(
                 Framed { slot: entry.point.slot, lane, index: 0 },
@@ -141,8 +144,9 @@ impl Ledger {
             results(lane, &self.results);
         }
 
-        let interval =
-            (self.state.accounts.count() * INTERVAL_BYTES_PER_ACCOUNT).max(SHORTEST_INTERVAL_BYTES);
+        let accounts = &self.state.accounts;
+        let interval = accounts.count() * INTERVAL_BYTES_PER_ACCOUNT + accounts.annexes().charged_bytes();
+        let interval = interval.max(SHORTEST_INTERVAL_BYTES);
         let bytes = last.bytes_since_checkpoint + entry.body.len() as u64;
         let checkpoint_is_due = bytes >= interval.min(self.checkpoint_every);
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
@@ -172,8 +176,7 @@ impl Ledger {
                 state.accounts.address_of(command.likely_row)
             });
             for command in &batch {
-                let position = state.position(framed);
-                state.execute(command, framed, now_millis).encode_result(position, &mut self.results);
+                state.execute(command, framed, now_millis, &mut self.results);
                 framed.index += 1;
             }
             if batch.len() < BATCH {
@@ -252,6 +255,7 @@ impl Ledger {
         Stats {
             accounts: accounts.count(),
             profiles: profiles.count(),
+            holds: accounts.annexes().hold_count(),
             account_bytes: self.state.account_bytes(),
             remembered: remembered.count(),
             id_bytes: remembered.used_bytes(),

@@ -1,4 +1,4 @@
-//! Accounts and remembered requests: one shard's pure state machine.
+//! Accounts, holds and remembered requests: one shard's pure state machine.
 //!
 //! A [`Ledger`] applies committed entries and answers each command. Every answer, the horizon and the use of
 //! each memory budget are functions of the log and the shared settings alone, so copies agree whether they
@@ -10,6 +10,8 @@
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again.
 
 mod accounts;
+mod annex;
+mod card;
 mod group;
 mod image;
 mod index;

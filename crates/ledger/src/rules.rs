@@ -2,18 +2,24 @@
 //!
 //! The checks come in a fixed order: is it valid, is its ID too old, has it been answered before, is there
 //! room to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
+//!
+//! The main job, an authorization on an account with neither holds nor controls, has a short way of its own.
+//! Whatever else moves money is decided by a [`Card`].
 
-use wire::{AccountId, Answer, Kind, Outcome, Position, Request, Settings, ShardId};
+use wire::{AccountId, Answer, Instruction, Kind, Outcome, Position, Request, RequestId, Settings, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
+use crate::card::Card;
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
-use crate::remembered::{Framed, Memo, Recalled, Remembered, RequestKey};
+use crate::remembered::{Detail, Framed, Memo, Recalled, Remembered, RequestKey};
 use crate::undo::Turn;
 use crate::{Memory, OutOfMemory};
 
 /// How far ahead of ledger time an ID may be.
 const FUTURE_MILLIS: u64 = 60_000;
+/// How many expired holds that nobody has looked at are swept away before each entry.
+const SWEPT_BEFORE_ENTRY: u64 = 64;
 
 /// A request with what prefetching has worked out.
 #[derive(Clone, Copy)]
@@ -40,11 +46,12 @@ impl<'a> Command<'a> {
 /// A valid request that must be applied at most once.
 #[derive(Clone, Copy)]
 enum Change<'a> {
-    Authorize(i64),
-    Credit(i64),
+    Authorize(u64),
+    Credit(u64),
     Reverse,
     Open { balance: i64, limit: i64, profile: &'a [u8] },
     WriteProfile(&'a [u8]),
+    Instruction(Instruction),
 }
 
 impl<'a> Change<'a> {
@@ -52,8 +59,8 @@ impl<'a> Change<'a> {
     fn parse(request: &Request<'a>) -> Option<Self> {
         let amount = request.amount as i64;
         match (request.kind, request.payload) {
-            (Kind::AUTHORIZE, []) if amount > 0 => Some(Self::Authorize(amount)),
-            (Kind::CREDIT, []) if amount > 0 => Some(Self::Credit(amount)),
+            (Kind::AUTHORIZE, []) if amount > 0 => Some(Self::Authorize(request.amount)),
+            (Kind::CREDIT, []) if amount > 0 => Some(Self::Credit(request.amount)),
             (Kind::REVERSE, []) => Some(Self::Reverse),
             (Kind::OPEN, payload) => {
                 let (limit, profile) = payload.split_first_chunk()?;
@@ -63,7 +70,7 @@ impl<'a> Change<'a> {
             (Kind::WRITE_PROFILE, profile) if (1..=Request::MAX_PROFILE_BYTES).contains(&profile.len()) => {
                 Some(Self::WriteProfile(profile))
             }
-            _ => None,
+            _ => Instruction::parse(request).map(Self::Instruction),
         }
     }
 
@@ -73,7 +80,9 @@ impl<'a> Change<'a> {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
             Self::Reverse => 0,
-            Self::Open { .. } | Self::WriteProfile(_) => xxh3_64_with_seed(request.payload, request.amount),
+            Self::Open { .. } | Self::WriteProfile(_) | Self::Instruction(_) => {
+                xxh3_64_with_seed(request.payload, request.amount)
+            }
         }
     }
 }
@@ -85,6 +94,8 @@ pub struct State {
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub remembered: Remembered,
+    /// Lent to the latest answer.
+    payload: Vec<u8>,
 }
 
 impl State {
@@ -95,11 +106,12 @@ impl State {
             accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             remembered: Remembered::new(settings, memory)?,
+            payload: Vec::new(),
         })
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        let Self { accounts, profiles, remembered, shard: _, account_memory: _ } = self;
+        let Self { accounts, profiles, remembered, shard: _, account_memory: _, payload: _ } = self;
         accounts.turn(turn);
         profiles.turn(turn);
         remembered.turn(turn);
@@ -107,7 +119,9 @@ impl State {
 
     /// How much of `account_memory` is taken.
     pub fn account_bytes(&self) -> u64 {
-        self.accounts.count() * ACCOUNT_BYTES + self.profiles.charged_bytes()
+        self.accounts.count() * ACCOUNT_BYTES
+            + self.profiles.charged_bytes()
+            + self.accounts.annexes().charged_bytes()
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
@@ -115,41 +129,117 @@ impl State {
     }
 
     #[inline]
-    pub fn position(&self, framed: Framed) -> Position {
+    fn position(&self, framed: Framed) -> Position {
         Position::new(framed.slot, framed.lane, self.shard, framed.index)
     }
 
-    #[inline]
-    pub fn execute(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
-        if matches!(command.request.kind, Kind::READ | Kind::READ_PROFILE)
-            && command.request.payload.is_empty()
+    /// The account as it is now.
+    fn card(&mut self, row: Row, now_millis: u64) -> Card<'_> {
+        let free_bytes = self.account_memory.saturating_sub(self.account_bytes());
+        let (account, annexes) = self.accounts.edit(row);
+        Card::new(account, annexes, now_millis, free_bytes)
+    }
+
+    /// Does a bounded part of what time has made due.
+    pub fn begin_entry(&mut self, now_millis: u64) {
+        self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
+    }
+
+    /// Frees the memory of expired holds, an account at a time, until this many are gone or none is left.
+    fn sweep(&mut self, holds: u64, now_millis: u64) {
+        let enough = self.accounts.annexes().hold_count().saturating_sub(holds);
+        while self.accounts.annexes().hold_count() > enough
+            && let Some(account) = self.accounts.annexes().first_expired(now_millis)
         {
-            return self.read(command, framed);
+            let row = self.accounts.find(AccountKey::new(account), None).expect("a hold has an account");
+            self.card(row, now_millis);
+        }
+    }
+
+    /// Appends the command's answer to `results`.
+    #[inline]
+    pub fn execute(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
+        let position = self.position(framed);
+        match self.authorize_plainly(command, framed, now_millis) {
+            Some(Ok((outcome, balance))) => {
+                Answer { outcome, position, balance, payload: &[] }.encode_result(position, results);
+            }
+            Some(Err(refusal)) => Answer::undecided(refusal).encode_result(position, results),
+            None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
+        }
+    }
+
+    /// The short way, for a valid authorization whose ID is new and whose account is plain. Returns the outcome and
+    /// the balance, or the refusal. For any other command it does nothing.
+    #[inline]
+    fn authorize_plainly(
+        &mut self,
+        command: &Command,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Option<Result<(Outcome, i64), Outcome>> {
+        let Request { kind: kind @ Kind::AUTHORIZE, id, account, amount, payload: [] } = command.request
+        else {
+            return None;
+        };
+        let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_timely(id, now_millis))?;
+        let row = self.accounts.find(command.account, command.likely_row);
+        let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
+        let recalled = self.remembered.recall(&command.key).ok();
+        let recalled =
+            recalled.filter(|recalled| recalled.original.is_none() && recalled.reversal.is_none())?;
+        Some(self.remembered.make_room(&command.key, &recalled, now_millis).map(|room| {
+            let &Account { balance, limit, .. } = self.accounts.get(row);
+            let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
+                Some(left) => {
+                    self.accounts.set_balance(row, left);
+                    (Outcome::OK, left)
+                }
+                None => (Outcome::INSUFFICIENT_FUNDS, balance),
+            };
+            let memo = Memo { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
+            self.remembered.remember(room, &command.key, &memo);
+            (outcome, balance)
+        }))
+    }
+
+    #[inline(never)]
+    fn execute_in_full(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
+        self.payload.clear();
+        if command.request.kind.is_read() && command.request.payload.is_empty() {
+            return self.read(command, self.position(framed), now_millis);
         }
         match self.change_once(command, framed, now_millis) {
-            Ok(Memo { outcome, balance, framed, .. }) => {
-                Answer { outcome, position: self.position(framed), balance, payload: &[] }
+            Ok(Memo { outcome, balance, framed, detail, .. }) => {
+                if let Some(Detail { amount: amount @ 1.., .. }) = detail {
+                    self.payload.extend(amount.to_le_bytes());
+                }
+                Answer { outcome, position: self.position(framed), balance, payload: &self.payload }
             }
             Err(refusal) => Answer::undecided(refusal),
         }
     }
 
-    fn read(&self, command: &Command, framed: Framed) -> Answer<'_> {
-        let position = self.position(framed);
+    fn read(&mut self, command: &Command, position: Position, now_millis: u64) -> Answer<'_> {
         let Some(row) = self.accounts.find(command.account, command.likely_row) else {
             return Answer { outcome: Outcome::UNKNOWN_ACCOUNT, position, balance: 0, payload: &[] };
         };
+        let kind = command.request.kind;
+        if matches!(kind, Kind::READ_SUMMARY | Kind::READ_STATEMENT) {
+            self.card(row, now_millis).statement(kind == Kind::READ_STATEMENT).encode(&mut self.payload);
+        } else if !self.accounts.get(row).is_plain() {
+            self.card(row, now_millis);
+        }
         let account = self.accounts.get(row);
         let payload =
-            if command.request.kind == Kind::READ { &[] } else { self.profiles.read(account.profile()) };
+            if kind == Kind::READ_PROFILE { self.profiles.read(account.profile()) } else { &self.payload };
         Answer { outcome: Outcome::OK, position, balance: account.balance, payload }
     }
 
     /// Returns the request's memo, old or new, or the refusal.
-    #[inline]
     fn change_once(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Result<Memo, Outcome> {
         let Request { kind, id, account, .. } = command.request;
-        let change = Change::parse(&command.request).filter(|_| id.millis() <= now_millis + FUTURE_MILLIS);
+        let change = Change::parse(&command.request).filter(|_| is_timely(id, now_millis));
         let change = change.ok_or(Outcome::INVALID)?;
         let terms = change.terms(&command.request);
         let recalled = self.remembered.recall(&command.key)?;
@@ -162,47 +252,51 @@ impl State {
             };
         }
         let room = self.remembered.make_room(&command.key, &recalled, now_millis)?;
-        let (outcome, balance) = self.decide(command, change, &recalled);
-        let memo = Memo { account, id, kind, terms, outcome, balance, framed };
+        let (decided, balance) = self.decide(command, change, &recalled, now_millis);
+        let (outcome, detail) =
+            (decided.err().unwrap_or(Outcome::OK), decided.unwrap_or_default().if_needed(kind));
+        let memo = Memo { account, id, kind, terms, outcome, balance, framed, detail };
         self.remembered.remember(room, &command.key, &memo);
         Ok(memo)
     }
 
-    /// Makes the change or declines it. Returns the outcome and the balance after it.
-    #[inline]
-    fn decide(&mut self, command: &Command, change: Change, recalled: &Recalled) -> (Outcome, i64) {
+    /// Makes the change or declines it. Returns the balance after it too.
+    fn decide(
+        &mut self,
+        command: &Command,
+        change: Change,
+        recalled: &Recalled,
+        now_millis: u64,
+    ) -> (Result<Detail, Outcome>, i64) {
+        let Request { kind, id, account, .. } = command.request;
         let Some(row) = self.accounts.find(command.account, command.likely_row) else {
             let Change::Open { balance, limit, profile } = change else {
-                return (Outcome::UNKNOWN_ACCOUNT, 0);
+                return (Err(Outcome::UNKNOWN_ACCOUNT), 0);
             };
-            let opened = self.open(command, Account::new(command.request.account, balance, limit), profile);
-            return opened.map_or_else(|decline| (decline, 0), |()| (Outcome::OK, balance));
+            let opened = self.open(command, Account::new(account, balance, limit), profile);
+            return (opened.map(|()| Detail::default()), opened.map_or(0, |()| balance));
         };
-        let &Account { balance, limit, .. } = self.accounts.get(row);
-        let changed = match change {
-            Change::Authorize(_) if recalled.reversal.is_some() => Err(Outcome::ALREADY_REVERSED),
-            Change::Authorize(amount) => {
-                balance.checked_sub(amount).filter(|&left| left >= limit).ok_or(Outcome::INSUFFICIENT_FUNDS)
-            }
-            Change::Credit(amount) => balance.checked_add(amount).ok_or(Outcome::OVERFLOW),
-            Change::Reverse => match recalled.original.map(|offset| self.remembered.read(offset)) {
-                Some(Memo { kind: Kind::AUTHORIZE, outcome: Outcome::OK, terms: amount, .. }) => {
-                    balance.checked_add_unsigned(amount).ok_or(Outcome::OVERFLOW)
-                }
+        if matches!(kind, Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO) {
+            // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
+            self.sweep(1, now_millis);
+        }
+        let original = recalled.original.map(|offset| self.remembered.read(offset));
+        let mut card = self.card(row, now_millis);
+        let decided = match change {
+            _ if recalled.reversal.is_some() && is_reversible(kind) => Err(Outcome::ALREADY_REVERSED),
+            Change::Authorize(amount) => card.authorize(amount),
+            Change::Credit(amount) => card.credit(amount),
+            Change::Instruction(instruction) => card.follow(id, instruction),
+            Change::Reverse => match original {
+                Some(original) if original.outcome == Outcome::OK => card.reverse(&original),
                 _ => Err(Outcome::NOTHING_TO_REVERSE),
             },
             Change::Open { .. } => Err(Outcome::ACCOUNT_EXISTS),
             Change::WriteProfile(profile) => {
-                self.write_profile(row, command.request.account, profile).map(|_| balance)
+                self.write_profile(row, account, profile).map(|_| Detail::default())
             }
         };
-        match changed {
-            Ok(balance) => {
-                self.accounts.set_balance(row, balance);
-                (Outcome::OK, balance)
-            }
-            Err(decline) => (decline, balance),
-        }
+        (decided, self.accounts.get(row).balance)
     }
 
     fn open(&mut self, command: &Command, account: Account, profile: &[u8]) -> Result<(), Outcome> {
@@ -238,4 +332,22 @@ impl State {
         self.accounts.set_profile(row, written);
         Ok(written)
     }
+}
+
+#[inline]
+fn is_timely(id: RequestId, now_millis: u64) -> bool {
+    id.millis() <= now_millis + FUTURE_MILLIS
+}
+
+/// Whether a request of this kind costs the cardholder something, and so is declined if its reversal came first.
+fn is_reversible(kind: Kind) -> bool {
+    matches!(
+        kind,
+        Kind::AUTHORIZE
+            | Kind::AUTHORIZE_UP_TO
+            | Kind::PLACE_HOLD
+            | Kind::PLACE_HOLD_UP_TO
+            | Kind::INCREASE_HOLD
+            | Kind::CAPTURE
+    )
 }

@@ -12,6 +12,7 @@ use serde::Serialize;
 use wire::{AccountId, Kind, Outcome, RequestId};
 
 use crate::history::{Exchange, Phase};
+use crate::trace::Detail;
 use crate::traffic;
 
 /// What the audit found.
@@ -21,7 +22,8 @@ pub struct Audited {
     pub accounts: u64,
     /// Those whose balance was wrong.
     pub wrong: u64,
-    /// Accounts left out, because the fate of one of their requests was never learned.
+    /// Accounts left out, because the fate of one of their requests was never learned, or a trace gave them holds
+    /// or controls.
     pub in_doubt: u64,
     /// The first few that were wrong.
     pub examples: Vec<String>,
@@ -80,7 +82,8 @@ impl Audit {
         if exchange.needs_settling() {
             return;
         }
-        if exchange.phase == Phase::Settling && exchange.outcome == Outcome::TOO_OLD {
+        let is_lost = exchange.phase == Phase::Settling && exchange.outcome == Outcome::TOO_OLD;
+        if is_lost || exchange.arrival.detail != Detail::default() {
             self.in_doubt.insert(account);
         }
         let sendings = self.ids_are_generated.then(|| traffic::sendings(id));

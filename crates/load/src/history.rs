@@ -1,7 +1,7 @@
 //! Histories: what each request got back, and when.
 
 use client::Completion;
-use wire::{AccountId, Class, NodeId, Outcome, Position, Request, UnixTime};
+use wire::{AccountId, Class, Kind, NodeId, Outcome, Position, Request, Statement, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::trace::Arrival;
@@ -33,6 +33,8 @@ pub struct Exchange {
     pub position: Position,
     /// Zero unless it was decided.
     pub balance: i64,
+    /// The amount that the answer names, or what its statement shows to be held, up to 2^32-1.
+    pub moved: u32,
     /// Who answered. It means nothing unless the request was decided.
     pub node: NodeId,
     /// How it ended.
@@ -58,15 +60,33 @@ impl Attempt {
 
     /// An end that no node had a part in.
     pub fn undecided(self, answered: UnixTime, outcome: Outcome) -> Exchange {
-        let (Self { arrival, sent, phase }, (position, balance, node)) = (self, Default::default());
-        Exchange { arrival, sent, answered, position, balance, node, outcome, phase }
+        let (Self { arrival, sent, phase }, (position, balance, moved, node)) = (self, Default::default());
+        Exchange { arrival, sent, answered, position, balance, moved, node, outcome, phase }
     }
 
     #[inline]
     pub fn completed<T>(self, answered: UnixTime, completion: &Completion<T>) -> Exchange {
         let Completion { outcome, position, balance, node, .. } = *completion;
-        Exchange { position, balance, node: node.unwrap_or_default(), ..self.undecided(answered, outcome) }
+        let moved = if completion.payload.is_empty() { 0 } else { moved(self.arrival.kind, completion) };
+        Exchange {
+            position,
+            balance,
+            moved,
+            node: node.unwrap_or_default(),
+            ..self.undecided(answered, outcome)
+        }
     }
+}
+
+fn moved<T>(kind: Kind, Completion { balance, payload, .. }: &Completion<T>) -> u32 {
+    let amount = match kind {
+        Kind::READ_PROFILE => None,
+        Kind::READ_SUMMARY | Kind::READ_STATEMENT => {
+            Statement::decode(payload).ok().map(|statement| statement.posted.abs_diff(*balance))
+        }
+        _ => payload.first_chunk().copied().map(u64::from_le_bytes),
+    };
+    amount.unwrap_or(0).try_into().unwrap_or(u32::MAX)
 }
 
 impl Exchange {
@@ -86,6 +106,7 @@ impl Exchange {
         bytes[88..90].copy_from_slice(&u16::from(self.node.0).to_le_bytes());
         bytes[90] = self.outcome.0;
         bytes[91] = self.phase as u8;
+        bytes[92..].copy_from_slice(&self.moved.to_le_bytes());
         bytes
     }
 
@@ -140,6 +161,7 @@ pub(crate) mod tests {
             answered: UnixTime(arrival.at_ns + wait_ns),
             position: Position { slot: Slot(11), place: 12 },
             balance: -13,
+            moved: 0,
             node: NodeId(2),
             outcome,
             phase: Phase::Load,

@@ -45,4 +45,4 @@ pub use progress::{Progress, Stage};
 pub use report::{Report, Wait};
 pub use run::Load;
 pub use statistics::{Counts, Figures, MISSED_MS, Span, Summary, TICK, Tick, Timeline};
-pub use trace::{Arrival, TraceError, TraceReader};
+pub use trace::{Arrival, Detail, TraceError, TraceReader};

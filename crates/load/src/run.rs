@@ -31,6 +31,7 @@ use crate::statistics::Statistics;
 use crate::sweep::{Question, Sweeper};
 use crate::trace::{Arrival, TraceReader};
 use crate::traffic::HOT_ACCOUNT;
+use crate::traffic::Mix;
 
 /// A lane shares its room among gateways, so a sweep needs several to fill it.
 const SWEEPING_GATEWAYS: u32 = 16;
@@ -110,7 +111,11 @@ fn validate(plan: &Plan, steps: &[Generated]) -> anyhow::Result<()> {
     ensure!(usize::from(profile_bytes) <= most, "--profile-bytes must be at most {most}");
     ensure!(!plan.deadline.is_zero(), "--deadline-ms must be at least 1");
     ensure!((0.0..=1.0).contains(&plan.history_share), "--history-share must be from 0 to 1");
-    for &Generated { rate, hot_share, .. } in steps {
+    for &Generated { rate, hot_share, mix, .. } in steps {
+        ensure!(
+            !plan.audit || mix != Mix::Cards,
+            "--audit cannot follow holds; use --history and `clockwork check`"
+        );
         ensure!(count > 0, "generated traffic needs --accounts of at least 1");
         ensure!((0.01..=1e9).contains(&rate), "--rate must be from 0.01 to 1,000,000,000");
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share must be from 0 to 1");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use crossbeam_channel::TryRecvError;
-use wire::{Kind, Outcome, UnixTime};
+use wire::{Outcome, UnixTime};
 
 use crate::clock::Clock;
 use crate::conveyor::{Loader, Unloader};
@@ -136,11 +136,10 @@ impl Sender {
         for _ in 0..SENDS_PER_TURN.min(self.room()) {
             let Some(arrival) = self.arrivals.take_due(now) else { return };
             let attempt = Attempt { arrival, sent: now, phase: Phase::Load };
-            if arrival.kind.0 < Kind::OPEN.0 {
-                self.send(attempt);
-            } else {
-                // To a trace these kinds are unknown, but the ledger has meanings of its own for them.
+            if arrival.must_not_be_sent() {
                 self.ended.push(attempt.undecided(now, Outcome::INVALID));
+            } else {
+                self.send(attempt);
             }
         }
     }
@@ -155,7 +154,12 @@ impl Sender {
     fn send(&mut self, attempt: Attempt) {
         let gateway = (attempt.arrival.gateway / self.senders) as usize;
         let extended = if attempt.phase == Phase::Settling { SETTLING_GRACE } else { Duration::ZERO };
-        self.gateways.submit(attempt.sent + extended, gateway, attempt.request(&[]), attempt);
+        self.gateways.submit(
+            attempt.sent + extended,
+            gateway,
+            attempt.arrival.request(&mut [0; 16]),
+            attempt,
+        );
     }
 
     fn receive(&mut self, wake_at: UnixTime) -> io::Result<()> {

@@ -15,7 +15,7 @@ use crate::history::{Attempt, Exchange, Phase};
 use crate::part::Part;
 use crate::plan::Accounts;
 use crate::progress::{Control, Stage};
-use crate::trace::Arrival;
+use crate::trace::{Arrival, Detail};
 
 /// An account is asked only when all that came this many before it are decided. Resuming an interrupted
 /// opening relies on it.
@@ -211,7 +211,15 @@ impl Sweeper<'_> {
                 write_profile(account, &mut payload[size_of_val(&limit)..]);
             }
             let gateway = (tag / RUN) as usize % self.gateways.count();
-            let arrival = Arrival { at_ns: now.0, id, account, amount, gateway: gateway as u32, kind };
+            let arrival = Arrival {
+                at_ns: now.0,
+                id,
+                account,
+                amount,
+                gateway: gateway as u32,
+                kind,
+                detail: Detail::default(),
+            };
             let attempt = Attempt { arrival, sent: now, phase: Phase::FinalRead };
             *window.place(tag) = Some(attempt);
             self.gateways.submit(now, gateway, attempt.request(&payload), tag);

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use wire::{AccountId, Kind, Malformed, Reader, RequestId, UnixTime};
+use wire::{AccountId, Kind, Malformed, Reader, Request, RequestId, UnixTime};
 
 /// One request of a trace or of generated traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,32 @@ pub struct Arrival {
     pub gateway: u32,
     /// What it does.
     pub kind: Kind,
+    /// What it needs besides, if it is not one of the first four kinds.
+    pub detail: Detail,
+}
+
+/// A trace record's last three bytes. They are zero, or else have the top bit set and a number below it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Detail(pub [u8; 3]);
+
+impl Detail {
+    const MARK: u32 = 1 << 23;
+    /// These bits of a hold's ID are zero. Its other bits, but for the time, are those of a request that names it.
+    pub(crate) const OWN_ID_BITS: u128 = 0xffff;
+
+    /// A hold's lifetime in milliseconds, the second at which a capped day starts, or by how many milliseconds the
+    /// hold that a request names is older than the request. Zero for other kinds.
+    pub fn new(number: u32) -> Self {
+        assert!(number < Self::MARK, "a detail has 23 bits");
+        let [bytes @ .., _] = (Self::MARK | number).to_le_bytes();
+        Self(bytes)
+    }
+
+    #[inline]
+    fn number(self) -> Option<u32> {
+        let [low, middle, high] = self.0;
+        u32::from_le_bytes([low, middle, high, 0]).checked_sub(Self::MARK)
+    }
 }
 
 impl Arrival {
@@ -35,6 +61,7 @@ impl Arrival {
         bytes[32..40].copy_from_slice(&self.amount.to_le_bytes());
         bytes[40..44].copy_from_slice(&self.gateway.to_le_bytes());
         bytes[44] = self.kind.0;
+        bytes[45..].copy_from_slice(&self.detail.0);
         bytes
     }
 
@@ -48,11 +75,37 @@ impl Arrival {
             amount: reader.u64()?,
             gateway: reader.u32()?,
             kind: Kind(reader.u8()?),
+            detail: Detail(reader.array()?),
         };
-        if reader.bytes(3)? != [0; 3] {
+        let may_have_detail = arrival.kind.0 > Kind::REVERSE.0 && arrival.detail.number().is_some();
+        if arrival.detail != Detail::default() && !may_have_detail {
             return Err(Malformed("its last three bytes are not zero"));
         }
         Ok(arrival)
+    }
+
+    /// Whether a trace takes its kind to be unknown, although the ledger may have a meaning for it.
+    #[inline]
+    pub(crate) fn must_not_be_sent(&self) -> bool {
+        let is_about_profiles = matches!(self.kind, Kind::OPEN | Kind::WRITE_PROFILE | Kind::READ_PROFILE);
+        self.kind.0 > Kind::REVERSE.0 && (is_about_profiles || self.detail.number().is_none())
+    }
+
+    /// The request, whose payload is kept in `buffer`.
+    #[inline]
+    pub fn request<'a>(&self, buffer: &'a mut [u8; 16]) -> Request<'a> {
+        let &Self { kind, id, account, amount, detail, .. } = self;
+        let (payload, length) = match (detail.number(), kind) {
+            (Some(number), Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO | Kind::SET_DAILY_CAP) => {
+                (number.into(), 4)
+            }
+            (Some(millis), Kind::INCREASE_HOLD | Kind::CAPTURE | Kind::RELEASE | Kind::CLOSE_HOLD) => {
+                (id.0.wrapping_sub(RequestId::new(millis.into(), 0).0) & !Detail::OWN_ID_BITS, 16)
+            }
+            _ => (0, 0),
+        };
+        *buffer = u128::to_le_bytes(payload);
+        Request { kind, id, account, amount, payload: &buffer[..length] }
     }
 
     /// The arrival in Unix time, for a trace that begins at `start`. The time in the ID wraps, so that a trace
@@ -155,7 +208,15 @@ pub(crate) mod tests {
 
     pub fn arrival(at_ns: u64) -> Arrival {
         let id = RequestId::new(at_ns / 1_000_000, 7);
-        Arrival { at_ns, id, account: AccountId(3), amount: 250, gateway: 1, kind: Kind::AUTHORIZE }
+        Arrival {
+            at_ns,
+            id,
+            account: AccountId(3),
+            amount: 250,
+            gateway: 1,
+            kind: Kind::AUTHORIZE,
+            detail: Detail::default(),
+        }
     }
 
     fn read_all(input: impl Read) -> (Vec<Arrival>, Result<(), TraceError>) {

@@ -137,6 +137,7 @@ fn links(page: &mut Page, NodeReport { status, datagrams, .. }: &NodeReport) -> 
 fn memory(page: &mut Page, status: &Status) -> fmt::Result {
     let Some(ledger) = &status.ledger else { return Ok(()) };
     page.gauge("accounts", "Open accounts in this shard", ledger.accounts)?;
+    page.gauge("holds", "Open holds in this shard", ledger.holds)?;
     page.gauge("account_memory_bytes", "How much of account_memory is taken", ledger.account_bytes)?;
     page.gauge("remembered_ids", "Requests whose first answer is remembered", ledger.remembered)?;
     page.gauge("id_memory_bytes", "How much of id_memory is taken", ledger.id_bytes)?;

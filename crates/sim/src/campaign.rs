@@ -43,7 +43,7 @@ impl Campaign {
             goes_on(summary).then(|| seeds.next()).flatten()
         };
         let work = || {
-            for run in std::iter::from_fn(next_seed).map(|seed| Run { seed, profile: self.profile }) {
+            for run in std::iter::from_fn(next_seed).map(|seed| Run::new(seed, self.profile)) {
                 let report = run.run(Trace::Off);
                 shared.lock().unwrap().1.add(run, report);
             }

@@ -33,12 +33,15 @@ struct Args {
     /// Tell this story, whichever the seed would draw.
     #[arg(long, value_enum)]
     profile: Option<Profile>,
+    /// Leave out the holds, partial approvals and controls that an odd seed has
+    #[arg(long, requires = "seed")]
+    plain: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     let has_passed = match args.seed {
-        Some(seed) => replay(Run { seed, profile: args.profile }, args.trace),
+        Some(seed) => replay(Run { seed, profile: args.profile, is_plain: args.plain }, args.trace),
         None => campaign(&args),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -77,9 +77,19 @@ pub enum Probe {
     TooOld,
     IdConflict,
     Invalid,
+    Frozen,
+    OverPaymentCap,
+    OverDailyCap,
+    UnknownHold,
+    ExceedsHold,
+    AlreadyExpired,
+    BalanceBelowLimit,
 }
 
 impl Probe {
+    /// Those at which a fault may lie in wait: all but the declines of holds and controls, which come last.
+    pub const CUES: &[Self] = Self::VARIANTS.split_at(Self::Frozen as usize).0;
+
     pub fn of_event(event: &Event) -> Option<Self> {
         Some(match event {
             Event::Sealed { reason, .. } => Self::of_reason(reason),
@@ -141,6 +151,13 @@ impl Probe {
             Outcome::TOO_OLD => Self::TooOld,
             Outcome::ID_CONFLICT => Self::IdConflict,
             Outcome::INVALID => Self::Invalid,
+            Outcome::FROZEN => Self::Frozen,
+            Outcome::OVER_PAYMENT_CAP => Self::OverPaymentCap,
+            Outcome::OVER_DAILY_CAP => Self::OverDailyCap,
+            Outcome::UNKNOWN_HOLD => Self::UnknownHold,
+            Outcome::EXCEEDS_HOLD => Self::ExceedsHold,
+            Outcome::ALREADY_EXPIRED => Self::AlreadyExpired,
+            Outcome::BALANCE_BELOW_LIMIT => Self::BalanceBelowLimit,
             _ => return None,
         })
     }

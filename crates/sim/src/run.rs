@@ -35,6 +35,8 @@ pub struct Run {
     pub seed: u64,
     /// Overrides the profile that the seed would draw.
     pub profile: Option<Profile>,
+    /// Leaves out the holds, partial approvals and controls that odd seeds have.
+    pub is_plain: bool,
 }
 
 /// How a run went.
@@ -55,10 +57,16 @@ pub struct Report {
 }
 
 impl Run {
+    /// The run that a campaign makes of this seed.
+    pub fn new(seed: u64, profile: Option<Profile>) -> Self {
+        Self { seed, profile, is_plain: false }
+    }
+
     /// Runs it on this thread. A panic in any crate is a failure like any other.
     pub fn run(self, trace: Trace) -> Report {
         let mut dice = Dice::new(self.seed);
-        let scenario = Scenario::draw(&mut dice, self.profile);
+        let mut scenario = Scenario::draw(&mut dice, self.profile);
+        scenario.traffic.has_cards = self.seed % 2 == 1 && !self.is_plain;
         let mut world = World::new(scenario, dice, trace);
         world.say(Trace::Events, format_args!("{:?}", world.scenario));
 
@@ -82,7 +90,7 @@ impl Run {
 
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "cargo xtask sim --seed {}", self.seed)?;
+        write!(f, "cargo xtask sim --seed {}{}", self.seed, if self.is_plain { " --plain" } else { "" })?;
         let profile = self.profile.and_then(|profile| profile.to_possible_value());
         profile.map_or(Ok(()), |profile| write!(f, " --profile {}", profile.get_name()))
     }

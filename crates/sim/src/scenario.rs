@@ -86,6 +86,8 @@ pub struct Traffic {
     pub profile_bytes: usize,
     /// Whether `id_memory` is small enough to fill.
     pub is_memory_tight: bool,
+    /// Whether there are holds, partial approvals and controls.
+    pub has_cards: bool,
 }
 
 /// When faults strike, and which.
@@ -193,6 +195,7 @@ fn traffic(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tra
         opening_balance: dice.pick(&[0, 500, 100_000]),
         limit: dice.pick(&[0, -300]),
         profile_bytes: dice.spread(8..=700) as usize,
+        has_cards: false,
         is_memory_tight: !profile.needs_room() && dice.one_in(3),
     }
 }
@@ -270,6 +273,6 @@ fn weather(dice: &mut Dice, grid: Grid, slot: Duration, tuning: &Tuning) -> Weat
         gap: length / dice.spread(4..=48) as u32,
         longest: dice.span(slot * tuning.crash_after * 3, length),
         faults: faults.into_iter().map(|fault| (fault.weight(), fault)).collect(),
-        cues: Probe::VARIANTS.iter().copied().filter(|_| dice.one_in(4)).collect(),
+        cues: Probe::CUES.iter().copied().filter(|_| dice.one_in(4)).collect(),
     }
 }

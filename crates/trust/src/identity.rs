@@ -18,9 +18,10 @@ const MAX_NAME_BYTES: usize = 63;
 /// What the holder of a certificate may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Authorizes, reverses and reads balances.
+    /// Authorizes, works with holds, reverses and reads balances.
     Gateway,
-    /// Does what a gateway does, and also opens accounts, credits them and keeps their profiles.
+    /// Does what a gateway does, and also opens accounts, credits them, lists their holds, and keeps their
+    /// profiles and controls.
     Issuer,
     /// Reads status, injects faults, accepts losses and creates the record.
     Operator,
@@ -48,7 +49,20 @@ impl Role {
     #[inline]
     pub fn may_request(self, kind: Kind) -> bool {
         match self {
-            Self::Gateway => matches!(kind, Kind::AUTHORIZE | Kind::REVERSE | Kind::READ),
+            Self::Gateway => matches!(
+                kind,
+                Kind::AUTHORIZE
+                    | Kind::READ
+                    | Kind::REVERSE
+                    | Kind::AUTHORIZE_UP_TO
+                    | Kind::PLACE_HOLD
+                    | Kind::PLACE_HOLD_UP_TO
+                    | Kind::INCREASE_HOLD
+                    | Kind::CAPTURE
+                    | Kind::RELEASE
+                    | Kind::CLOSE_HOLD
+                    | Kind::READ_SUMMARY
+            ),
             Self::Issuer => true,
             Self::Operator | Self::Node | Self::Arbiter => false,
         }

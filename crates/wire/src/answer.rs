@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::codec::named_codes;
 use crate::{Malformed, NodeId, Reader, ShardId, Slot};
 
 /// What an outcome says about the request's effect.
@@ -19,26 +20,11 @@ pub enum Class {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Outcome(pub u8);
 
-macro_rules! outcomes {
-    ($($(#[$doc:meta])* $constant:ident = $code:literal, $name:literal;)*) => {
-        impl Outcome {
-            $($(#[$doc])* pub const $constant: Self = Self($code);)*
-
-            /// The documented name, if this version knows one.
-            pub fn name(self) -> Option<&'static str> {
-                match self.0 {
-                    $($code => Some($name),)*
-                    _ => None,
-                }
-            }
-        }
-    };
-}
-
-outcomes! {
+named_codes! {
+    Outcome;
     /// No answer by the deadline.
     UNKNOWN = 0, "unknown";
-    /// Approved, credited, read, reversed, opened or written.
+    /// Carried out: in part, if the request allowed that.
     OK = 1, "ok";
     /// The balance would go below the limit.
     INSUFFICIENT_FUNDS = 2, "insufficient_funds";
@@ -54,15 +40,31 @@ outcomes! {
     ACCOUNT_EXISTS = 7, "account_exists";
     /// The profile does not have the size of the first one that was written.
     WRONG_PROFILE_SIZE = 8, "wrong_profile_size";
-    /// The shard has used up its memory for accounts.
+    /// The shard has used up its memory for accounts, or for holds.
     LEDGER_FULL = 9, "ledger_full";
+    /// The account is frozen.
+    FROZEN = 10, "frozen";
+    /// The authorization, or the hold in all, would come to more than the cap for each payment.
+    OVER_PAYMENT_CAP = 11, "over_payment_cap";
+    /// The day's payments would come to more than their cap.
+    OVER_DAILY_CAP = 12, "over_daily_cap";
+    /// No such hold is open: it was never placed, or is used up, given back or expired.
+    UNKNOWN_HOLD = 13, "unknown_hold";
+    /// The capture or release is for more than is left of the hold.
+    EXCEEDS_HOLD = 14, "exceeds_hold";
+    /// The account has as many open holds as it may.
+    TOO_MANY_HOLDS = 15, "too_many_holds";
+    /// The hold's lifetime was over before it arrived.
+    ALREADY_EXPIRED = 16, "already_expired";
+    /// The available balance is below the new limit.
+    BALANCE_BELOW_LIMIT = 17, "balance_below_limit";
     /// The node is not ready or not a member, or the shard has too few copies.
     UNAVAILABLE = 64, "unavailable";
     /// There is no room for the request just now.
     OVERLOADED = 65, "overloaded";
     /// The ID is behind the horizon. An earlier attempt may have been applied.
     TOO_OLD = 66, "too_old";
-    /// This account and ID were used for another kind or amount.
+    /// This account and ID were used for another kind, amount or payload.
     ID_CONFLICT = 67, "id_conflict";
     /// The amount, kind or payload makes no sense, or the ID is over 60 s in the future.
     INVALID = 68, "invalid";
@@ -122,9 +124,9 @@ pub struct Answer<'a> {
     pub outcome: Outcome,
     /// Where it was first applied.
     pub position: Position,
-    /// The balance just after that.
+    /// The available balance just after that.
     pub balance: i64,
-    /// Empty unless a profile was read.
+    /// A profile, a statement, or the `u64` amount that an [`Instruction`](crate::Instruction) or its reversal moved.
     pub payload: &'a [u8],
 }
 

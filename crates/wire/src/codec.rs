@@ -63,3 +63,22 @@ impl<'a> Reader<'a> {
         self.0.is_empty()
     }
 }
+
+/// Gives the values of a byte their constants and their names.
+macro_rules! named_codes {
+    ($type:ident; $($(#[$doc:meta])* $constant:ident = $code:literal, $name:literal;)*) => {
+        impl $type {
+            $($(#[$doc])* pub const $constant: Self = Self($code);)*
+
+            /// The documented name, if this version knows one.
+            pub fn name(self) -> Option<&'static str> {
+                match self.0 {
+                    $($code => Some($name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+pub(crate) use named_codes;

@@ -1,6 +1,7 @@
 //! What a gateway asks for. A request keeps one encoding from the gateway's socket to the log, where it
 //! is called a command.
 
+use crate::codec::named_codes;
 use crate::{Malformed, Reader};
 
 /// Any `u64` can number an account.
@@ -29,22 +30,59 @@ impl RequestId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Kind(pub u8);
 
-impl Kind {
+named_codes! {
+    Kind;
     /// Debits `amount` if the balance stays at or above the limit.
-    pub const AUTHORIZE: Self = Self(1);
+    AUTHORIZE = 1, "authorize";
     /// Adds `amount`.
-    pub const CREDIT: Self = Self(2);
+    CREDIT = 2, "credit";
     /// Reads the balance.
-    pub const READ: Self = Self(3);
-    /// Gives back the authorization with the same account and ID.
-    pub const REVERSE: Self = Self(4);
+    READ = 3, "read";
+    /// Gives back the authorization, hold, increase or capture with the same account and ID.
+    REVERSE = 4, "reverse";
+    /// Debits as much of `amount` as it can.
+    AUTHORIZE_UP_TO = 5, "authorize_up_to";
+    /// Sets `amount` aside. The payload is the lifetime in milliseconds, a `u32`.
+    PLACE_HOLD = 6, "place_hold";
+    /// The same for as much of `amount` as it can.
+    PLACE_HOLD_UP_TO = 7, "place_hold_up_to";
+    /// Adds `amount` to the hold whose ID is the payload.
+    INCREASE_HOLD = 8, "increase_hold";
+    /// Turns `amount` of that hold into a debit.
+    CAPTURE = 9, "capture";
+    /// Gives `amount` of that hold back.
+    RELEASE = 10, "release";
+    /// Gives all the rest of that hold back.
+    CLOSE_HOLD = 11, "close_hold";
+    /// Reads the balance, and returns a [`Statement`](crate::Statement) that does not list the holds.
+    READ_SUMMARY = 12, "read_summary";
     /// Opens the account. `amount` is the opening balance as an `i64`; the payload is the limit as an `i64`,
     /// then the profile, which may be left out.
-    pub const OPEN: Self = Self(16);
+    OPEN = 16, "open";
     /// Replaces the profile with the payload.
-    pub const WRITE_PROFILE: Self = Self(17);
+    WRITE_PROFILE = 17, "write_profile";
     /// Reads the balance, and returns the profile as the answer's payload.
-    pub const READ_PROFILE: Self = Self(18);
+    READ_PROFILE = 18, "read_profile";
+    /// Has new payments declined.
+    FREEZE = 19, "freeze";
+    /// Ends that.
+    UNFREEZE = 20, "unfreeze";
+    /// Caps each payment at `amount`.
+    SET_PAYMENT_CAP = 21, "set_payment_cap";
+    /// Caps each day's payments at `amount`. The payload is the second of the UTC day at which it starts, a `u32`.
+    SET_DAILY_CAP = 22, "set_daily_cap";
+    /// Makes `amount`, as an `i64`, the limit.
+    SET_LIMIT = 23, "set_limit";
+    /// Reads the balance, and returns a whole [`Statement`](crate::Statement).
+    READ_STATEMENT = 24, "read_statement";
+}
+
+impl Kind {
+    /// Whether it only reads, so that it is not remembered and its ID is ignored.
+    #[inline]
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::READ | Self::READ_SUMMARY | Self::READ_PROFILE | Self::READ_STATEMENT)
+    }
 }
 
 /// One request: `kind u8 | payload length u16 | id u128 | account u64 | amount u64 | payload`.
@@ -58,7 +96,7 @@ pub struct Request<'a> {
     pub account: AccountId,
     /// Minor units.
     pub amount: u64,
-    /// Empty for payments.
+    /// Empty for plain payments.
     pub payload: &'a [u8],
 }
 

@@ -44,6 +44,19 @@ stories! {
         trial.prove_alone("r1s0")
     }
 
+    /// Holds, caps and freezes come back from a node's own checkpoint, and reach an empty disk, while holds expire.
+    holds_survive_restart_and_copy(trial: grid(2, 1).long_log().with_cards()) {
+        trial.wait_for_checkpoint("r1s0")?;
+        trial.kill("r1s0");
+        trial.expect_service()?;
+        trial.start("r1s0")?;
+        expect_no_copy(trial, "r1s0")?;
+        trial.prove_alone("r1s0")?;
+        trial.wipe("r0s0")?;
+        trial.heal()?;
+        trial.prove_alone("r0s0")
+    }
+
     /// A whole replica is replaced by empty disks.
     empty_disks(trial: grid(2, 2)) {
         trial.wait_for_checkpoint("r1s0")?;

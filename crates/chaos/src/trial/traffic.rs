@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use check::{HistoryFile, Record, Terms};
 use client::{Client, Credentials, Decision, Endpoints, Pending, Reply};
-use load::{Generated, Load, Plan, Source};
-use wire::{AccountId, Kind, NodeId, Request, RequestId};
+use load::{Arrival, Detail, Generated, Load, Plan, Source};
+use wire::{AccountId, Kind, NodeId, RequestId};
 
 use super::Trial;
 use super::detour::Detour;
@@ -109,6 +109,7 @@ impl Trial {
         let until_stopped = Duration::from_secs(3_600);
         let generated =
             Generated::new(self.setup.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
+        let generated = Generated { mix: self.setup.mix, ..generated };
         let mut cluster = self.local.cluster().clone();
         if let Some((node, detour)) = &self.traffic.detour {
             cluster.nodes[node.index()].gateways =
@@ -181,19 +182,21 @@ impl Trial {
     fn retry_earlier_requests(&mut self) -> Result<usize> {
         let files = self.history_files()?;
         let records = files.iter().flat_map(HistoryFile::records);
-        let decided =
-            records.filter(|it| it.class() == check::Class::Decided && it.kind != check::Kind::READ);
+        let decided = records.filter(|it| it.class() == check::Class::Decided && !it.kind.is_read());
         let sample: Vec<_> = decided.clone().step_by(decided.count() / MOST_RETRIES + 1).collect();
         ensure!(!sample.is_empty(), "the load had no request decided");
 
         let answers = self.decide_all("the retries are answered", &sample, |client, first| {
             let (kind, id, account) = (Kind(first.kind.0), RequestId(first.id()), AccountId(first.account));
-            client.send(Request { kind, id, account, amount: first.amount, payload: &[] })
+            let (&&Record { at_ns, amount, gateway, .. }, detail) = (first, Detail(first.detail));
+            client.send(Arrival { at_ns, id, account, amount, gateway, kind, detail }.request(&mut [0; 16]))
         })?;
         for (first, again) in sample.iter().zip(answers) {
-            let Record { outcome, slot, place, balance, .. } = **first;
+            let Record { outcome, slot, place, balance, moved, .. } = **first;
             let got = (again.outcome.0, again.position.slot.0, again.position.place, again.balance);
-            ensure!(got == (outcome.0, slot, place, balance), "the retry of {first} got {again:?}");
+            let is_same =
+                got == (outcome.0, slot, place, balance) && again.amount().unwrap_or(0) == u64::from(moved);
+            ensure!(is_same, "the retry of {first} got {again:?}");
         }
         Ok(sample.len())
     }
@@ -215,7 +218,7 @@ impl Trial {
         if writings > 0 {
             let reads = self.decide_all(WHAT, &witnesses, |client, &account| client.read_profile(account))?;
             for (&account, read) in witnesses.iter().zip(reads) {
-                ensure!(read.profile == profile(account, writings), "a written profile was lost: {read:?}");
+                ensure!(read.payload == profile(account, writings), "a written profile was lost: {read:?}");
             }
         }
         let id = self.client()?.new_id();

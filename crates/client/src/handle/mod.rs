@@ -1,5 +1,6 @@
 //! One gateway on a thread of its own, for any number of threads or tasks to share.
 
+mod cards;
 mod pending;
 mod worker;
 
@@ -53,14 +54,15 @@ impl Client {
         self.send(Request { kind: Kind::CREDIT, id, account, amount, payload: &[] })
     }
 
-    /// Gives back the authorization with this `id`, or has it declined if it has not arrived yet.
+    /// Gives back the authorization, hold, increase or capture with this `id`, or has it declined if it has not
+    /// arrived yet.
     pub fn reverse(&self, account: AccountId, id: RequestId) -> Pending {
         self.send(Request { kind: Kind::REVERSE, id, account, amount: 0, payload: &[] })
     }
 
-    /// Reads the balance, which reflects every request that was answered before this call.
+    /// Reads the available balance, which reflects every request that was answered before this call.
     pub fn balance(&self, account: AccountId) -> Pending {
-        self.send(Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] })
+        self.read(Kind::READ, account)
     }
 
     /// Opens an account whose balance never goes below `limit`. The profile may be empty.
@@ -83,8 +85,11 @@ impl Client {
 
     /// Reads the profile and the balance.
     pub fn read_profile(&self, account: AccountId) -> Pending {
-        let id = RequestId::default();
-        self.send(Request { kind: Kind::READ_PROFILE, id, account, amount: 0, payload: &[] })
+        self.read(Kind::READ_PROFILE, account)
+    }
+
+    fn read(&self, kind: Kind, account: AccountId) -> Pending {
+        self.send(Request { kind, id: RequestId::default(), account, amount: 0, payload: &[] })
     }
 
     /// Sends any request.

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
-use wire::{Digest, Entry, Grid, Kind, Point, Position, Record, Request, Requests, ShardId, Slot};
+use wire::{Digest, Entry, Grid, Point, Position, Record, Request, Requests, ShardId, Slot};
 
 use crate::output::{count, say, size};
 
@@ -138,7 +138,7 @@ fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Resul
                 out,
                 "{slot} {place} {} {} {} {:032x} {amount}",
                 entry.epoch,
-                name_of(kind),
+                kind.name().unwrap_or("invalid"),
                 account.0,
                 id.0
             )?;
@@ -149,17 +149,4 @@ fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Resul
         }
     }
     Ok(())
-}
-
-fn name_of(kind: Kind) -> &'static str {
-    match kind {
-        Kind::AUTHORIZE => "authorize",
-        Kind::CREDIT => "credit",
-        Kind::READ => "read",
-        Kind::REVERSE => "reverse",
-        Kind::OPEN => "open",
-        Kind::WRITE_PROFILE => "write_profile",
-        Kind::READ_PROFILE => "read_profile",
-        _ => "invalid",
-    }
 }

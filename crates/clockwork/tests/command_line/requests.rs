@@ -26,6 +26,25 @@ fn payments_are_approved_declined_retried_and_reversed() {
 }
 
 #[test]
+fn a_hold_is_placed_captured_in_parts_and_closed_under_an_issuers_controls() {
+    let fixture = Fixture::serving();
+    fixture.decide("control payment-cap --account 1 --amount 600").exits(0);
+    let placed = fixture.decide("hold place --account 1 --amount 900 --up-to").exits(0).json();
+    assert_eq!([&placed["amount"], &placed["balance"]], [600, 400]);
+    let hold = format!("--account 1 --hold {}", placed["id"].as_str().unwrap());
+    fixture.decide("control freeze --account 1").exits(0);
+    fixture.decide("authorize --account 1 --amount 1 --up-to").exits(3).says("frozen");
+    fixture.decide(&format!("hold capture {hold} --amount 250")).exits(0);
+    fixture.decide(&format!("hold capture {hold} --amount 351")).exits(3).says("exceeds_hold");
+
+    let statement = &fixture.decide("statement --account 1").exits(0).json()["statement"];
+    assert_eq!([&statement["posted"], &statement["holds"][0]["remaining"]], [750, 350]);
+    fixture.decide("control limit --account 1 --limit 401").exits(3).says("balance_below_limit");
+    assert_eq!(fixture.decide(&format!("hold close {hold}")).exits(0).json()["amount"], 350);
+    assert_eq!(fixture.balance(), 750);
+}
+
+#[test]
 fn a_profile_is_written_and_read_back() {
     let fixture = Fixture::serving();
     fs::write(fixture.path().join("profile"), [0xc0, 0xff, 0xee]).unwrap();

@@ -72,8 +72,9 @@ pub fn clockwork(folder: &Path, line: &str) -> Ran {
 
 /// Sends a request that changes the ledger, or reads it, until it is decided. Every attempt has the same ID.
 pub fn decide(folder: &Path, request: &str) -> Ran {
-    let is_read =
-        request.starts_with("balance") || request.starts_with("profile") && !request.contains("--write");
+    let is_read = request.starts_with("balance")
+        || request.starts_with("statement")
+        || request.starts_with("profile") && !request.contains("--write");
     let id = if is_read || request.contains("--id") { String::new() } else { format!("--id {}", new_id()) };
     eventually(request, || {
         Some(clockwork(folder, &format!("{request} {id} --json")))

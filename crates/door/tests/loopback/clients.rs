@@ -56,7 +56,7 @@ fn each_call_sends_the_request_that_it_names() {
         request(Kind::READ_PROFILE, 0),
     ];
     assert_eq!(Requests::new(&nodes[0].core().seen).collect::<Vec<_>>(), expected);
-    assert_eq!(decision(client.send(request(Kind::READ_PROFILE, 750))).profile.len(), 750);
+    assert_eq!(decision(client.send(request(Kind::READ_PROFILE, 750))).payload.len(), 750);
 }
 
 #[test]

@@ -3,15 +3,21 @@
 //! `head u24 | the ID's low 80 bits | packed fields`. The head has the fields' widths (17 bits, as the last
 //! field is never over four bytes), the kind (3 bits) and the outcome (4 bits). The ID's time and the slot
 //! are counted from those of the page's first memo.
+//!
+//! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128]`.
 
 use wire::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, Slot};
 
+use crate::annex::Day;
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 
 const KINDS: [Kind; 5] = [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::OPEN, Kind::WRITE_PROFILE];
+const DETAILED: u32 = 7;
 const KIND_SHIFT: u32 = 17;
 const OUTCOME_SHIFT: u32 = 20;
 const FIXED_BYTES: usize = 3 + 10;
+const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +38,46 @@ pub struct Memo {
     pub outcome: Outcome,
     pub balance: i64,
     pub framed: Framed,
+    /// See [`Detail::if_needed`].
+    pub detail: Option<Detail>,
+}
+
+/// What a retry or a reversal needs to know of a request, beyond what it does of a plain payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Detail {
+    /// The amount that the answer names, or zero.
+    pub amount: u64,
+    /// The day against whose cap it counts.
+    pub day: Day,
+    /// For an increase, the hold that grew.
+    pub hold: RequestId,
+}
+
+impl Detail {
+    pub fn moved(amount: u64) -> Self {
+        Self { amount, ..Self::default() }
+    }
+
+    /// `None` if a memo of this kind can do without it.
+    pub fn if_needed(self, kind: Kind) -> Option<Self> {
+        (self != Self::default() || !KINDS.contains(&kind)).then_some(self)
+    }
+
+    fn encode(self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
+        let (widths, length) = pack([self.amount, self.day.0], &mut out[3..]);
+        out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8]);
+        let hold = if kind == Kind::INCREASE_HOLD { &self.hold.0.to_le_bytes()[..] } else { &[] };
+        out[3 + length..][..hold.len()].copy_from_slice(hold);
+        3 + length + hold.len()
+    }
+
+    #[cold]
+    fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
+        let (kind, outcome) = (Kind(reader.u8()?), Outcome(reader.u8()?));
+        let [amount, day] = unpack(reader.u8()?.into(), reader)?;
+        let hold = RequestId(if kind == Kind::INCREASE_HOLD { reader.u128()? } else { 0 });
+        Ok((kind, outcome, Some(Self { amount, day: Day(day), hold })))
+    }
 }
 
 /// What a page's memos count from. It is in the page's header: `slot u64 | millis u64`.
@@ -59,10 +105,10 @@ impl Origin {
 
 impl Memo {
     /// The room that encoding needs.
-    pub const ROOM: usize = FIXED_BYTES + 6 * 8;
+    pub const ROOM: usize = FIXED_BYTES + 5 * 8 + 4 + DETAIL_BYTES;
 
-    /// Returns how many bytes of `out` count.
-    #[inline]
+    /// Returns how many bytes of `out` count. Inlining spares a plain authorization the test for a detail.
+    #[inline(always)]
     pub fn encode(&self, origin: Origin, out: &mut [u8]) -> usize {
         let Framed { slot, lane, index } = self.framed;
         let fields = [
@@ -74,9 +120,19 @@ impl Memo {
             u64::from(index << 8 | u32::from(lane.0)),
         ];
         let (widths, length) = pack(fields, &mut out[FIXED_BYTES..Self::ROOM]);
-        let kind = KINDS.iter().position(|&kind| kind == self.kind).expect("the kind is a remembered one");
-        assert!(self.outcome.0 < 16, "a memo has four bits for the outcome");
-        let head = widths | (kind as u32) << KIND_SHIFT | u32::from(self.outcome.0) << OUTCOME_SHIFT;
+        let (tags, length) = match self.detail {
+            Some(detail) => {
+                let detail_bytes = detail.encode(self.kind, self.outcome, &mut out[FIXED_BYTES + length..]);
+                (DETAILED << KIND_SHIFT, length + detail_bytes)
+            }
+            None => {
+                let kind =
+                    KINDS.iter().position(|&kind| kind == self.kind).expect("other kinds have a detail");
+                assert!(self.outcome.0 < 16, "a memo has four bits for the outcome");
+                ((kind as u32) << KIND_SHIFT | u32::from(self.outcome.0) << OUTCOME_SHIFT, length)
+            }
+        };
+        let head = widths | tags;
         out[..3].copy_from_slice(&head.to_le_bytes()[..3]);
         out[3..FIXED_BYTES].copy_from_slice(&self.id.0.to_le_bytes()[..10]);
         FIXED_BYTES + length
@@ -87,14 +143,20 @@ impl Memo {
         let head = u32::from(reader.u16()?) | u32::from(reader.u8()?) << 16;
         let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
         let [account, terms, balance, millis, slot, place] = unpack(head % (1 << KIND_SHIFT), reader)?;
+        let (kind, outcome, detail) = match head >> KIND_SHIFT & 7 {
+            DETAILED => Detail::decode(reader)?,
+            code => {
+                let kind = KINDS.get(code as usize).ok_or(Malformed("a memo's kind is unknown"))?;
+                (*kind, Outcome((head >> OUTCOME_SHIFT) as u8), None)
+            }
+        };
         Ok(Self {
             account: AccountId(account),
             id: RequestId::new(origin.millis.wrapping_add_signed(unzigzag(millis)), unique),
-            kind: *KINDS
-                .get((head >> KIND_SHIFT & 7) as usize)
-                .ok_or(Malformed("a memo's kind is unknown"))?,
+            kind,
             terms,
-            outcome: Outcome((head >> OUTCOME_SHIFT) as u8),
+            outcome,
+            detail,
             balance: unzigzag(balance),
             framed: Framed {
                 slot: Slot(origin.slot.wrapping_add(slot)),

@@ -19,7 +19,7 @@ use wire::{Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;
-pub use memo::{Framed, Memo};
+pub use memo::{Detail, Framed, Memo};
 use pages::{Pages, Stream};
 
 use crate::image::Sum;
@@ -97,7 +97,7 @@ impl Remembered {
     }
 
     /// What is known of this account and ID, or the refusal if that can no longer be told.
-    #[inline]
+    #[inline(always)]
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
         self.check_age(key)?;
         let (mut original, mut reversal) = (None, None);
@@ -120,7 +120,7 @@ impl Remembered {
     }
 
     /// Makes room for one memo with this key, or returns the refusal.
-    #[inline]
+    #[inline(always)]
     pub fn make_room(
         &mut self,
         key: &RequestKey,
@@ -173,7 +173,7 @@ impl Remembered {
         self.pages.forget_before(horizon);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remember(&mut self, Room { stream, vacancy }: Room, key: &RequestKey, memo: &Memo) {
         let offset = self.pages.append(stream, memo);
         match vacancy {

@@ -148,7 +148,7 @@ impl Pages {
     }
 
     /// Returns the memo's offset. There must be no [`Self::obstacle`].
-    #[inline]
+    #[inline(always)]
     pub fn append(&mut self, stream: Stream, memo: &Memo) -> usize {
         let place = self
             .place_with_room(stream)

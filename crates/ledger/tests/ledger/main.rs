@@ -1,8 +1,10 @@
 //! The ledger, through its public interface alone.
 
 mod forgetting;
+mod holds;
 mod loading;
 mod model;
+mod naive_account;
 mod outcomes;
 mod snapshots;
 mod support;

@@ -9,16 +9,17 @@ use std::collections::{BTreeMap, VecDeque};
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use wire::{Digest, Entry, Kind, NodeId, Outcome, Position, RequestId, Settings};
+use wire::{Digest, Entry, Instruction, Kind, NodeId, Outcome, Position, RequestId, Settings};
 
+use crate::naive_account::{Decided, NaiveAccount};
 use crate::support::{Ask, Reply, SHARD, Shard};
 
 const WINDOW_MILLIS: u64 = 40;
 
 #[derive(Default)]
 struct Model {
-    /// Balance and limit.
-    accounts: BTreeMap<u64, (i128, i128)>,
+    now_millis: u64,
+    accounts: BTreeMap<u64, NaiveAccount>,
     profiles: BTreeMap<u64, Vec<u8>>,
     /// By account, ID and whether it is the reversal.
     answered: BTreeMap<(u64, RequestId, bool), (Ask, Reply)>,
@@ -35,14 +36,14 @@ fn limit_of(open: &Ask) -> i64 {
 fn is_valid(ask: &Ask, now_millis: u64) -> bool {
     let is_timely = ask.id.millis() <= now_millis + 60_000;
     match ask.kind {
-        Kind::READ | Kind::READ_PROFILE => ask.payload.is_empty(),
+        kind if kind.is_read() => ask.payload.is_empty(),
         Kind::AUTHORIZE | Kind::CREDIT => {
             is_timely && ask.payload.is_empty() && (1..1 << 63).contains(&ask.amount)
         }
         Kind::REVERSE => is_timely && ask.payload.is_empty(),
         Kind::OPEN => is_timely && ask.payload.len() >= 8 && ask.amount as i64 >= limit_of(ask),
         Kind::WRITE_PROFILE => is_timely && !ask.payload.is_empty(),
-        _ => false,
+        _ => is_timely && ask.instruction().is_some(),
     }
 }
 
@@ -52,7 +53,7 @@ impl Model {
         if !is_valid(ask, shard.now_millis) {
             return refusal(Outcome::INVALID);
         }
-        let is_read = matches!(ask.kind, Kind::READ | Kind::READ_PROFILE);
+        let is_read = ask.kind.is_read();
         let key = (ask.account, ask.id, ask.kind == Kind::REVERSE);
         if !is_read {
             if outcome == Outcome::TOO_OLD && ask.id.millis() < shard.ledger.stats().horizon_millis {
@@ -67,9 +68,14 @@ impl Model {
                 return refusal(outcome);
             }
         }
-        let outcome = self.decide(ask, shard.settings.account_memory as usize);
-        let balance = self.accounts.get(&ask.account).map_or(0, |account| account.0 as i64);
-        let mut reply = Reply { outcome, position, balance, payload: Vec::new() };
+        let decided = self.decide(ask, shard.settings.account_memory as usize);
+        let (outcome, account) = (decided.err().unwrap_or(Outcome::OK), self.accounts.get(&ask.account));
+        let balance = account.map_or(0, |account| account.available() as i64);
+        let payload = decided.ok().flatten().into_iter().flat_map(u64::to_le_bytes).collect();
+        let mut reply = Reply { outcome, position, balance, payload };
+        if let (Kind::READ_SUMMARY | Kind::READ_STATEMENT, Some(account)) = (ask.kind, account) {
+            account.statement(ask.kind == Kind::READ_STATEMENT).encode(&mut reply.payload);
+        }
         if (ask.kind, outcome) == (Kind::READ_PROFILE, Outcome::OK) {
             reply.payload = self.profiles.get(&ask.account).cloned().unwrap_or(vec![0; self.profile_size()]);
         }
@@ -79,66 +85,85 @@ impl Model {
         reply
     }
 
+    fn pass_time(&mut self, now_millis: u64) {
+        self.now_millis = now_millis;
+        self.accounts.values_mut().for_each(|account| account.pass_time(now_millis));
+    }
+
     fn profile_size(&self) -> usize {
         self.profiles.values().next().map_or(0, Vec::len)
     }
 
-    fn decide(&mut self, ask: &Ask, budget: usize) -> Outcome {
+    fn decide(&mut self, ask: &Ask, budget: usize) -> Decided {
+        let (accounts, profiles) = (self.accounts.clone(), self.profiles.clone());
+        let decided = self.decide_with_room(ask)?;
+        let holds: usize = self.accounts.values().map(|account| account.holds.len()).sum();
+        let controls = self.accounts.values().filter(|account| account.has_had_controls).count();
+        let bytes = self.accounts.len() * 80 + self.profiles.len() * (16 + self.profile_size());
+        if bytes + holds * 240 + controls * 48 > budget || holds * 240 > budget / 4 {
+            (self.accounts, self.profiles) = (accounts, profiles);
+            return Err(Outcome::LEDGER_FULL);
+        }
+        Ok(decided)
+    }
+
+    fn decide_with_room(&mut self, ask: &Ask) -> Decided {
         let earlier = |is_reversal| self.answered.get(&(ask.account, ask.id, is_reversal));
-        let change = match (ask.kind, self.accounts.contains_key(&ask.account)) {
-            (Kind::OPEN, true) => return Outcome::ACCOUNT_EXISTS,
-            (Kind::OPEN, false) => return self.store(ask, &ask.payload[8..], budget),
-            (_, false) => return Outcome::UNKNOWN_ACCOUNT,
-            (Kind::WRITE_PROFILE, _) => return self.store(ask, &ask.payload, budget),
-            (Kind::AUTHORIZE, _) if earlier(true).is_some() => return Outcome::ALREADY_REVERSED,
-            (Kind::AUTHORIZE, _) => -i128::from(ask.amount),
-            (Kind::CREDIT, _) => i128::from(ask.amount),
-            (Kind::REVERSE, _) => match earlier(false) {
-                Some((first, reply)) if (first.kind, reply.outcome) == (Kind::AUTHORIZE, Outcome::OK) => {
-                    first.amount.into()
+        match (ask.kind, self.accounts.get_mut(&ask.account)) {
+            (Kind::OPEN, Some(_)) => Err(Outcome::ACCOUNT_EXISTS),
+            (Kind::OPEN, None) => self.store(ask, &ask.payload[8..]),
+            (_, None) => Err(Outcome::UNKNOWN_ACCOUNT),
+            (Kind::WRITE_PROFILE, _) => self.store(ask, &ask.payload),
+            (Kind(1 | 5..=9), _) if earlier(true).is_some() => Err(Outcome::ALREADY_REVERSED),
+            (Kind::AUTHORIZE, Some(account)) => account.authorize(ask.id, ask.amount, false),
+            (Kind::CREDIT, Some(account)) => account.credit(ask.amount),
+            (Kind::REVERSE, Some(account)) => {
+                let approved = earlier(false).filter(|(_, reply)| reply.outcome == Outcome::OK);
+                let (first, reply) = approved.ok_or(Outcome::NOTHING_TO_REVERSE)?;
+                match first.instruction() {
+                    Some(instruction) => account.reverse(ask.id, instruction, reply.amount().unwrap_or(0)),
+                    None if first.kind == Kind::AUTHORIZE => {
+                        account.refund(ask.id, first.amount).map(|_| None)
+                    }
+                    None => Err(Outcome::NOTHING_TO_REVERSE),
                 }
-                _ => return Outcome::NOTHING_TO_REVERSE,
-            },
-            _ => 0,
-        };
-        let (balance, limit) = self.accounts.get_mut(&ask.account).unwrap();
-        if *balance + change < *limit {
-            Outcome::INSUFFICIENT_FUNDS
-        } else if *balance + change > i64::MAX.into() {
-            Outcome::OVERFLOW
-        } else {
-            *balance += change;
-            Outcome::OK
+            }
+            (_, Some(account)) => ask.instruction().map_or(Ok(None), |it| account.follow(ask.id, it)),
         }
     }
 
     /// Opens an account or writes its profile.
-    fn store(&mut self, ask: &Ask, profile: &[u8], budget: usize) -> Outcome {
+    fn store(&mut self, ask: &Ask, profile: &[u8]) -> Decided {
         if !profile.is_empty() && ![0, profile.len()].contains(&self.profile_size()) {
-            return Outcome::WRONG_PROFILE_SIZE;
-        }
-        let accounts = self.accounts.len() + usize::from(ask.kind == Kind::OPEN);
-        let profiles = self.profiles.len()
-            + usize::from(!profile.is_empty() && !self.profiles.contains_key(&ask.account));
-        if accounts * 80 + profiles * (16 + self.profile_size().max(profile.len())) > budget {
-            return Outcome::LEDGER_FULL;
+            return Err(Outcome::WRONG_PROFILE_SIZE);
         }
         if ask.kind == Kind::OPEN {
-            self.accounts.insert(ask.account, ((ask.amount as i64).into(), limit_of(ask).into()));
+            self.accounts
+                .insert(ask.account, NaiveAccount::new(ask.amount as i64, limit_of(ask), self.now_millis));
         }
         if !profile.is_empty() {
             self.profiles.insert(ask.account, profile.to_vec());
         }
-        Outcome::OK
+        Ok(None)
     }
 }
 
 /// A request, before the time and the earlier requests are known.
 #[derive(Clone, Debug)]
 enum Draft {
-    New { ask: Ask, age_millis: i64 },
+    New {
+        ask: Ask,
+        age_millis: i64,
+    },
     Retry(Index),
     ReuseId(Index, Kind),
+    /// For one of a few accounts. What names a hold gets one that is open, if there is any.
+    Instruct {
+        account: u64,
+        unique: u128,
+        instruction: Instruction,
+        hold: Index,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -162,9 +187,37 @@ enum Step {
     Reload,
 }
 
+fn instruction() -> impl Strategy<Value = Instruction> {
+    let amount = |most| prop_oneof![30 => 1..most, 1 => Just(0), 1 => Just(i64::MAX as u64)];
+    let lifetime = prop_oneof![0..300u32, 0..300u32, any::<u32>()];
+    let hold = RequestId(0);
+    prop_oneof![
+        3 => amount(200u64).prop_map(Instruction::AuthorizeUpTo),
+        6 => (amount(80), lifetime, any::<bool>())
+            .prop_map(|(amount, lifetime_millis, up_to)| Instruction::PlaceHold { amount, lifetime_millis, up_to }),
+        4 => amount(30).prop_map(move |amount| Instruction::IncreaseHold(hold, amount)),
+        3 => amount(20).prop_map(move |amount| Instruction::Capture(hold, amount)),
+        2 => amount(20).prop_map(move |amount| Instruction::Release(hold, amount)),
+        1 => Just(Instruction::CloseHold(hold)),
+        1 => select(vec![Instruction::Freeze, Instruction::Unfreeze, Instruction::Unfreeze, Instruction::Unfreeze]),
+        1 => prop::option::of(amount(200)).prop_map(Instruction::SetPaymentCap),
+        2 => (prop::option::weighted(0.9, amount(900)), 0..2u32)
+            .prop_map(|(cap, day_starts)| Instruction::SetDailyCap { cap, day_starts }),
+        2 => prop_oneof![-5_000..200i64, Just(i64::MIN)].prop_map(Instruction::SetLimit),
+    ]
+}
+
 fn draft() -> impl Strategy<Value = Draft> {
-    let payments =
-        || select(vec![Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::READ, Kind::READ_PROFILE]);
+    let payments = || {
+        select(vec![
+            Kind::AUTHORIZE,
+            Kind::CREDIT,
+            Kind::REVERSE,
+            Kind::READ,
+            Kind::READ_PROFILE,
+            Kind::READ_SUMMARY,
+        ])
+    };
     let profile = || {
         (prop_oneof![20 => Just(12), 1 => 0..14usize], any::<u8>()).prop_map(|(size, byte)| vec![byte; size])
     };
@@ -175,7 +228,7 @@ fn draft() -> impl Strategy<Value = Draft> {
             [&limit.to_le_bytes()[..], if has_profile { &profile[..] } else { &[] }].concat()
         })),
         6 => (Just(Kind::WRITE_PROFILE), profile()),
-        1 => ((0..20u8).prop_map(Kind), profile()),
+        1 => ((0..26u8).prop_map(Kind), profile()),
     ];
     let account =
         (0..40u64).prop_map(|small| small.wrapping_mul(if small % 2 == 0 { 1 } else { u64::MAX / 43 }));
@@ -189,6 +242,9 @@ fn draft() -> impl Strategy<Value = Draft> {
     );
     prop_oneof![
         6 => new,
+        6 => (0..3u64, any::<u128>(), instruction(), any::<Index>())
+            .prop_map(|(half, unique, instruction, hold)| Draft::Instruct { account: 2 * half, unique, instruction, hold }),
+        2 => (any::<Index>(), select(vec![Kind::REVERSE, Kind::READ_STATEMENT])).prop_map(|(earlier, kind)| Draft::ReuseId(earlier, kind)),
         1 => any::<Index>().prop_map(Draft::Retry),
         2 => (any::<Index>(), payments()).prop_map(|(earlier, kind)| Draft::ReuseId(earlier, kind)),
     ]
@@ -197,7 +253,7 @@ fn draft() -> impl Strategy<Value = Draft> {
 fn step() -> impl Strategy<Value = Step> {
     let drafts = || prop_oneof![8 => prop::collection::vec(draft(), 1..8), 1 => prop::collection::vec(draft(), 30..70)];
     prop_oneof![
-        12 => (0..15u64, drafts(), 1..4usize, any::<bool>())
+        12 => (prop_oneof![60 => 0..15u64, 2 => 0..1_000u64, 1 => Just(86_400_000)], drafts(), 1..4usize, any::<bool>())
             .prop_map(|(wait_millis, drafts, lanes, is_ahead)| Step::Apply { wait_millis, drafts, lanes, is_ahead }),
         2 => Just(Step::Keep),
         2 => prop::collection::vec((0..60u64, drafts(), 0..10usize), 1..4).prop_map(Step::Detour),
@@ -243,12 +299,41 @@ impl World {
                 id: RequestId::new(self.steady.now_millis.wrapping_add_signed(-age_millis), ask.id.0),
                 ..ask
             },
+            Draft::Instruct { account, unique, instruction, hold } => {
+                self.instruct(account, unique, instruction, hold)
+            }
             _ if recent.is_empty() => return None,
             Draft::Retry(earlier) => earlier.get(recent).clone(),
             Draft::ReuseId(earlier, kind) => Ask { kind, ..earlier.get(recent).clone() }.with(&[]),
         };
         self.sent.push(ask.clone());
         Some(ask)
+    }
+
+    /// One in sixteen takes the account and ID of the last reversal, which may so have overtaken it. A day starts
+    /// at this second or the next.
+    fn instruct(&self, account: u64, unique: u128, mut instruction: Instruction, hold: Index) -> Ask {
+        let now_millis = self.steady.now_millis;
+        let reversal = self.sent.iter().rfind(|ask| unique.is_multiple_of(16) && ask.kind == Kind::REVERSE);
+        let (account, id) =
+            reversal.map_or((account, RequestId::new(now_millis, unique)), |ask| (ask.account, ask.id));
+        let open: Vec<_> =
+            self.model.accounts.get(&account).iter().flat_map(|it| it.holds.keys()).copied().collect();
+        match &mut instruction {
+            Instruction::IncreaseHold(id, _)
+            | Instruction::Capture(id, _)
+            | Instruction::Release(id, _)
+            | Instruction::CloseHold(id)
+                if !open.is_empty() =>
+            {
+                *id = *hold.get(&open)
+            }
+            Instruction::SetDailyCap { day_starts, .. } => {
+                *day_starts += (now_millis / 1_000 % 86_400) as u32
+            }
+            _ => {}
+        }
+        Ask::instruct(account, id, instruction)
     }
 
     fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, lanes: usize, is_ahead: bool) {
@@ -269,6 +354,7 @@ impl World {
         let replies = self.steady.apply_frames(&frames);
         assert_eq!(troubled_replies, replies);
 
+        self.model.pass_time(self.steady.now_millis);
         let (slot, mut replies) = (self.steady.ledger.applied().slot, replies.into_iter());
         for (lane, frame) in (0..).zip(frames) {
             for ((index, ask), reply) in (0..).zip(frame).zip(&mut replies) {
@@ -356,7 +442,7 @@ proptest! {
     #[test]
     fn copies_agree_with_the_model_whatever_they_snapshot_and_undo(
         id_memory in select(vec![4_096, 6_000, 12_000]),
-        account_memory in 1_000..5_000u64,
+        account_memory in prop_oneof![1_000..5_000u64, 5_000..30_000u64],
         steps in prop::collection::vec(step(), 1..400),
     ) {
         let settings = Settings { id_memory, account_memory, retry_window_millis: WINDOW_MILLIS, ..Settings::default() };

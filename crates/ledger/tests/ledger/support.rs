@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use wire::{
-    AccountId, Entry, Epoch, Kind, NodeId, Outcome, Point, Position, Request, RequestId, Requests, Results,
-    Settings, ShardId, UnixTime,
+    AccountId, Entry, Epoch, Instruction, Kind, NodeId, Outcome, Point, Position, Request, RequestId,
+    Requests, Results, Settings, ShardId, UnixTime,
 };
 
 pub const SHARD: ShardId = ShardId(3);
@@ -30,6 +30,17 @@ impl Ask {
         Self::new(Kind::OPEN, account, id, balance as u64).with(&[&limit.to_le_bytes(), profile].concat())
     }
 
+    pub fn instruct(account: u64, id: RequestId, instruction: Instruction) -> Self {
+        let mut buffer = [0; 16];
+        let Request { kind, amount, payload, .. } = instruction.request(AccountId(account), id, &mut buffer);
+        Self::new(kind, account, id, amount).with(payload)
+    }
+
+    pub fn instruction(&self) -> Option<Instruction> {
+        let &Self { kind, account, id, amount, ref payload } = self;
+        Instruction::parse(&Request { kind, id, account: AccountId(account), amount, payload })
+    }
+
     pub fn with(self, payload: &[u8]) -> Self {
         Self { payload: payload.to_vec(), ..self }
     }
@@ -42,6 +53,12 @@ pub struct Reply {
     pub position: Position,
     pub balance: i64,
     pub payload: Vec<u8>,
+}
+
+impl Reply {
+    pub fn amount(&self) -> Option<u64> {
+        self.payload.as_slice().try_into().ok().map(u64::from_le_bytes)
+    }
 }
 
 /// One copy of a shard.

@@ -6,6 +6,7 @@
 //! A Poisson process splits into independent ones, so a [`Part`] draws only its own gateways' requests. What all
 //! parts must do together, the bursts and the ranking of accounts, comes from random streams that they share.
 
+mod cards;
 mod pace;
 mod popularity;
 mod senders;
@@ -26,7 +27,7 @@ pub use self::popularity::HOTTEST_ACCOUNTS;
 use self::popularity::Popularity;
 use self::senders::Senders;
 use crate::part::Part;
-use crate::trace::Arrival;
+use crate::trace::{Arrival, Detail};
 
 /// Which kinds of request are sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub enum Mix {
     All,
     /// Only authorizations, some of them retried and some declined
     Authorize,
+    /// Like `all`, with holds, partial approvals and controls on the accounts with even numbers
+    Cards,
 }
 
 /// Everything that generated traffic depends on.
@@ -83,6 +86,13 @@ struct Sequel {
     amount: u64,
     gateway: u32,
     kind: u8,
+    detail: Detail,
+}
+
+impl From<Arrival> for Sequel {
+    fn from(Arrival { at_ns, id, account, amount, gateway, kind, detail }: Arrival) -> Self {
+        Self { at_ns, id, account, amount, gateway, kind: kind.0, detail }
+    }
 }
 
 /// The arrivals of a [`Shape`], sorted by time, which counts from 0 as in a trace.
@@ -134,6 +144,9 @@ impl Traffic {
         const AUTHORIZE: Kind = Kind::AUTHORIZE;
         const REVERSE: Kind = Kind::REVERSE;
         let mut account = self.draw_account(at_ns);
+        if self.shape.mix == Mix::Cards && account.0.is_multiple_of(2) && self.random.random() {
+            return self.new_card_request(at_ns, account);
+        }
         // In thousandths: the first request, and its sequels.
         let (kind, sequels): (Kind, &[Kind]) = match (self.random.random_range(0..1000_u32), self.shape.mix) {
             (0..15, _) => (AUTHORIZE, &[AUTHORIZE]),
@@ -155,8 +168,15 @@ impl Traffic {
         let unique = self.random.random::<u128>() & !SENDINGS_MASK | (1 + sequels.len() as u128);
         let id = RequestId::new(at_ns / 1_000_000, unique);
         let amount = self.draw_amount(account, kind);
-        let first =
-            Arrival { at_ns, id, account, amount, gateway: self.senders.draw(&mut self.random), kind };
+        let first = Arrival {
+            at_ns,
+            id,
+            account,
+            amount,
+            gateway: self.senders.draw(&mut self.random),
+            kind,
+            detail: Detail::default(),
+        };
         for &kind in sequels {
             self.plan_sequel(&first, kind);
         }
@@ -184,18 +204,25 @@ impl Traffic {
         if kind == Kind::CREDIT { amount * 8 } else { amount }
     }
 
-    /// The delay's logarithm is uniform from 10 µs to 1 s, so about half race the first request.
-    fn plan_sequel(&mut self, first: &Arrival, kind: Kind) {
+    /// When, and through which gateway. The delay's logarithm is uniform from 10 µs to 1 s, so about half race the
+    /// first request.
+    fn draw_sequel(&mut self, first: &Arrival) -> (u64, u32) {
         let at_ns = first.at_ns + 10_f64.powf(self.random.random_range(4.0..9.0)) as u64;
         let gateway = if self.random.random() { first.gateway } else { self.senders.draw(&mut self.random) };
-        let Arrival { id, account, amount, .. } = *first;
-        self.sequels.push(Reverse(Sequel { at_ns, id, account, amount, gateway, kind: kind.0 }));
+        (at_ns, gateway)
+    }
+
+    fn plan_sequel(&mut self, first: &Arrival, kind: Kind) {
+        let (at_ns, gateway) = self.draw_sequel(first);
+        let detail = if kind == first.kind { first.detail } else { Detail::default() };
+        self.sequels.push(Reverse(Arrival { at_ns, gateway, kind, detail, ..*first }.into()));
     }
 
     #[inline]
     fn next_endlessly(&mut self) -> Arrival {
         loop {
-            if let Some(&Reverse(Sequel { at_ns, id, account, amount, gateway, kind })) = self.sequels.peek()
+            if let Some(&Reverse(Sequel { at_ns, id, account, amount, gateway, kind, detail })) =
+                self.sequels.peek()
                 && at_ns <= self.next_new_ns
             {
                 self.sequels.pop();
@@ -207,6 +234,7 @@ impl Traffic {
                     amount,
                     gateway,
                     kind: Kind(kind),
+                    detail,
                 });
             }
             let at_ns = std::mem::replace(&mut self.next_new_ns, self.pace.next(&mut self.random));

@@ -34,7 +34,15 @@ fn traffic() -> Source {
 
 fn arrival(number: u64, account: u64, kind: Kind, amount: u64) -> Arrival {
     let (id, account) = (RequestId(number.into()), AccountId(account));
-    Arrival { at_ns: number * 1000, id, account, amount, gateway: number as u32 % 5, kind }
+    Arrival {
+        at_ns: number * 1000,
+        id,
+        account,
+        amount,
+        gateway: number as u32 % 5,
+        kind,
+        detail: Default::default(),
+    }
 }
 
 fn bytes_of(arrivals: &[Arrival]) -> Vec<u8> {

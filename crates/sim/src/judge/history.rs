@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use wire::{Answer, Class, Kind, NodeId, Outcome, Position};
+use wire::{Answer, Class, Kind, NodeId, Outcome, Position, Statement};
 
 use super::profiles;
 use crate::clock::true_time;
@@ -22,7 +22,7 @@ pub struct Attempt {
     pub outcome: Outcome,
     pub position: Position,
     pub balance: i64,
-    pub profile: Vec<u8>,
+    pub payload: Vec<u8>,
 }
 
 /// Attempts, numbered in the order in which they were sent.
@@ -41,7 +41,7 @@ impl History {
             outcome: Outcome::UNKNOWN,
             position: Position::default(),
             balance: 0,
-            profile: Vec::new(),
+            payload: Vec::new(),
         });
         self.0.len() - 1
     }
@@ -57,7 +57,7 @@ impl History {
         demand!(attempt.answered.is_none(), AnsweredOnce, "{answer:?} is a second answer to {attempt}");
         (attempt.answered, attempt.node) = (Some(now), node);
         (attempt.outcome, attempt.position) = (answer.outcome, answer.position);
-        (attempt.balance, attempt.profile) = (answer.balance, answer.payload.to_vec());
+        (attempt.balance, attempt.payload) = (answer.balance, answer.payload.to_vec());
         Ok(attempt)
     }
 
@@ -95,7 +95,7 @@ impl Attempt {
 
     fn plain_record(&self) -> check::Record {
         let sent_ns = true_time(self.sent).0;
-        check::Record {
+        let record = check::Record {
             at_ns: sent_ns,
             id_low: self.ask.id.0 as u64,
             id_high: (self.ask.id.0 >> 64) as u64,
@@ -110,7 +110,21 @@ impl Attempt {
             balance: self.balance,
             node: self.node.map_or(u16::MAX, |node| node.0.into()),
             outcome: check::Outcome(self.outcome.0),
+            moved: self.moved().map_or(0, |moved| moved.try_into().unwrap_or(u32::MAX)),
             ..check::Record::default()
+        };
+        self.ask.detail().map_or(record, |detail| record.with_detail(detail))
+    }
+
+    /// The amount that the answer names, or what its statement shows to be held.
+    fn moved(&self) -> Option<u64> {
+        match self.ask.kind {
+            Kind::READ_PROFILE => None,
+            Kind::READ_SUMMARY => Some(Statement::decode(&self.payload).ok()?.posted.abs_diff(self.balance)),
+            Kind::READ_STATEMENT => {
+                Some(Statement::decode(&self.payload).ok()?.holds.iter().map(|hold| hold.remaining).sum())
+            }
+            _ => self.payload.first_chunk().copied().map(u64::from_le_bytes),
         }
     }
 

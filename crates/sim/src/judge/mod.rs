@@ -40,6 +40,7 @@ pub struct Judge {
     pub at_nodes: History,
     pub time: LedgerTime,
     grid: Grid,
+    slot: Duration,
     terms: check::Terms,
     copies: Vec<Copies>,
     /// For each epoch, when its record was stored and whom it names.
@@ -55,6 +56,7 @@ impl Judge {
             at_nodes: History::default(),
             time: LedgerTime::default(),
             grid: scenario.grid,
+            slot: scenario.settings.slot(),
             terms: check::Terms {
                 retry_window: Duration::from_millis(scenario.settings.retry_window_millis),
                 ..check::Terms::new(traffic.accounts, traffic.opening_balance, traffic.limit)
@@ -129,7 +131,11 @@ impl Judge {
         if self.expect == Expect::LostAnswers {
             return Ok(());
         }
-        let terms = check::Terms { ledger_time_error: self.time.error(), ..self.terms };
+        let terms = check::Terms {
+            ledger_time_error: self.time.error(),
+            ledger_time_lag: self.time.lag(self.slot),
+            ..self.terms
+        };
         self.at_nodes.check("at the nodes", &terms)?;
         self.at_gateways.check("at the gateways", &terms)
     }

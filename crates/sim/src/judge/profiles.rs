@@ -74,7 +74,7 @@ impl<'a> Replay<'a> {
                 self.profile = Some(written(attempt));
                 may_be_open
             }
-            (Kind::READ_PROFILE, Outcome::OK) => may_be_open && self.read(&attempt.profile),
+            (Kind::READ_PROFILE, Outcome::OK) => may_be_open && self.read(&attempt.payload),
             _ => false,
         }
     }

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use wire::{Record, UnixTime};
 
-use crate::clock::lead;
+use crate::clock::{lead, true_time};
 use crate::failure::{Step, demand};
 
 /// For delays in passing readings on, and for the crystals' drift.
 const SLACK_NANOS: i64 = 250_000_000;
+/// A lane that was paused puts new requests into as many of the slots that it missed.
+const SLOTS_FILLED_LATE: u32 = 8;
 
 #[derive(Debug, Default)]
 pub struct LedgerTime {
@@ -26,6 +28,8 @@ pub struct LedgerTime {
     lead: i64,
     /// The greatest distance from true time, either way.
     error: u64,
+    /// The most that a node was behind as it began an epoch.
+    lag_at_beginning: Duration,
 }
 
 impl LedgerTime {
@@ -46,6 +50,16 @@ impl LedgerTime {
         let (lead, most) = (self.lead, self.vouched + self.injected + self.inherited + SLACK_NANOS);
         demand!(lead <= most, LedgerTime, "{who} is {lead} ns ahead, but two clocks vouch for only {most}");
         Ok(())
+    }
+
+    /// Takes the reading of a node that begins an epoch.
+    pub fn note_beginning(&mut self, now: Duration, reading: UnixTime) {
+        self.lag_at_beginning = self.lag_at_beginning.max(true_time(now) - reading);
+    }
+
+    /// How much further than [`Self::error`] a request's slot may have been behind the time when it was sent.
+    pub fn lag(&self, slot: Duration) -> Duration {
+        self.lag_at_beginning.saturating_sub(Duration::from_nanos(self.error)) + slot * SLOTS_FILLED_LATE
     }
 
     /// Judges the record that follows `old`.

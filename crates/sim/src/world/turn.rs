@@ -142,6 +142,10 @@ impl World {
             Event::Began { .. } => {
                 process.is_member = true;
                 self.hosts[pid.node.index()].wear.note_admitted(started);
+                // A node that learns late of its own swap serves with the time of the swap, perhaps only between two patrols.
+                if let Some(status) = self.status(pid.node).filter(|_| self.serving().contains(pid.node)) {
+                    self.judge.time.note_beginning(self.now, status.ledger_time);
+                }
             }
             Event::Evicted { .. } => process.is_member = false,
             Event::Damaged { .. } | Event::Rot { .. } => {

@@ -27,23 +27,26 @@ fn a_campaign_keeps_every_promise_and_reaches_every_probe() {
 
 #[test]
 fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
-    demand_passes(Run { seed: 0, profile: Some(Profile::Large) });
+    demand_passes(Run { seed: 0, profile: Some(Profile::Large), is_plain: true });
 }
 
 #[test]
 fn a_rolled_back_disk_does_not_pass_for_good_by_fetching_from_a_stale_sibling() {
-    (0..20).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::StaleSibling) }));
+    (0..20)
+        .for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::StaleSibling), is_plain: true }));
 }
 
 #[test]
 fn a_joiner_installs_no_checkpoint_of_an_epoch_that_it_does_not_know() {
-    (0..20).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::LaterCheckpoint) }));
+    (0..20).for_each(|seed| {
+        demand_passes(Run { seed, profile: Some(Profile::LaterCheckpoint), is_plain: true })
+    });
 }
 
 #[test]
 #[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
 fn the_same_seed_gives_the_same_run_and_another_does_not() {
-    let report = |seed| Run { seed, profile: None }.run(Trace::Off);
+    let report = |seed| Run::new(seed, None).run(Trace::Off);
     let reports: Vec<_> = (0..12).map(report).collect();
     // Another thread has other addresses and other hash keys, which nothing may depend on.
     let again = std::thread::scope(|scope| scope.spawn(|| (0..12).map(report).collect::<Vec<_>>()).join());
@@ -55,9 +58,10 @@ fn the_same_seed_gives_the_same_run_and_another_does_not() {
 fn the_seeds_of_past_failures_pass() {
     let lines = include_str!("past-failures.txt").lines();
     for line in lines.filter_map(|line| line.split('#').next()).filter(|line| !line.trim().is_empty()) {
-        let mut words = line.split_whitespace();
+        let (mut words, is_plain) =
+            (line.split_whitespace().filter(|&word| word != "plain"), line.contains("plain"));
         let seed = words.next().and_then(|seed| seed.parse().ok()).expect("a line starts with a seed");
         let profile = words.next().map(|name| Profile::from_str(name, false).expect("a profile may follow"));
-        demand_passes(Run { seed, profile });
+        demand_passes(Run { seed, profile, is_plain });
     }
 }

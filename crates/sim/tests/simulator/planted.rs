@@ -10,7 +10,7 @@ const MOST_SEEDS: u64 = 600;
 
 fn demand_caught(bug: Bug, profile: Profile, checks: &[Check]) {
     plant(Some(bug));
-    let mut runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile) });
+    let mut runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile), is_plain: true });
     let caught = runs.find_map(|run| {
         Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
     });

@@ -2,7 +2,9 @@
 //!
 //! Payments go to accounts 1 to N, each once it is known to be open, or to accounts that are never opened. That
 //! is the ledger that the history checker knows. Opens and profiles also go to a few accounts with sparse
-//! numbers, and may race each other freely.
+//! numbers, and may race each other freely. In some runs, two accounts in three see holds and controls too.
+
+mod cards;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -37,7 +39,11 @@ impl Ask {
     }
 
     pub fn is_read(&self) -> bool {
-        matches!(self.kind, Kind::READ | Kind::READ_PROFILE)
+        self.kind.is_read()
+    }
+
+    fn reversal(self) -> Self {
+        Self { kind: Kind::REVERSE, payload: Rc::default(), ..self }
     }
 }
 
@@ -152,7 +158,9 @@ impl Workload {
             return self.open(fresh);
         }
         let authorize = Ask { kind: Kind::AUTHORIZE, ..fresh.clone() };
+        let is_card = self.traffic.has_cards && !fresh.account.0.is_multiple_of(3) && !self.dice.one_in(4);
         match self.dice.weighted(&self.mix) {
+            Move::Authorize if is_card => self.card(fresh, wall),
             Move::Authorize => authorize,
             Move::Credit if self.dice.one_in(200) => {
                 Ask { kind: Kind::CREDIT, amount: i64::MAX as u64, ..fresh }
@@ -160,10 +168,10 @@ impl Workload {
             Move::Credit => Ask { kind: Kind::CREDIT, ..fresh },
             Move::Read => fresh,
             Move::Retry => self.recall().unwrap_or(fresh),
-            Move::Reverse => self.recall_payment().map_or(fresh, |paid| Ask { kind: Kind::REVERSE, ..paid }),
+            Move::Reverse => self.recall_payment().map_or(fresh, Ask::reversal),
             Move::ReverseEarly => {
-                self.overtaken = Some(authorize);
-                Ask { kind: Kind::REVERSE, ..fresh }
+                let overtaken = if is_card { self.card(fresh, wall) } else { authorize };
+                self.overtaken.insert(overtaken).clone().reversal()
             }
             Move::Conflict => {
                 self.recall_payment().map_or(authorize, |paid| Ask { amount: fresh.amount, ..paid })
@@ -241,6 +249,7 @@ impl Workload {
     }
 
     fn recall_payment(&mut self) -> Option<Ask> {
-        self.recall().filter(|ask| matches!(ask.kind, Kind::AUTHORIZE | Kind::CREDIT))
+        self.recall()
+            .filter(|ask| matches!(ask.kind, Kind::AUTHORIZE | Kind::CREDIT) || ask.detail().is_some())
     }
 }

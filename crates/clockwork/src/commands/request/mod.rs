@@ -1,4 +1,6 @@
-//! `clockwork open`, `authorize`, `credit`, `reverse`, `balance` and `profile`: one request each.
+//! `clockwork open`, `authorize`, `credit`, `reverse`, `balance`, `profile` and the rest: one request each.
+
+mod cards;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -9,7 +11,7 @@ use anyhow::{Context, ensure};
 use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Cluster;
 use serde_json::json;
-use wire::{AccountId, Outcome, Request, RequestId};
+use wire::{AccountId, Outcome, Request, RequestId, Statement};
 
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
@@ -40,22 +42,37 @@ pub enum Command {
     },
     /// Debit an account, if its balance stays at or above its limit
     #[command(after_help = EXIT_CODES)]
-    Authorize(Payment),
+    Authorize {
+        #[command(flatten)]
+        payment: Payment,
+        /// Debit less, if that is all that the funds and the caps allow
+        #[arg(long)]
+        up_to: bool,
+    },
     /// Add to an account
     #[command(after_help = EXIT_CODES)]
     Credit(Payment),
-    /// Give back an authorization, or have it declined if it has not arrived yet
+    /// Give back an authorization, hold, increase or capture, or have it declined if it has not arrived yet
     #[command(after_help = EXIT_CODES)]
     Reverse {
         #[command(flatten)]
         target: Target,
-        /// The authorization's ID
+        /// The ID of what is to be given back
         #[arg(long, value_parser = parse_id)]
         id: RequestId,
     },
-    /// Read an account's balance
+    /// Read an account's available balance
     #[command(after_help = EXIT_CODES)]
     Balance(Target),
+    /// Place, increase, capture or release a hold
+    #[command(subcommand)]
+    Hold(cards::Hold),
+    /// Freeze or unfreeze an account, cap its payments, or change its limit
+    #[command(subcommand)]
+    Control(cards::Control),
+    /// Read an account's posted balance, controls and open holds
+    #[command(after_help = EXIT_CODES)]
+    Statement(Target),
     /// Read or replace an account's profile
     #[command(after_help = EXIT_CODES)]
     Profile {
@@ -106,8 +123,22 @@ impl Command {
     /// The least that its request needs.
     fn role(&self) -> Role {
         match self {
-            Self::Authorize(_) | Self::Reverse { .. } | Self::Balance(_) => Role::Gateway,
-            Self::Open { .. } | Self::Credit(_) | Self::Profile { .. } => Role::Issuer,
+            Self::Authorize { .. } | Self::Hold(_) | Self::Reverse { .. } | Self::Balance(_) => Role::Gateway,
+            Self::Open { .. }
+            | Self::Credit(_)
+            | Self::Profile { .. }
+            | Self::Control(_)
+            | Self::Statement(_) => Role::Issuer,
+        }
+    }
+
+    fn target(&self) -> &Target {
+        match self {
+            Self::Authorize { payment, .. } | Self::Credit(payment) => &payment.target,
+            Self::Open { target, .. } | Self::Reverse { target, .. } | Self::Profile { target, .. } => target,
+            Self::Balance(target) | Self::Statement(target) => target,
+            Self::Hold(hold) => &hold.parts().0.target,
+            Self::Control(control) => &control.parts().0.target,
         }
     }
 }
@@ -119,23 +150,22 @@ fn parse_id(text: &str) -> Result<RequestId, &'static str> {
     id.map(RequestId).ok_or("an ID has 32 hexadecimal digits")
 }
 
+fn id_text(id: RequestId) -> String {
+    format!("{:032x}", id.0)
+}
+
 pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
-    let (Command::Open { target, .. }
-    | Command::Authorize(Payment { target, .. })
-    | Command::Credit(Payment { target, .. })
-    | Command::Reverse { target, .. }
-    | Command::Balance(target)
-    | Command::Profile { target, .. }) = command;
+    let target = command.target();
     let cluster = &target.cluster.load()?;
     let receipt = match connect(cluster, cluster.credentials_for(command.role())?) {
         Ok(client) => {
             let client = client.with_timeout(Duration::from_millis(target.deadline_ms.into()));
             let (id, pending) = send(command, &client, AccountId(target.account))?;
-            Receipt { id, reply: pending.wait() }
+            Receipt { id, reply: pending.wait(), command }
         }
         Err(error @ client::Error::NoNodeServes(_)) => {
             eprintln!("{error}");
-            Receipt { id: None, reply: Reply::Refused(Outcome::UNAVAILABLE) }
+            Receipt { id: None, reply: Reply::Refused(Outcome::UNAVAILABLE), command }
         }
         Err(error) => return Err(error.into()),
     };
@@ -159,17 +189,26 @@ fn send(
         let id = retry.id.unwrap_or_else(|| client.new_id());
         (Some(id), send(id))
     };
+    let instruct = |(call, instruction): (&cards::Call, _)| {
+        with_id(&call.retry, &|id| client.instruct(account, id, instruction))
+    };
     Ok(match command {
         Command::Open { balance, limit, profile, retry, .. } => {
             let profile = profile.as_deref().map(read_profile).transpose()?.unwrap_or_default();
             with_id(retry, &|id| client.open(account, id, *balance, *limit, &profile))
         }
-        Command::Authorize(payment) => {
+        Command::Authorize { payment, up_to: true } => {
+            with_id(&payment.retry, &|id| client.authorize_up_to(account, id, payment.amount))
+        }
+        Command::Authorize { payment, up_to: false } => {
             with_id(&payment.retry, &|id| client.authorize(account, id, payment.amount))
         }
         Command::Credit(payment) => with_id(&payment.retry, &|id| client.credit(account, id, payment.amount)),
         Command::Reverse { id, .. } => (Some(*id), client.reverse(account, *id)),
         Command::Balance(_) => (None, client.balance(account)),
+        Command::Hold(hold) => instruct(hold.parts()),
+        Command::Control(control) => instruct(control.parts()),
+        Command::Statement(_) => (None, client.read_statement(account)),
         Command::Profile { write: None, .. } => (None, client.read_profile(account)),
         Command::Profile { write: Some(file), retry, .. } => {
             let profile = read_profile(file)?;
@@ -186,14 +225,26 @@ fn read_profile(file: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 /// How a request ended, and the ID by which it can be retried.
-struct Receipt {
+struct Receipt<'a> {
+    command: &'a Command,
     id: Option<RequestId>,
     reply: Reply,
 }
 
-impl Receipt {
+impl Receipt<'_> {
+    /// What the answer's payload holds, which depends on the request: a profile, a statement or an amount.
+    fn payload(&self) -> (Option<String>, Option<Statement>, Option<u64>) {
+        match (&self.reply, self.command) {
+            (Reply::Decided(decision), Command::Profile { .. }) => {
+                ((!decision.payload.is_empty()).then(|| hex::encode(&decision.payload)), None, None)
+            }
+            (Reply::Decided(decision), _) => (None, decision.statement(), decision.amount()),
+            _ => (None, None, None),
+        }
+    }
+
     fn id(&self) -> Option<String> {
-        self.id.map(|id| format!("{:032x}", id.0))
+        self.id.map(id_text)
     }
 
     fn exit_code(&self) -> ExitCode {
@@ -211,6 +262,7 @@ impl Receipt {
             Reply::Refused(outcome) => ("refused", *outcome, None),
             Reply::Unknown => ("unknown", Outcome::UNKNOWN, None),
         };
+        let (profile, statement, amount) = self.payload();
         json!({
             "outcome": outcome.to_string(),
             "class": class,
@@ -218,20 +270,27 @@ impl Receipt {
             "balance": decision.map(|decision| decision.balance),
             "slot": decision.map(|decision| decision.position.slot),
             "place": decision.map(|decision| decision.position.place),
-            "profile": decision.filter(|it| !it.profile.is_empty()).map(|it| hex::encode(&it.profile)),
+            "amount": amount,
+            "profile": profile,
+            "statement": statement.as_ref().map(cards::statement_json),
         })
     }
 }
 
-impl fmt::Display for Receipt {
+impl fmt::Display for Receipt<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.reply {
             Reply::Decided(decision) => {
-                let client::Decision { outcome, position, balance, profile, .. } = decision;
+                let client::Decision { outcome, position, balance, .. } = decision;
                 writeln!(f, "outcome   {outcome}{}", if decision.is_ok() { "" } else { " (declined)" })?;
                 write!(f, "balance   {balance}\nposition  slot {}, place {}", position.slot, position.place)?;
-                if !profile.is_empty() {
-                    write!(f, "\nprofile   {}", hex::encode(profile))?;
+                let (profile, statement, amount) = self.payload();
+                let lines = amount
+                    .map(|amount| format!("amount    {amount}"))
+                    .into_iter()
+                    .chain(profile.map(|profile| format!("profile   {profile}")));
+                for line in lines.chain(statement.iter().flat_map(cards::statement_lines)) {
+                    write!(f, "\n{line}")?;
                 }
             }
             Reply::Refused(outcome) => {

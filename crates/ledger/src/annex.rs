@@ -1,0 +1,217 @@
+//! What only some accounts have: open holds, and an issuer's controls.
+//!
+//! An annex is part of its account. It changes only while the account's row is being edited, and a snapshot writes
+//! it right after the row. So it needs no cursor, part or digest of its own.
+
+use wire::{AccountId, Malformed, NO_CAP, Reader, RequestId, Statement};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::accounts::Account;
+use crate::packed::{pack, unpack};
+use crate::region::Region;
+use crate::undo::{Array, Map, Turn};
+use crate::{Memory, OutOfMemory};
+
+/// What an open hold is charged of `account_memory`: its place in two trees whose nodes may be half empty.
+pub const HOLD_BYTES: u64 = 240;
+/// What an account is charged, for good, when it first gets a control.
+pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
+/// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
+const HOLDS_PART_OF_MEMORY: u64 = 4;
+
+/// Tells one stretch of counting against an account's daily cap from the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
+pub struct Day(pub u64);
+
+impl Day {
+    /// The day of what was approved while there was no daily cap.
+    pub const UNCOUNTED: Self = Self(0);
+}
+
+/// What an issuer has set, and the count that a daily cap needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes)]
+#[repr(C)]
+pub struct Controls {
+    pub payment_cap: u64,
+    pub daily_cap: u64,
+    pub today: Day,
+    pub spent_today: u64,
+    pub day_ends_millis: u64,
+    /// Seconds after midnight UTC.
+    pub day_starts: u32,
+    /// Zero, or one.
+    pub frozen: u32,
+}
+
+impl Controls {
+    pub const NONE: Self = Self {
+        payment_cap: NO_CAP,
+        daily_cap: NO_CAP,
+        today: Day(1),
+        spent_today: 0,
+        day_ends_millis: u64::MAX,
+        day_starts: 0,
+        frozen: 0,
+    };
+}
+
+/// An open hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hold {
+    pub remaining: u64,
+    pub captured: u64,
+    pub expires_millis: u64,
+    /// The day on which it last grew, and how much of it counts against that day.
+    pub day: Day,
+    pub counted: u64,
+}
+
+/// The annexes of all accounts.
+pub struct Annexes {
+    controls: Array<Region<Controls>>,
+    holds: Map<(AccountId, RequestId), Hold>,
+    expiries: Map<(u64, AccountId, RequestId), ()>,
+    most_holds: u64,
+}
+
+impl Annexes {
+    pub fn new(budget: u64, memory: &Memory) -> Result<Self, OutOfMemory> {
+        Ok(Self {
+            controls: Array::new(Region::new((budget / CONTROLS_BYTES) as usize, memory)?),
+            holds: Map::new(),
+            expiries: Map::new(),
+            most_holds: budget / HOLDS_PART_OF_MEMORY / HOLD_BYTES,
+        })
+    }
+
+    pub fn turn(&mut self, turn: Turn) {
+        let Self { controls, holds, expiries, most_holds: _ } = self;
+        controls.turn(turn);
+        holds.turn(turn);
+        expiries.turn(turn);
+    }
+
+    pub fn hold_count(&self) -> u64 {
+        self.holds.len() as u64
+    }
+
+    pub fn is_full_of_holds(&self) -> bool {
+        self.hold_count() >= self.most_holds
+    }
+
+    pub fn charged_bytes(&self) -> u64 {
+        self.hold_count() * HOLD_BYTES + self.controls.len() as u64 * CONTROLS_BYTES
+    }
+
+    pub fn controls(&self, account: &Account) -> Controls {
+        account.controls.checked_sub(1).map_or(Controls::NONE, |row| self.controls[row as usize])
+    }
+
+    /// The caller has checked that there is room.
+    pub fn set_controls(&mut self, account: &mut Account, controls: Controls) {
+        match account.controls.checked_sub(1) {
+            Some(row) => *self.controls.edit(row as usize) = controls,
+            None => {
+                self.controls.push(controls);
+                account.controls = self.controls.len() as u32;
+            }
+        }
+    }
+
+    pub fn hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
+        self.holds.get(&(account.number(), id)).copied()
+    }
+
+    /// By ID.
+    pub fn holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
+        let number = account.number();
+        let all = (account.open_holds > 0).then(|| self.holds.range((number, RequestId(0))..));
+        all.into_iter().flatten().take(account.open_holds as usize).map(|(&(_, id), &hold)| (id, hold))
+    }
+
+    /// Opens, changes or closes a hold, and keeps the account's sums. A hold with nothing remaining is closed.
+    pub fn set_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) {
+        let before = self.hold(account, id);
+        let (key, expiry) = ((account.number(), id), (hold.expires_millis, account.number(), id));
+        account.held = account.held - before.map_or(0, |before| before.remaining) + hold.remaining;
+        if hold.remaining == 0 {
+            self.holds.remove(key);
+            self.expiries.remove(expiry);
+            account.open_holds -= 1;
+            return;
+        }
+        self.holds.insert(key, hold);
+        if before.is_none() {
+            self.expiries.insert(expiry, ());
+            account.open_holds += 1;
+            account.next_expiry_millis = account.next_expiry_millis.min(hold.expires_millis);
+        }
+    }
+
+    /// The account of the hold that expired first, if any has.
+    pub fn first_expired(&self, now_millis: u64) -> Option<AccountId> {
+        self.expiries.keys().next().filter(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
+    }
+
+    /// `has controls u8 | holds u8 | [controls] | holds`. Controls are packed fields, and a hold is its ID and
+    /// packed fields.
+    pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
+        out.extend([u8::from(account.controls != 0), account.open_holds as u8]);
+        if account.controls != 0 {
+            let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
+                self.controls(account);
+            // What is not set is the greatest number, which one more makes the shortest.
+            append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), out);
+            append([today.0, spent_today, day_starts.into(), frozen.into()], out);
+        }
+        for (id, Hold { remaining, captured, expires_millis, day, counted }) in self.holds(account) {
+            out.extend(id.0.to_le_bytes());
+            append([remaining, captured, expires_millis, day.0, counted], out);
+        }
+    }
+
+    /// Gives an account that has no annex yet the one that `reader` is at.
+    pub fn load(&mut self, account: &mut Account, reader: &mut Reader) -> Result<(), Malformed> {
+        const NO_ROOM: Malformed =
+            Malformed("the checkpoint's holds and controls do not fit in account_memory");
+        let (has_controls, holds) = (reader.u8()? != 0, reader.u8()?);
+        if has_controls {
+            let [payment_cap, daily_cap, day_ends_millis] = take(reader)?.map(|field| field.wrapping_sub(1));
+            let [today, spent_today, day_starts, frozen] = take(reader)?;
+            if self.controls.len() == self.controls.capacity() {
+                return Err(NO_ROOM);
+            }
+            let (today, day_starts, frozen) = (Day(today), day_starts as u32, frozen as u32);
+            let controls =
+                Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen };
+            self.set_controls(account, controls);
+        }
+        for _ in 0..holds {
+            let id = RequestId(reader.u128()?);
+            let [remaining, captured, expires_millis, day, counted] = take(reader)?;
+            let is_possible = remaining > 0
+                && holds <= Statement::MOST_HOLDS
+                && account.posted().checked_add_unsigned(remaining).is_some();
+            if !is_possible || self.hold(account, id).is_some() {
+                return Err(Malformed("an account has a hold that it cannot have"));
+            }
+            if self.is_full_of_holds() {
+                return Err(NO_ROOM);
+            }
+            self.set_hold(account, id, Hold { remaining, captured, expires_millis, day: Day(day), counted });
+        }
+        Ok(())
+    }
+}
+
+/// `widths u16 | fields`, for up to five.
+fn append<const N: usize>(fields: [u64; N], out: &mut Vec<u8>) {
+    let mut packed = [[0; 8]; N];
+    let (widths, length) = pack(fields, packed.as_flattened_mut());
+    out.extend((widths as u16).to_le_bytes());
+    out.extend(&packed.as_flattened()[..length]);
+}
+
+fn take<const N: usize>(reader: &mut Reader) -> Result<[u64; N], Malformed> {
+    unpack(reader.u16()?.into(), reader)
+}
