@@ -264,3 +264,10 @@ with 2,000 gateways found it. A busy gateway that is still served now dials at l
 
 With hundreds of connections the limit of three times the free room swung with each slot's answers, and the busiest gateways got
 two or three fair shares. `bench --scenario overload` found it. An overloaded lane now has a ration (peak-faults.md).
+
+## The simulator underrated how far ledger time can lag
+
+Three of the first 10,800 seeds with holds in the workload failed. In 8202671 a lone survivor learned 1.2 s late that its swap had won,
+and served for 2 ms with the time of that swap, between two of the judge's readings. In 8304571 and 8304993 a late lane put new
+requests into slots up to 40 ms old. Rule 5 allows both, but nothing had depended on ledger time that finely. Expiries and midnights
+are now allowed the lag measured as each epoch begins, and eight slots. The other checks keep the error that they had.
