@@ -3,6 +3,7 @@
 mod dependencies;
 mod etcd;
 mod fuzz;
+mod python;
 mod test;
 
 use std::path::Path;
@@ -17,7 +18,7 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
-    /// Runs every test, doc tests included. It fetches Debian's etcd if the machine has none.
+    /// Runs every test, doc tests included. It fetches Debian's etcd if the machine has none, and clients from PyPI.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]

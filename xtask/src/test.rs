@@ -1,8 +1,10 @@
 //! `cargo xtask test`.
 
+use std::env;
 use std::num::NonZero;
+use std::process::Command;
 
-use crate::{cargo, etcd, finish};
+use crate::{cargo, etcd, finish, python, root};
 
 /// A test of real processes keeps a whole cluster and its load on a 1 ms schedule.
 const CORES_PER_CLUSTER: usize = 4;
@@ -26,5 +28,22 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     };
     let libraries = test(&["--workspace", "--exclude", BINARY], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));
-    libraries.and(processes)
+    let doors = test_doors(args.filter.as_deref());
+    libraries.and(processes).and(doors)
+}
+
+/// Drives the edge with curl, schemathesis and pyiso8583. The tests of its package have just built the binary.
+fn test_doors(filter: Option<&str>) -> anyhow::Result<()> {
+    const NO_TEST_MATCHED: i32 = 5;
+    let mut pytest = Command::new(python::obtain()?);
+    // A filter may be a Rust path, which is no expression to pytest.
+    let keyword = filter.unwrap_or_default().replace("::", " and ");
+    pytest
+        .args(["-m", "pytest", "-k", keyword.trim_end_matches(" and ")])
+        .current_dir(root().join("tests/doors"));
+    pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
+    let status = pytest.env("PYTHONDONTWRITEBYTECODE", "1").status()?;
+    let is_excused = filter.is_some() && status.code() == Some(NO_TEST_MATCHED);
+    anyhow::ensure!(status.success() || is_excused, "the tests of the doors ended with {status}");
+    Ok(())
 }

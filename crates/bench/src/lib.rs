@@ -7,6 +7,7 @@
 
 mod args;
 mod comeback;
+pub mod doors;
 mod history;
 mod machine;
 mod overload;

@@ -14,7 +14,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{
-    arbiter, bench, certificate, demo, dev, fault, init, inspect, node, recover, request, status,
+    arbiter, bench, bench_edge, certificate, demo, dev, edge, fault, init, inspect, node, recover, request,
+    status,
 };
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -36,6 +37,8 @@ enum Command {
     Node(node::Args),
     /// Run the built-in arbiter, or one member of etcd
     Arbiter(arbiter::Args),
+    /// Serve HTTP and ISO 8583 in front of a cluster
+    Edge(edge::Args),
     /// Show what every node is doing
     Status(status::Args),
     #[command(flatten)]
@@ -52,6 +55,8 @@ enum Command {
     Chaos(chaos::command::Args),
     /// Measure a cluster of its own under load and a fault, and check the answers
     Bench(bench::Args),
+    /// Measure one edge in front of a cluster of its own, and check the answers
+    BenchEdge(bench_edge::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),
     /// Go on after more has been lost than the cluster can repair by itself
@@ -83,6 +88,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Certificate(args) => certificate::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Arbiter(args) => arbiter::run(&args),
+        Command::Edge(args) => edge::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Request(command) => request::run(&command),
         Command::Load(args) => load::command::run(args),
@@ -91,6 +97,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Fault(args) => fault::run(&args),
         Command::Chaos(args) => chaos::command::run(args),
         Command::Bench(args) => bench::run(&args),
+        Command::BenchEdge(args) => bench_edge::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
     }

@@ -24,3 +24,17 @@ fn a_wiped_replica_is_measured_on_its_way_back_and_then_knows_everything_alone()
     }
     assert_eq!(folder.path().read_dir().unwrap().count(), 0, "it leaves nothing behind");
 }
+
+#[test]
+fn both_doors_of_an_edge_are_measured_and_their_answers_checked() {
+    for door in ["http", "iso8583"] {
+        let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
+            .args("bench-edge --rate 500 --seconds 1 --connections 8 --json --door".split(' '))
+            .arg(door)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(report["decided_per_s"].as_f64() > Some(0.0), "{report}");
+    }
+}

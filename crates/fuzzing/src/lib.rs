@@ -10,6 +10,7 @@
 
 mod calls;
 mod cluster;
+mod doors;
 mod edit;
 mod envelope;
 mod files;
@@ -27,7 +28,7 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 13] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
     ("shortcut", |input| run(input, shortcut::exchange)),
@@ -39,6 +40,8 @@ pub const TARGETS: [(&str, Target); 11] = [
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("files", |input| run(input, files::read)),
+    ("http", doors::http),
+    ("iso8583", doors::iso8583),
 ];
 
 /// The target with this name.

@@ -12,7 +12,7 @@ use trust::Authority;
 use wire::NodeId;
 
 use crate::ports::Ports;
-use crate::{Keeper, Layout, LocalError, etcd, spawner};
+use crate::{Keeper, Layout, LocalEdge, LocalError, etcd, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,6 +23,8 @@ pub enum Process {
     Etcd(usize),
     /// A node.
     Node(NodeId),
+    /// The edge, if one has been added.
+    Edge,
 }
 
 impl From<NodeId> for Process {
@@ -41,6 +43,7 @@ pub struct LocalCluster {
     folder: PathBuf,
     cluster: Cluster,
     arbiters: Vec<Process>,
+    edge: Option<LocalEdge>,
     /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
     children: BTreeMap<Process, Child>,
     _ports: Ports,
@@ -106,7 +109,16 @@ impl LocalCluster {
     fn new(binary: &Path, folder: PathBuf, cluster: Cluster, ports: Ports, lock: File) -> Self {
         let children = BTreeMap::new();
         let arbiters = cluster.arbiter.built_in().map(|_| Process::Arbiter).into_iter().collect();
-        Self { binary: binary.into(), folder, cluster, arbiters, children, _ports: ports, folder_lock: lock }
+        Self {
+            binary: binary.into(),
+            folder,
+            cluster,
+            arbiters,
+            edge: None,
+            children,
+            _ports: ports,
+            folder_lock: lock,
+        }
     }
 
     /// Where a cluster in `folder` has its cluster file.
@@ -129,9 +141,15 @@ impl LocalCluster {
         self.arbiters.clone().into_iter()
     }
 
-    /// Those and every node, running or not.
+    /// Makes `edge` one of its processes. It is in no file, so a resumed cluster has none.
+    pub fn add_edge(&mut self, edge: LocalEdge) {
+        self.edge = Some(edge);
+    }
+
+    /// Those, every node and any edge, running or not.
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        self.arbiters().chain(self.cluster.grid.nodes().iter().map(Process::Node))
+        let nodes = self.cluster.grid.nodes().iter().map(Process::Node);
+        self.arbiters().chain(nodes).chain(self.edge.as_ref().map(|_| Process::Edge))
     }
 
     /// Such as `arbiter`, `etcd0` or `r0s0`.
@@ -140,6 +158,7 @@ impl LocalCluster {
             Process::Arbiter => "arbiter",
             Process::Etcd(member) => &self.etcd_member(member).name,
             Process::Node(node) => &self.cluster.node(node).name,
+            Process::Edge => "edge",
         }
     }
 
@@ -149,6 +168,7 @@ impl LocalCluster {
             Process::Arbiter => &self.cluster.arbiter.data_dir,
             Process::Etcd(member) => &self.etcd_member(member).data_dir,
             Process::Node(node) => &self.cluster.node(node).data_dir,
+            Process::Edge => panic!("an edge keeps no files"),
         }
     }
 
@@ -178,12 +198,7 @@ impl LocalCluster {
         if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
             return Ok(());
         }
-        let mut command = Command::new(&self.binary);
-        match process {
-            Process::Arbiter => command.arg("arbiter"),
-            Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
-            Process::Node(_) => command.args(["node", "--name", self.name(process)]),
-        };
+        let mut command = self.command(process);
         command.env_remove(config::IDENTITY_VARIABLE);
         let path = self.log_file(process);
         let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
@@ -253,6 +268,17 @@ impl LocalCluster {
         self.children
             .retain(|&process, child| exit_of(child).map(|exit| ended.push((process, exit))).is_none());
         ended
+    }
+
+    fn command(&self, process: Process) -> Command {
+        let mut command = Command::new(&self.binary);
+        match process {
+            Process::Arbiter => command.arg("arbiter"),
+            Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
+            Process::Node(_) => command.args(["node", "--name", self.name(process)]),
+            Process::Edge => return self.edge.as_ref().expect("an edge was added").command(&self.binary),
+        };
+        command
     }
 
     fn etcd_member(&self, member: usize) -> &EtcdMember {

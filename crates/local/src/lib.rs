@@ -4,6 +4,7 @@
 //! outlives it, however its owner ends. The folder stays, and can be resumed.
 
 mod cluster;
+mod edge;
 mod etcd;
 mod layout;
 mod ports;
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
+pub use edge::LocalEdge;
 pub use layout::{Keeper, Layout};
 
 /// Why a local cluster could not be laid out or run.

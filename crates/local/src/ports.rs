@@ -45,6 +45,13 @@ impl Ports {
         Ok(urls)
     }
 
+    /// A block for a process that is not in the cluster file, and its first addresses.
+    pub(crate) fn reserve_apart<const N: usize>() -> Result<(Self, [Address; N]), LocalError> {
+        let ports = Self::reserve_blocks(1)?;
+        let addresses = std::array::from_fn(|index| ports.0[0].address(index));
+        Ok((ports, addresses))
+    }
+
     fn reserve_blocks(wanted: usize) -> Result<Self, LocalError> {
         let mut candidates: Vec<u16> = (LOWEST..=u16::MAX - BLOCK).step_by(BLOCK.into()).collect();
         candidates.shuffle(&mut rand::rng());

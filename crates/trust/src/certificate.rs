@@ -1,6 +1,7 @@
 //! The few things that we read from a certificate ourselves. Whether to believe it is for rustls to say.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use x509_parser::extensions::GeneralName;
@@ -29,6 +30,8 @@ impl fmt::Display for Serial {
 pub struct Certificate {
     /// Who holds it.
     pub identity: Identity,
+    /// The host names and IP addresses by which an edge's callers know it.
+    pub hosts: Vec<String>,
     /// The number by which it is revoked.
     pub serial: Serial,
     /// When it stops being valid.
@@ -38,7 +41,7 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// `None` unless it names exactly one identity. Other names, such as its host's, are ignored.
+    /// `None` unless it names exactly one identity.
     pub(crate) fn parse(der: &[u8]) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
         let names = &parsed.subject_alternative_name().ok()??.value.general_names;
@@ -50,9 +53,21 @@ impl Certificate {
         let expires = Duration::from_secs(parsed.validity().not_after.timestamp().try_into().ok()?);
         Some(Self {
             identity,
+            hosts: names.iter().filter_map(host).collect(),
             serial: Serial(parsed.raw_serial().into()),
             expires: SystemTime::UNIX_EPOCH + expires,
             signer: parsed.issuer().as_raw().into(),
         })
+    }
+}
+
+fn host(name: &GeneralName) -> Option<String> {
+    match *name {
+        GeneralName::DNSName(name) if Identity::from_dns_name(name).is_none() => Some(name.into()),
+        GeneralName::IPAddress(bytes) => {
+            let old = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            Some(old.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
     }
 }

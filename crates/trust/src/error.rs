@@ -40,6 +40,9 @@ pub enum TrustError {
     /// The name does not fit in a certificate.
     #[error("`{0}` cannot be a name; use up to 63 small letters, digits and inner dashes")]
     BadName(String),
+    /// No edge can be known by this.
+    #[error("`{0}` cannot be an edge's host; give one DNS name of your own, or an IP address")]
+    BadHost(String),
     /// The name belongs to a holder with another role.
     #[error("that name is taken by {0}; choose another")]
     NameTaken(Identity),

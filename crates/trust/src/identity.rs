@@ -10,7 +10,7 @@ use wire::{ClusterId, Grid, Kind, NodeId};
 
 use crate::TrustError;
 
-const DOMAIN: &str = "clockwork.internal";
+pub(crate) const DOMAIN: &str = "clockwork.internal";
 
 /// The longest label of a DNS name.
 const MAX_NAME_BYTES: usize = 63;

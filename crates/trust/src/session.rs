@@ -90,6 +90,11 @@ impl Session {
         Ok(true)
     }
 
+    /// Sends a client's last words now, for one that has nothing to [`send`](Self::send) yet. The socket must block.
+    pub fn finish_handshake(&mut self, socket: &mut impl Write) -> io::Result<()> {
+        flush(&mut self.tls, socket).map(drop)
+    }
+
     /// Whether the handshake is over.
     #[inline]
     pub fn is_established(&self) -> bool {

@@ -30,6 +30,9 @@ enum Action {
         /// gateway, issuer or operator
         #[arg(long, default_value_t = Role::Gateway)]
         role: Role,
+        /// For an edge: a host name or IP address by which its callers know it. May be repeated
+        #[arg(long = "host", value_name = "HOST")]
+        hosts: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -84,9 +87,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let holders =
         |names: &[String]| names.iter().map(|name| authority.holder(name)).collect::<Result<Vec<_>, _>>();
     match &args.action {
-        Action::Issue { name, role, lifetime } => {
+        Action::Issue { name, role, hosts, lifetime } => {
             ensure!(authority.holder(name).is_err(), "`{name}` is taken; choose another name, or `renew` it");
-            issue(cluster, &mut authority, &[Identity::new(cluster.id, *role, name)?], lifetime)?;
+            let holder = Identity::new(cluster.id, *role, name)?;
+            authority.issue_for_hosts(&holder, hosts, lifetime.end())?;
+            say_written(cluster, &[holder]);
             say!(
                 "Its holder also needs {} and {}.",
                 folder.authorities().display(),
@@ -97,7 +102,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             let current = authority.issued().into_iter().filter(Issued::is_current);
             let holders =
                 if *all { current.map(|it| it.certificate.identity).collect() } else { holders(names)? };
-            issue(cluster, &mut authority, &holders, lifetime)?;
+            authority.issue(&holders, lifetime.end())?;
+            say_written(cluster, &holders);
             say!("Copy each file to its holder's host. {NO_RESTART}");
         }
         Action::Etcd(lifetime) => {
@@ -133,17 +139,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn issue(
-    cluster: &Cluster,
-    authority: &mut Authority,
-    holders: &[Identity],
-    lifetime: &Lifetime,
-) -> anyhow::Result<()> {
-    authority.issue(holders, lifetime.end())?;
+fn say_written(cluster: &Cluster, holders: &[Identity]) {
     for holder in holders {
         say!("Wrote {} for {holder}.", cluster.certificates.folder.holder(holder.name()).display());
     }
-    Ok(())
 }
 
 fn row(Issued { certificate, is_revoked, is_superseded }: &Issued) -> [String; 4] {

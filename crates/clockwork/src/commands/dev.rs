@@ -1,13 +1,16 @@
 //! `clockwork dev`.
 
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::{EtcdUrl, Override};
-use local::{Keeper, Layout, LocalCluster};
+use config::{Address, EtcdUrl, Override};
+use edge::http::Key;
+use local::{Keeper, Layout, LocalCluster, LocalEdge, Process};
+use wire::RequestId;
 
 use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
@@ -41,6 +44,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let binary = env::current_exe()?;
     let is_new = !LocalCluster::file_in(&args.dir).exists();
     let mut local = if is_new { args.create(&binary)? } else { args.resume(&binary)? };
+    let edge = LocalEdge::new()?;
+    let (http, iso8583) = (edge.http.clone(), edge.iso8583.clone());
+    local.add_edge(edge);
     local.start_all()?;
     describe(&local, is_new);
 
@@ -59,9 +65,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             }
             say!("{ending}");
         }
-        if !has_served && local.is_serving(local.cluster().grid.nodes()) {
+        let is_edge_late = || local.pid(Process::Edge).is_some() && !is_listening(&http);
+        if !has_served && local.is_serving(local.cluster().grid.nodes()) && !is_edge_late() {
             has_served = true;
             suggest(&binary, &local.file());
+            suggest_curl(&http, &iso8583);
         }
         thread::sleep(BETWEEN_LOOKS);
     }
@@ -122,5 +130,30 @@ fn suggest(binary: &Path, file: &Path) {
 ",
         file.display(),
         binary.parent().unwrap_or(binary).display()
+    );
+}
+
+fn is_listening(address: &Address) -> bool {
+    TcpStream::connect((address.host(), address.port())).is_ok()
+}
+
+/// The keys are spelled out, so that a line run twice shows a retry. A ledger with little to do remembers them
+/// for much longer than it promises.
+fn suggest_curl(http: &Address, iso8583: &Address) {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let headers = || {
+        let key = Key(RequestId::new(now, rand::random()));
+        format!("-H 'Idempotency-Key: {key}' -H 'Content-Type: application/json'")
+    };
+    let account = format!("http://{http}/v1/accounts/4111111111111111");
+    say!(
+        r#"The edge serves HTTP at http://{http} (see /openapi.json) and ISO 8583 at {iso8583}. Try:
+
+  curl -X PUT {account} {} -d '{{"balance":"10000"}}'
+  curl {account}/authorizations {} -d '{{"amount":"1250"}}'
+  curl {account}
+"#,
+        headers(),
+        headers()
     );
 }

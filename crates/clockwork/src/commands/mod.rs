@@ -2,9 +2,11 @@
 
 pub mod arbiter;
 pub mod bench;
+pub mod bench_edge;
 pub mod certificate;
 pub mod demo;
 pub mod dev;
+pub mod edge;
 pub mod fault;
 pub mod init;
 pub mod inspect;

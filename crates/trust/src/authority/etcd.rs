@@ -22,11 +22,12 @@ impl Authority {
         let signer = read_signers(&path)?.pop().expect("a file of signers has one");
         let client = self.folder.etcd_client();
         replace(&client.authorities, &section(CERTIFICATE, &signer.certificate), Readers::Anyone)?;
-        let (_, text) = signer.sign("client", "client", vec![ClientAuth], expires)?;
+        let (_, text) = signer.sign("client", vec!["client".into()], vec![ClientAuth], expires)?;
         replace(&client.key, &text, Readers::Owner)?;
         hosts.iter().try_for_each(|host| {
             // A member is a client too: of the other members, and of itself behind its JSON gateway.
-            let (_, text) = signer.sign("member", host, vec![ClientAuth, ServerAuth], expires)?;
+            let (_, text) =
+                signer.sign("member", vec![host.to_string()], vec![ClientAuth, ServerAuth], expires)?;
             replace(&self.folder.etcd_member(host).key, &text, Readers::Owner)
         })
     }

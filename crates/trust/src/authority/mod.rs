@@ -14,11 +14,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
 use wire::{ClusterId, Grid};
 
 use self::signer::{CERTIFICATE, REVOCATION_LIST, Signer};
 use crate::files::{PemFile, Readers, replace, section};
+use crate::identity::DOMAIN;
 use crate::{Certificate, Folder, Identity, Role, Serial, TrustError};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -90,14 +91,39 @@ impl Authority {
     }
 
     /// Gives each of `holders` a new key and certificate, in place of the file that it had. Earlier certificates
-    /// stay valid, so that whoever uses one has time to change.
+    /// stay valid, so that whoever uses one has time to change. An edge keeps its hosts.
     pub fn issue(&mut self, holders: &[Identity], expires: SystemTime) -> Result<(), TrustError> {
+        let hosts = |holder: &Identity| {
+            let newest = self.issued.iter().rfind(|(certificate, _)| certificate.identity == *holder);
+            newest.map(|(certificate, _)| certificate.hosts.clone()).unwrap_or_default()
+        };
+        self.certify(holders.iter().map(|holder| (holder, hosts(holder))).collect(), expires)
+    }
+
+    /// The same for one holder, whose certificate also names the `hosts` at which it serves as an edge.
+    pub fn issue_for_hosts(
+        &mut self,
+        holder: &Identity,
+        hosts: &[String],
+        expires: SystemTime,
+    ) -> Result<(), TrustError> {
+        match hosts.iter().find(|host| !is_plain_host(host)) {
+            Some(host) => Err(TrustError::BadHost(host.clone())),
+            None => self.certify(vec![(holder, hosts.to_vec())], expires),
+        }
+    }
+
+    fn certify(
+        &mut self,
+        holders: Vec<(&Identity, Vec<String>)>,
+        expires: SystemTime,
+    ) -> Result<(), TrustError> {
         let mut files = Vec::new();
-        for holder in holders {
+        for (holder, hosts) in holders {
             if let Some(namesake) = self.holder(holder.name()).ok().filter(|namesake| namesake != holder) {
                 return Err(TrustError::NameTaken(namesake));
             }
-            let (der, text) = self.newest_signer().certify(holder, expires)?;
+            let (der, text) = self.newest_signer().certify(holder, &hosts, expires)?;
             self.issued.push((Certificate::parse(&der).expect("it was made with one identity"), der));
             files.push((self.folder.holder(holder.name()), text));
         }
@@ -235,6 +261,11 @@ impl Authority {
         }
         replace(&self.folder.revoked(), &text, Readers::Anyone)
     }
+}
+
+/// Whether `host` is one name or address, which nobody could take for an identity.
+fn is_plain_host(host: &str) -> bool {
+    ServerName::try_from(host).is_ok() && !host.to_ascii_lowercase().contains(DOMAIN)
 }
 
 /// At least one, with the newest last.

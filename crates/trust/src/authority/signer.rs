@@ -62,26 +62,28 @@ impl Signer {
     pub(super) fn certify(
         &self,
         identity: &Identity,
+        hosts: &[String],
         expires: SystemTime,
     ) -> Result<(CertificateDer<'static>, String), TrustError> {
         let usages = match identity.role() {
             // The parts of a load answer each other as issuers.
             Role::Node | Role::Arbiter | Role::Issuer => vec![ClientAuth, ServerAuth],
+            Role::Gateway if !hosts.is_empty() => vec![ClientAuth, ServerAuth],
             Role::Gateway | Role::Operator => vec![ClientAuth],
         };
-        self.sign(identity.name(), &identity.dns_name(), usages, expires)
+        self.sign(identity.name(), [&[identity.dns_name()], hosts].concat(), usages, expires)
     }
 
-    /// The same for any `host`, which is a DNS name or an IP address.
+    /// The same for any `hosts`, which are DNS names or IP addresses.
     pub(super) fn sign(
         &self,
         common_name: &str,
-        host: &str,
+        hosts: Vec<String>,
         usages: Vec<ExtendedKeyUsagePurpose>,
         expires: SystemTime,
     ) -> Result<(CertificateDer<'static>, String), TrustError> {
         let mut params = params(common_name, expires);
-        params.subject_alt_names = CertificateParams::new([host.to_owned()])?.subject_alt_names;
+        params.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![DigitalSignature];

@@ -1,0 +1,72 @@
+//! `clockwork edge`.
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
+
+use client::{Client, Credentials, Endpoints, Options, Role};
+use config::Cluster;
+use edge::{Door, Port};
+
+use crate::cluster_file::ClusterFile;
+use crate::output::say;
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("doors").required(true).multiple(true))]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Serve HTTP here, such as 127.0.0.1:8080. Port 0 is any free one
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "doors")]
+    http: Option<SocketAddr>,
+    /// Serve ISO 8583 here, such as 127.0.0.1:8583
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "doors")]
+    iso8583: Option<SocketAddr>,
+    /// Speak TLS, and hold each caller to the role in its certificate. Without it, only loopback addresses are
+    /// allowed, and callers have the edge's own role
+    #[arg(long)]
+    tls: bool,
+    /// Its number as a gateway, which chooses its home node [default: any]
+    #[arg(long)]
+    number: Option<u32>,
+}
+
+fn parse_address(text: &str) -> anyhow::Result<SocketAddr> {
+    text.parse().or_else(|_| Ok(text.parse::<config::Address>()?.listen_on()?))
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let cluster = args.cluster.load()?;
+    let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
+    let holder = credentials.identity();
+    anyhow::ensure!(
+        matches!(holder.role(), Role::Gateway | Role::Issuer),
+        "{holder} may not send requests; use a gateway's or an issuer's certificate"
+    );
+    node::raise_descriptor_limit();
+    let bind = |(door, address): (_, Option<_>)| Some(Port::bind(door, address?, args.tls));
+    let doors = [(Door::Http, args.http), (Door::Iso8583, args.iso8583)];
+    let ports = doors.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
+    let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
+    let client = connect_in_time(&cluster, &credentials, options)?;
+    ports.iter().for_each(|port| say!("Serving {port}"));
+    match edge::serve(ports, &client, &credentials)? {}
+}
+
+/// An edge may start before the nodes, or before their names are published.
+fn connect_in_time(cluster: &Cluster, credentials: &Credentials, options: Options) -> anyhow::Result<Client> {
+    loop {
+        let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+        let endpoints = Endpoints::resolve(credentials.clone(), cluster.grid, addresses);
+        match endpoints.and_then(|endpoints| Client::connect(endpoints, options)) {
+            Err(error @ (client::Error::NoNodeServes(_) | client::Error::Unresolved { .. })) => {
+                tracing::warn!("still trying: {error}");
+                thread::sleep(BETWEEN_ATTEMPTS);
+            }
+            connected => return Ok(connected?),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! What a route takes from a call. Whatever is wrong with it becomes a problem that names the place.
+
+use std::fmt::{self, Display};
+use std::marker::PhantomData;
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::extract::{FromRequest, FromRequestParts, RawPathParams, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use tokio::time::timeout;
+use utoipa::openapi::path::{Parameter, ParameterIn};
+use utoipa::openapi::{RefOr, Required, Schema};
+use utoipa::{IntoParams, PartialSchema};
+use wire::Outcome;
+
+use super::value::Account;
+use super::{Key, Problem};
+use crate::caller::Caller;
+
+const KEY_HEADER: &str = "Idempotency-Key";
+const MAX_BODY_BYTES: usize = 512 << 10;
+const BODY_PATIENCE: Duration = Duration::from_secs(10);
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let from_a_page =
+            || Problem::of(Outcome::FORBIDDEN).saying("calls with an Origin header are refused");
+        parts.extensions.remove().ok_or_else(from_a_page)
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Account {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        from_path(parts, "account").await
+    }
+}
+
+impl IntoParams for Account {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        parameter("account", ParameterIn::Path, "The account's number.", Self::BOUNDS.text_schema().into())
+    }
+}
+
+/// The hold that a path names.
+pub struct Hold(pub Key);
+
+impl<S: Sync> FromRequestParts<S> for Hold {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        from_path(parts, "hold").await.map(Self)
+    }
+}
+
+impl IntoParams for Hold {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        parameter("hold", ParameterIn::Path, "The key with which the hold was placed.", Key::schema())
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Key {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let mut headers = parts.headers.get_all(KEY_HEADER).iter();
+        let (Some(header), None) = (headers.next(), headers.next()) else {
+            return Err(Problem::malformed(KEY_HEADER, "send this header once, with a UUIDv7 or a ULID"));
+        };
+        // The header's standard puts the key in quotes, and most programs do not.
+        let text = header.to_str().unwrap_or_default();
+        let bare = text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(text);
+        bare.parse().map_err(|advice| Problem::malformed(KEY_HEADER, advice))
+    }
+}
+
+impl IntoParams for Key {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        let description = "A fresh key for each request, and the same for its retries. With the account it \
+                           names the request, which is applied at most once. It is remembered for at least \
+                           120 s from the time in it.";
+        parameter(KEY_HEADER, ParameterIn::Header, description, Self::schema())
+    }
+}
+
+async fn from_path<T: FromStr<Err: Display>>(parts: &mut Parts, name: &str) -> Result<T, Problem> {
+    let pieces = RawPathParams::from_request_parts(parts, &()).await;
+    let pieces = pieces.map_err(|error| Problem::malformed("path", error.body_text()))?;
+    let (_, text) = pieces.iter().find(|(key, _)| *key == name).expect("the route's path has this piece");
+    text.parse().map_err(|error| Problem::malformed(name, error))
+}
+
+fn parameter(name: &str, place: ParameterIn, description: &str, schema: RefOr<Schema>) -> Vec<Parameter> {
+    let parameter = Parameter::builder().name(name).parameter_in(place).required(Required::True);
+    vec![parameter.description(Some(description)).schema(Some(schema)).build()]
+}
+
+/// A call's body.
+pub struct Body<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        if !request.headers().get(CONTENT_TYPE).is_some_and(is_json) {
+            return Err(Problem::new(
+                StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                "send Content-Type: application/json",
+            ));
+        }
+        match timeout(BODY_PATIENCE, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
+            Ok(Ok(body)) => decode(&body.to_bytes()).map(Self),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Problem::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("keep the body to {MAX_BODY_BYTES} bytes"),
+            )),
+            Ok(Err(error)) => Err(Problem::malformed("body", error)),
+            Err(_) => {
+                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_PATIENCE:?}")))
+            }
+        }
+    }
+}
+
+fn is_json(content_type: &HeaderValue) -> bool {
+    let essence = content_type.as_bytes().split(|&byte| byte == b';').next().unwrap_or_default();
+    essence.trim_ascii().eq_ignore_ascii_case(b"application/json")
+}
+
+/// Reads one JSON object.
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    let mut reader = serde_json::Deserializer::from_slice(body);
+    let JsonObject(value) = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
+        let path = error.path().to_string();
+        Problem::malformed(if matches!(&*path, "." | "?") { "body" } else { &path }, error.inner())
+    })?;
+    reader.end().map_err(|error| Problem::malformed("body", error))?;
+    Ok(value)
+}
+
+/// A value with named fields. Left to itself, serde would also fill them in order from an array.
+pub struct JsonObject<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for JsonObject<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Fields(PhantomData)).map(Self)
+    }
+}
+
+struct Fields<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, fields: M) -> Result<T, M::Error> {
+        T::deserialize(MapAccessDeserializer::new(fields))
+    }
+}

@@ -1,0 +1,117 @@
+//! Every answer that is not a decision, as RFC 9457 has it.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+use wire::{Class, Outcome};
+
+pub const MEDIA_TYPE: &str = "application/problem+json";
+
+/// A request that was not decided. `class` says whether it can have had an effect.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// `urn:clockwork:` and the outcome.
+    r#type: String,
+    /// The same for every problem of this type.
+    title: &'static str,
+    /// The HTTP status, which in a batch is what a single call would have got.
+    status: u16,
+    /// What was wrong, and what to do next.
+    detail: String,
+    class: Undecided,
+    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid` or `forbidden`.
+    outcome: String,
+    /// The outcome's number.
+    code: u8,
+}
+
+/// `refused`: this call had no effect. `unknown`: it may have been applied, or may still be.
+#[derive(Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Undecided {
+    Refused,
+    Unknown,
+}
+
+impl Problem {
+    /// A refusal by the cluster, or `unknown`.
+    pub(super) fn of(outcome: Outcome) -> Self {
+        let (status, title, detail) = wording(outcome);
+        Self {
+            r#type: format!("urn:clockwork:{outcome}"),
+            title,
+            status: status.as_u16(),
+            detail: detail.into(),
+            class: if outcome.class() == Class::Refused { Undecided::Refused } else { Undecided::Unknown },
+            outcome: outcome.to_string(),
+            code: outcome.0,
+        }
+    }
+
+    /// A call that the edge itself finds invalid.
+    pub(super) fn new(status: StatusCode, detail: impl Into<String>) -> Self {
+        Self { status: status.as_u16(), ..Self::of(Outcome::INVALID) }.saying(detail)
+    }
+
+    pub(super) fn malformed(place: &str, mistake: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, format!("{place}: {mistake}"))
+    }
+
+    pub(super) fn saying(self, detail: impl Into<String>) -> Self {
+        Self { detail: detail.into(), ..self }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).expect("it was a status");
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
+    match outcome {
+        Outcome::INVALID => (
+            StatusCode::CONFLICT,
+            "The request is invalid",
+            "the time in the key is over 60 s ahead of the ledger's, or an opening balance is below its limit",
+        ),
+        Outcome::TOO_OLD => (
+            StatusCode::CONFLICT,
+            "The key is too old",
+            "an earlier call with this key may have been applied; if the key is new, check your clock",
+        ),
+        Outcome::ID_CONFLICT => (
+            StatusCode::CONFLICT,
+            "The key was used for another request",
+            "repeat the first request exactly, or use a fresh key",
+        ),
+        Outcome::FORBIDDEN => (
+            StatusCode::FORBIDDEN,
+            "The caller may not do this",
+            "both the caller and the edge need an issuer's certificate for it",
+        ),
+        Outcome::OVERLOADED => (
+            StatusCode::TOO_MANY_REQUESTS,
+            "There is no room just now",
+            "slow down, and retry with the same key",
+        ),
+        _ if outcome.class() == Class::Refused => {
+            (StatusCode::SERVICE_UNAVAILABLE, "The cluster did not take it", "retry later with the same key")
+        }
+        _ => (
+            StatusCode::GATEWAY_TIMEOUT,
+            "The outcome is unknown",
+            "it may have been applied; retry with the same key, or reverse it",
+        ),
+    }
+}

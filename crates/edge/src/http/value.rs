@@ -1,0 +1,196 @@
+//! The numbers and bytes that a caller can send, each with a schema that admits exactly what is accepted.
+//!
+//! JavaScript rounds integers beyond 2^53. So answers give 64-bit values as strings, and a caller may use a JSON
+//! number only where it cannot have been rounded.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use serde::de::{self, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer};
+use utoipa::openapi::RefOr;
+use utoipa::openapi::schema::{Object, ObjectBuilder, OneOf, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
+use wire::{Request, SECONDS_IN_A_DAY};
+
+const LARGEST_EXACT: i128 = (1 << 53) - 1;
+
+macro_rules! integers {
+    ($(#[doc = $doc:literal] $name:ident($type:ty) = $least:expr, $most:expr;)*) => {$(
+        #[doc = $doc]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct $name(pub $type);
+
+        impl $name {
+            pub const BOUNDS: Bounds = Bounds($least as i128..=$most as i128);
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_any(Self::BOUNDS).map(|value| Self(value as $type))
+            }
+        }
+
+        impl PartialSchema for $name {
+            fn schema() -> RefOr<Schema> {
+                Self::BOUNDS.schema($doc.trim())
+            }
+        }
+
+        impl ToSchema for $name {}
+    )*};
+}
+
+integers! {
+    /// An account's number, such as a card's.
+    Account(u64) = 0, u64::MAX;
+    /// Minor units, at least 1.
+    Amount(u64) = 1, i64::MAX;
+    /// Minor units, which may be negative.
+    Balance(i64) = i64::MIN, i64::MAX;
+    /// Minor units, at least 0.
+    Cap(u64) = 0, i64::MAX;
+    /// Seconds, up to 49 days.
+    Lifetime(u32) = 1, 49 * SECONDS_IN_A_DAY;
+    /// Seconds after midnight UTC.
+    TimeOfDay(u32) = 0, SECONDS_IN_A_DAY - 1;
+}
+
+impl FromStr for Account {
+    type Err = de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(de::value::StrDeserializer::new(text))
+    }
+}
+
+/// The integers that a field takes. The least is at most 1.
+pub struct Bounds(RangeInclusive<i128>);
+
+impl Bounds {
+    /// The schema of those integers as strings.
+    pub fn text_schema(&self) -> ObjectBuilder {
+        let (least, most) = (*self.0.start(), *self.0.end());
+        let zero = if least <= 0 { "0|" } else { "" };
+        let negative = if least < 0 { format!("|-({})", counting_pattern(-least)) } else { String::new() };
+        let pattern = format!("^({zero}{}{negative})$", counting_pattern(most));
+        Object::builder().schema_type(Type::String).pattern(Some(pattern))
+    }
+
+    fn schema(&self, description: &str) -> RefOr<Schema> {
+        let (least, most) = self.exact().into_inner();
+        let number = Object::builder()
+            .schema_type(Type::Integer)
+            .minimum(Some(least as i64))
+            .maximum(Some(most as i64));
+        OneOf::builder().item(self.text_schema()).item(number).description(Some(description)).into()
+    }
+
+    fn exact(&self) -> RangeInclusive<i128> {
+        (*self.0.start()).max(-LARGEST_EXACT)..=(*self.0.end()).min(LARGEST_EXACT)
+    }
+
+    fn take_number<E: de::Error>(self, value: i128) -> Result<i128, E> {
+        if self.exact().contains(&value) { Ok(value) } else { Err(self.refuse("number")) }
+    }
+
+    /// It does not quote the value, which may be a card's number, because callers log their errors.
+    fn refuse<E: de::Error>(&self, what: &str) -> E {
+        E::invalid_value(Unexpected::Other(what), self)
+    }
+}
+
+impl Visitor<'_> for Bounds {
+    type Value = i128;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "an integer from {} to {}", self.0.start(), self.0.end())?;
+        f.write_str(if self.exact() == self.0 { "" } else { ", as a string if it is 2^53 or larger" })
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<i128, E> {
+        let value =
+            text.parse().ok().filter(|value: &i128| self.0.contains(value) && value.to_string() == text);
+        value.ok_or_else(|| self.refuse("string"))
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<i128, E> {
+        self.take_number(value.into())
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<i128, E> {
+        self.take_number(value.into())
+    }
+
+    /// To JSON and its schemas, `12.0` is an integer.
+    fn visit_f64<E: de::Error>(self, value: f64) -> Result<i128, E> {
+        if value.fract() == 0.0 { self.take_number(value as i128) } else { Err(self.refuse("a fraction")) }
+    }
+}
+
+/// Matches the numbers from 1 to `most`, which has several digits: the shorter ones, those that first differ from
+/// it by a smaller digit, and itself.
+fn counting_pattern(most: i128) -> String {
+    let digits = most.to_string();
+    let mut choices = vec![format!("[1-9][0-9]{{0,{}}}", digits.len() - 2)];
+    for (index, digit) in digits.bytes().map(|digit| digit - b'0').enumerate() {
+        let least = u8::from(index == 0);
+        if digit > least {
+            let rest = digits.len() - index - 1;
+            choices.push(format!("{}[{least}-{}][0-9]{{{rest}}}", &digits[..index], digit - 1));
+        }
+    }
+    choices.push(digits);
+    choices.join("|")
+}
+
+/// An issuer's bytes. The default, none, is for an account that is opened without them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Profile(pub Vec<u8>);
+
+impl TryFrom<String> for Profile {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let most = Request::MAX_PROFILE_BYTES;
+        let bytes = hex::decode(text).ok().filter(|bytes| (1..=most).contains(&bytes.len()));
+        bytes.map(Self).ok_or_else(|| format!("a profile is 1 to {most} bytes in hexadecimal"))
+    }
+}
+
+impl PartialSchema for Profile {
+    fn schema() -> RefOr<Schema> {
+        Object::builder()
+            .schema_type(Type::String)
+            .pattern(Some("^([0-9a-fA-F]{2})+$"))
+            .max_length(Some(2 * Request::MAX_PROFILE_BYTES))
+            .description(Some("The issuer's own bytes, in hexadecimal. All have the size of the first."))
+            .into()
+    }
+}
+
+impl ToSchema for Profile {}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::from_str;
+
+    use super::*;
+
+    #[test]
+    fn a_number_is_taken_only_if_javascript_cannot_have_rounded_it() {
+        assert_eq!(from_str::<Amount>("9007199254740991").unwrap(), Amount((1 << 53) - 1));
+        assert_eq!(from_str::<Amount>("9007199254740991.0").unwrap(), Amount((1 << 53) - 1));
+        assert_eq!(from_str::<Balance>(r#""-9223372036854775808""#).unwrap(), Balance(i64::MIN));
+        for text in ["9007199254740992", "0", "12.5", r#""9223372036854775808""#, r#""+1""#, r#""01""#] {
+            assert!(from_str::<Amount>(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_pattern_ends_at_the_bound() {
+        assert_eq!(counting_pattern(305), "[1-9][0-9]{0,1}|[1-2][0-9]{2}|30[0-4][0-9]{0}|305");
+    }
+}

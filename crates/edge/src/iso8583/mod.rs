@@ -1,0 +1,49 @@
+//! The ISO 8583 door: the 1987 version in ASCII, each message after a two-byte big-endian length.
+//!
+//! `message` reads the bytes, `meaning` finds the request in them, `origin` gives it its ID, and `response`
+//! turns the reply into fields. None of them does I/O or reads a clock. That is left to `connection`.
+
+mod connection;
+mod field;
+mod meaning;
+mod message;
+mod origin;
+mod response;
+
+use wire::UnixTime;
+
+pub(crate) use connection::converse;
+pub use field::Field;
+use meaning::Meaning;
+pub use message::{Flaw, Message, MessageType};
+pub use origin::{request_id, sent_at};
+pub use response::Draft;
+
+use crate::Order;
+
+/// What to do about one message.
+#[derive(Debug)]
+pub enum Step {
+    /// Ask the ledger, and complete the draft with its reply.
+    Ask(Order, Draft),
+    /// The ledger is not needed.
+    Respond(Message),
+    /// It is a response, or the empty message with which some switches keep a line open.
+    Ignore,
+    /// It is not ISO 8583, or its sender has lost count of the bytes.
+    HangUp,
+}
+
+/// Takes a message's bytes, without their length.
+pub fn receive(bytes: &[u8], now: UnixTime) -> Step {
+    let Some((message, soundness)) = Message::decode(bytes) else {
+        return if bytes.is_empty() { Step::Ignore } else { Step::HangUp };
+    };
+    let meaning = soundness.map_err(Into::into).and_then(|()| Meaning::of(&message, now));
+    let Some(draft) = message.into_response().map(Draft) else { return Step::Ignore };
+    match meaning {
+        Ok(Meaning::Order(order)) => Step::Ask(order, draft),
+        Ok(Meaning::NetworkManagement) => Step::Respond(draft.acknowledge()),
+        Err(objection) => Step::Respond(draft.object(objection)),
+    }
+}

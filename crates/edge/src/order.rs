@@ -1,0 +1,42 @@
+//! What either door makes of its input.
+
+use wire::{AccountId, Instruction, Kind, Request, RequestId};
+
+/// How long a hold lasts unless its caller says otherwise: a week.
+pub(crate) const HOLD_SECONDS: u32 = 7 * wire::SECONDS_IN_A_DAY;
+
+/// A request that owns its payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    head: Request<'static>,
+    payload: Vec<u8>,
+}
+
+impl Order {
+    pub(crate) fn new(kind: Kind, account: AccountId, id: RequestId, amount: u64) -> Self {
+        Self { head: Request { kind, id, account, amount, payload: &[] }, payload: Vec::new() }
+    }
+
+    pub(crate) fn read(kind: Kind, account: AccountId) -> Self {
+        Self::new(kind, account, RequestId::default(), 0)
+    }
+
+    pub(crate) fn authorize(account: AccountId, id: RequestId, amount: u64, up_to: bool) -> Self {
+        Self::new(if up_to { Kind::AUTHORIZE_UP_TO } else { Kind::AUTHORIZE }, account, id, amount)
+    }
+
+    pub(crate) fn instruct(account: AccountId, id: RequestId, instruction: Instruction) -> Self {
+        let buffer = &mut [0; 16];
+        let Request { kind, amount, payload, .. } = instruction.request(account, id, buffer);
+        Self::new(kind, account, id, amount).carrying(payload.into())
+    }
+
+    pub(crate) fn carrying(self, payload: Vec<u8>) -> Self {
+        Self { payload, ..self }
+    }
+
+    /// As the client takes it.
+    pub fn request(&self) -> Request<'_> {
+        Request { payload: &self.payload, ..self.head }
+    }
+}

@@ -1,0 +1,50 @@
+//! The edge that a local cluster can have.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::process::Command;
+
+use config::Address;
+
+use crate::LocalError;
+use crate::ports::Ports;
+
+/// Where an edge listens, and how it is run.
+#[derive(Debug)]
+pub struct LocalEdge {
+    /// Its HTTP door.
+    pub http: Address,
+    /// Its ISO 8583 door.
+    pub iso8583: Address,
+    /// Whether both speak TLS.
+    pub is_secure: bool,
+    /// If given, it is kept to this many of the cores that its owner may use.
+    pub cores: Option<NonZero<usize>>,
+    _ports: Ports,
+}
+
+impl LocalEdge {
+    /// An edge on free ports, without TLS.
+    pub fn new() -> Result<Self, LocalError> {
+        let (ports, [http, iso8583]) = Ports::reserve_apart()?;
+        Ok(Self { http, iso8583, is_secure: false, cores: None, _ports: ports })
+    }
+
+    pub(crate) fn command(&self, binary: &Path) -> Command {
+        let mut command = self.cores.map_or_else(|| Command::new(binary), |cores| confined(binary, cores));
+        command.args(["edge", "--http", &self.http.to_string(), "--iso8583", &self.iso8583.to_string()]);
+        command.args(self.is_secure.then_some("--tls"));
+        command
+    }
+}
+
+fn confined(binary: &Path, cores: NonZero<usize>) -> Command {
+    let allowed = rustix::thread::sched_getaffinity(None).expect("a thread may ask where it runs");
+    let chosen = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(cores.get());
+    let mut command = Command::new("taskset");
+    command
+        .arg("--cpu-list")
+        .arg(chosen.map(|core| core.to_string()).collect::<Vec<_>>().join(","))
+        .arg(binary);
+    command
+}

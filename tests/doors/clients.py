@@ -1,0 +1,131 @@
+"""Calling the doors with curl and pyiso8583, by what the documents say."""
+
+import itertools
+import json
+import secrets
+import socket
+import struct
+import subprocess
+import time
+import uuid
+from dataclasses import dataclass
+
+import iso8583
+from iso8583.specs import default_ascii
+from processes import PATIENCE, eventually
+
+# A busy machine can cause these at any time, and the documents say to retry them.
+PASSING_STATUSES = (429, 503, 504)
+PASSING_CODES = ("68", "91")
+
+traces = itertools.count(1)
+
+
+def new_key(offset_seconds=0):
+    millis = int((time.time() + offset_seconds) * 1000)
+    return str(uuid.UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)))
+
+
+@dataclass
+class Answer:
+    status: int  # 0 if there was none
+    media_type: str
+    body: dict
+
+
+class Curl:
+    def __init__(self, url, *options):
+        self.url, self.options = url, options
+
+    def once(self, method, path, body=None, key=None, headers=("Content-Type: application/json",)):
+        command = ["curl", "-s", "--noproxy", "*", "-w", r"\n%{http_code} %{content_type}", *self.options]
+        for header in [*headers, *([f"Idempotency-Key: {key}"] if key else [])]:
+            command += ["-H", header]
+        if body is not None:
+            command += ["--data-binary", "@-"]
+        text = body if isinstance(body, str) else json.dumps(body)
+        ran = subprocess.run([*command, "-X", method, self.url + path], input=text, capture_output=True, text=True)
+        if ran.returncode != 0:
+            return Answer(0, "", {})
+        content, _, ending = ran.stdout.rpartition("\n")
+        status, media_type = ending.split(" ")
+        return Answer(int(status), media_type, json.loads(content))
+
+    def call(self, *arguments, **options):
+        def attempt():
+            answer = self.once(*arguments, **options)
+            return answer.status not in PASSING_STATUSES and answer
+
+        return eventually("a lasting answer", attempt)
+
+    def decide(self, method, card, path="", body=None, key=None):
+        answer = self.call(method, f"/v1/accounts/{card}{path}", body, key or new_key())
+        assert (answer.status, answer.body.get("class")) == (200, "decided"), answer
+        return answer.body
+
+    def open(self, balance):
+        card = str(4 * 10**15 + secrets.randbelow(10**15))
+        assert self.decide("PUT", card, body={"balance": str(balance)})["outcome"] == "ok"
+        return card
+
+    def balance(self, card):
+        return int(self.decide("GET", card)["balance"])
+
+
+def message(kind, card, amount, offset_seconds=0, **fields):
+    """Other fields are given as `f25="06"`."""
+    return {
+        "t": kind,
+        "2": card,
+        "3": "000000",
+        "4": f"{amount:012}",
+        "7": time.strftime("%m%d%H%M%S", time.gmtime(time.time() + offset_seconds)),
+        "11": f"{next(traces):06}",
+        "32": "4711",
+        "41": "TILL 1  ",
+        "49": "978",
+    } | {name[1:]: value for name, value in fields.items()}
+
+
+def about(kind, original, amount=None, **fields):
+    """A reversal or a completion of `original`."""
+    quote = original["t"] + original["11"] + original["7"] + original["32"].zfill(11) + "0" * 11
+    return message(kind, original["2"], amount or int(original["4"]), f90=quote, **fields)
+
+
+def balances(response):
+    """Field 54, by the kind of amount."""
+    parts = [response["54"][start : start + 20] for start in range(0, len(response["54"]), 20)]
+    return {part[2:4]: int(part[8:]) * {"C": 1, "D": -1}[part[7]] for part in parts}
+
+
+class Line:
+    """One ISO 8583 connection."""
+
+    def __init__(self, address, tls=None, spec=default_ascii):
+        host, port = address.split(":")
+        self.socket, self.spec = socket.create_connection((host, port), timeout=PATIENCE), spec
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_hostname=host)
+        self.input = self.socket.makefile("rb")
+
+    def encode(self, fields):
+        return bytes(iso8583.encode(dict(fields), self.spec)[0])
+
+    def send(self, *messages):
+        bodies = [each if isinstance(each, bytes) else self.encode(each) for each in messages]
+        self.socket.sendall(b"".join(struct.pack(">H", len(body)) + body for body in bodies))
+
+    def receive(self):
+        length = int.from_bytes(head := self.input.read(2), "big")
+        if len(head) < 2 or len(body := self.input.read(length)) < length:
+            raise ConnectionError("the edge has hung up")
+        return iso8583.decode(body, self.spec)[0]
+
+    def ask(self, request):
+        def attempt():
+            self.send(request)
+            response = self.receive()
+            return response["39"] not in PASSING_CODES and response
+
+        return eventually("a lasting response", attempt)

@@ -1,0 +1,90 @@
+"""A real cluster and its edges, started as a person would start them."""
+
+import json
+import os
+import re
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+BINARY = Path(os.environ.get("CLOCKWORK_BINARY", ROOT / "target/debug/clockwork"))
+# Only a test that fails waits this long.
+PATIENCE = 90
+
+
+def eventually(what, found):
+    """The first value of `found` that is true."""
+    deadline = time.monotonic() + PATIENCE
+    while not (value := found()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return value
+
+
+class Background:
+    """A command that keeps running, with all that it prints in a file."""
+
+    def __init__(self, folder, words, log):
+        self.output = folder / f"{words[0]}-{uuid.uuid4().hex}.out"
+        with self.output.open("w") as file:
+            environment = {"PATH": os.environ["PATH"], "CLOCKWORK_LOG": log}
+            self.process = subprocess.Popen([BINARY, *words], cwd=folder, env=environment, stdout=file, stderr=file)
+
+    def wait_for(self, pattern):
+        def found():
+            has_ended = self.process.poll() is not None
+            match = re.search(pattern, self.output.read_text())
+            assert match or not has_ended, self.output.read_text()
+            return match
+
+        return eventually(pattern, found)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+class Cluster:
+    """`clockwork dev`, and whatever else is started beside it."""
+
+    def __init__(self, folder, crash_after):
+        self.folder, self.started = folder, []
+        sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB"
+        self.dev = self.start(f"dev --dir . --crash-after {crash_after} --set hung_after=30000 {sizes}")
+
+    def __enter__(self):
+        try:
+            doors = self.dev.wait_for(r"(?s)HTTP at (\S+) .* ISO 8583 at (\S+)\. Try:.*\n\n.*\n\n")
+        except BaseException:
+            self.__exit__()
+            raise
+        self.http, self.iso8583 = doors.groups()
+        return self
+
+    def __exit__(self, *_):
+        for background in self.started:
+            background.kill()
+
+    def start(self, line, log="info"):
+        self.started.append(Background(self.folder, line.split(), log))
+        return self.started[-1]
+
+    def start_edge(self, options=""):
+        edge = self.start(f"edge --http 127.0.0.1:0 --iso8583 127.0.0.1:0 {options}", log="trace")
+        edge.http, edge.iso8583 = edge.wait_for(r"(?s)HTTP at (\S+)\n.*ISO 8583 [^\n]*at (\S+)\n").groups()
+        return edge
+
+    def run(self, line, check=True):
+        return subprocess.run([BINARY, *line.split()], cwd=self.folder, capture_output=True, text=True, check=check)
+
+    def nodes(self):
+        return json.loads(self.run("status --json").stdout.splitlines()[-1])["nodes"]
+
+    def holder(self, name):
+        return self.folder / f"certificates/holders/{name}.pem"
+
+    @property
+    def authorities(self):
+        return self.folder / "certificates/authorities.pem"

@@ -1,0 +1,56 @@
+"""The examples, run as they are written, but for the ports."""
+
+import os
+import re
+import subprocess
+import sys
+
+from processes import BINARY, PATIENCE, ROOT
+
+
+def blocks(document, language):
+    found = re.findall(rf"(?ms)^```{language}\n(.*?)^```", (ROOT / "docs" / document).read_text())
+    assert found
+    return "".join(found)
+
+
+def run(cluster, *command):
+    environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=PATIENCE)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+    return ran.stdout
+
+
+def assert_shows(output, expected):
+    """Each expected line is in the output, in order. `...` stands for anything."""
+    lines = iter(output.splitlines())
+    for line in expected:
+        pattern = ".*".join(map(re.escape, line.split("...")))
+        assert any(re.fullmatch(pattern, each) for each in lines), f"{line}\nis not in\n{output}"
+
+
+def test_the_lines_that_dev_prints_work(cluster):
+    lines = re.findall(r"(?m)^  (curl .*)$", cluster.dev.output.read_text())
+    output = run(cluster, "bash", "-ec", "; echo\n".join(lines))
+    assert_shows(output, [f'{{..."outcome":"ok",..."balance":"{balance}"...' for balance in (10_000, 8_750, 8_750)])
+
+
+def test_the_http_guide_shows_what_happens(cluster):
+    lines = blocks("http.md", "console").replace("http://127.0.0.1:8080", cluster.http).splitlines()
+    script = [line[2:] for line in lines if line.startswith(("$ ", "  "))]
+    expected = [line for line in lines if not line.startswith(("$ ", "  "))]
+    assert_shows(run(cluster, "bash", "-ec", "\n".join(script)), expected)
+
+
+def test_the_tls_example_works(cluster):
+    issue, serve, *call = blocks("http.md", "sh").replace("edge.example.com", "localhost").splitlines()
+    run(cluster, "bash", "-ec", issue)
+    edge = cluster.start(serve.removeprefix("clockwork ").replace("0.0.0.0:8443", "127.0.0.1:0"))
+    port = edge.wait_for(r"https://.*:(\d+)\n")[1]
+    assert '"class":"decided"' in run(cluster, "bash", "-ec", "\n".join(call).replace("8443", port))
+
+
+def test_the_iso8583_guide_shows_what_happens(cluster, curl):
+    curl.decide("PUT", 5555555555554444, body={"balance": 10_000})
+    script = blocks("iso8583.md", "python").replace("8583))", cluster.iso8583.split(":")[1] + "))")
+    assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))

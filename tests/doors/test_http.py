@@ -1,0 +1,116 @@
+import subprocess
+import sys
+
+from clients import PASSING_STATUSES, Curl, new_key
+from processes import eventually
+
+
+def assert_refused(answer, status, outcome, detail=""):
+    assert (answer.status, answer.media_type) == (status, "application/problem+json"), answer
+    assert (answer.body["status"], answer.body["class"], answer.body["outcome"]) == (status, "refused", outcome)
+    assert detail in answer.body["detail"]
+
+
+def test_a_retry_through_another_edge_gets_the_first_answer(cluster, curl, card):
+    key, other = new_key(), Curl(cluster.start_edge().http)
+    first = curl.decide("POST", card, "/authorizations", {"amount": "1250"}, key)
+    assert (first["outcome"], first["balance"]) == ("ok", "8750")
+    assert other.decide("POST", card, "/authorizations", {"amount": 1250}, f'"{key}"') == first
+    assert_refused(other.call("POST", f"/v1/accounts/{card}/authorizations", {"amount": 1}, key), 409, "id_conflict")
+    assert curl.balance(card) == 8750
+
+
+def test_a_reversal_that_overtakes_its_authorization_has_it_declined(curl, card):
+    key = new_key()
+    assert curl.decide("POST", card, "/reversals", {"id": key})["outcome"] == "nothing_to_reverse"
+    assert curl.decide("POST", card, "/authorizations", {"amount": 5}, key)["outcome"] == "already_reversed"
+
+
+def test_the_ends_of_64_bits_come_back_exactly(curl):
+    account, least = 2**64 - 1, str(-(2**63))
+    curl.decide("PUT", account, body={"balance": "-1", "limit": least})
+    assert curl.decide("POST", account, "/authorizations", {"amount": str(2**63 - 1)})["balance"] == least
+
+
+def test_each_control_has_its_decline(curl, card):
+    def pay(amount):
+        return curl.decide("POST", card, "/authorizations", {"amount": amount})["outcome"]
+
+    curl.decide("POST", card, "/freeze")
+    assert pay(1) == "frozen"
+    curl.decide("POST", card, "/unfreeze")
+    curl.decide("PUT", card, "/payment-cap", {"cap": 100})
+    assert pay(101) == "over_payment_cap"
+    curl.decide("PUT", card, "/payment-cap", {"cap": None})
+    curl.decide("PUT", card, "/daily-cap", {"cap": 200, "day_starts": 3600})
+    assert (pay(201), pay(101)) == ("over_daily_cap", "ok")
+    assert curl.decide("PUT", card, "/limit", {"limit": 9_900})["outcome"] == "balance_below_limit"
+    curl.decide("PUT", card, "/limit", {"limit": -500})
+    statement = curl.decide("GET", card)["statement"]
+    assert [statement[name] for name in ("limit", "payment_cap", "daily_cap", "day_starts")] == ["-500", None, "200", 3600]
+
+
+def test_a_hold_is_increased_captured_released_listed_and_closed(curl, card):
+    hold = new_key()
+    curl.decide("POST", card, "/holds", {"amount": 1_000}, hold)
+    for action, amount in [("increases", 500), ("captures", 200), ("releases", 300)]:
+        assert curl.decide("POST", card, f"/holds/{hold}/{action}", {"amount": amount})["amount"] == str(amount)
+    assert curl.decide("POST", card, f"/holds/{hold}/captures", {"amount": 1_001})["outcome"] == "exceeds_hold"
+    [listed] = curl.decide("GET", card, "/holds")["statement"]["holds"]
+    assert (listed["id"], listed["remaining"], listed["captured"]) == (hold, "1000", "200")
+    assert curl.decide("DELETE", card, f"/holds/{listed['ulid']}")["balance"] == "9800"
+
+
+def test_a_holds_lifetime_counts_from_the_time_in_its_key(curl, card):
+    for lifetime, outcome in [(20, "already_expired"), (600, "ok")]:
+        hold = {"amount": 1, "lifetime_seconds": lifetime}
+        assert curl.decide("POST", card, "/holds", hold, new_key(-30))["outcome"] == outcome
+
+
+def test_bad_input_names_its_place_and_changes_nothing(curl, card):
+    path, payment = f"/v1/accounts/{card}/authorizations", {"amount": "1"}
+    for body, place in [
+        ({"amount": "0"}, "amount: "),
+        ({"amount": 12.5}, "amount: "),
+        ({"amount": 2**53}, "as a string"),
+        ({"amount": "1", "partail": True}, "unknown field `partail`"),
+        ({}, "missing field `amount`"),
+        (["1"], "expected an object"),
+        ('{"amount": "1", "amount": "2"}', "duplicate field"),
+        ('{"amount": "1"} x', "trailing"),
+    ]:
+        assert_refused(curl.call("POST", path, body, new_key()), 400, "invalid", place)
+    for key in [None, "order-17", "017f22e2-79b0-4cc3-98c4-dc0c0c07398f"]:
+        assert_refused(curl.call("POST", path, payment, key), 400, "invalid", "Idempotency-Key: ")
+    assert_refused(curl.call("POST", path, payment, new_key(3_600)), 409, "invalid", "ahead")
+    assert_refused(curl.call("POST", path, payment, new_key(), headers=[]), 415, "invalid")
+    assert_refused(curl.call("POST", path, " " * (512 * 1024 + 1), new_key()), 413, "invalid")
+    assert_refused(curl.call("GET", f"/v1/accounts/{card}", headers=["Origin: http://a.example"]), 403, "forbidden")
+    assert_refused(curl.call("GET", f"/v1/accounts/{2**64}"), 400, "invalid", "account: ")
+    assert_refused(curl.call("GET", path), 405, "invalid")
+    assert_refused(curl.call("GET", "/v2"), 404, "invalid")
+    assert curl.balance(card) == 10_000
+
+
+def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):
+    requests = [{"kind": "authorize", "account": card, "id": new_key(), "amount": 1} for _ in range(1_000)]
+    assert_refused(curl.call("POST", "/v1/batch", {"requests": requests + requests[:1]}), 400, "invalid", "at most")
+    bad = [requests[0], requests[1] | {"amount": 0}]
+    assert_refused(curl.call("POST", "/v1/batch", {"requests": bad}), 400, "invalid", "requests[1]")
+    assert curl.balance(card) == 10_000
+
+    def lasting_answers():
+        answers = curl.call("POST", "/v1/batch", {"requests": requests}).body["answers"]
+        return all(answer.get("status") not in PASSING_STATUSES for answer in answers) and answers
+
+    requests[400]["id"], requests[700]["amount"] = new_key(3_600), 99_999
+    outcomes = [answer["outcome"] for answer in eventually("the batch", lasting_answers)]
+    assert {at: it for at, it in enumerate(outcomes) if it != "ok"} == {400: "invalid", 700: "insufficient_funds"}
+    assert curl.balance(card) == 10_000 - 998
+
+
+def test_schemathesis_finds_the_door_true_to_its_document(cluster, tmp_path):
+    options = "--checks all --max-examples 10 --phases coverage,fuzzing --suppress-health-check all --no-color"
+    command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.http}/openapi.json", *options.split()]
+    ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stdout + ran.stderr

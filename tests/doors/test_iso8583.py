@@ -1,0 +1,101 @@
+import socket
+
+import pytest
+from clients import PASSING_CODES, Line, about, balances, message
+from iso8583.specs import default, default_ascii
+
+
+@pytest.mark.parametrize("kind", ["0100", "0200"])
+@pytest.mark.parametrize("reversal", ["0400", "0420"])
+def test_a_payment_and_its_reversal_apply_once_through_two_edges(cluster, curl, line, card, kind, reversal):
+    other, payment = Line(cluster.start_edge().iso8583), message(kind, card, 1_250)
+    first = line.ask(payment)
+    assert (first["t"], first["39"], first["11"], balances(first)) == (kind[:2] + "10", "00", payment["11"], {"02": 8_750})
+    assert other.ask(payment | {"t": kind[:3] + "1"}) == first
+    assert line.ask(payment | {"4": "000000000001"})["39"] == "94"
+    undo = about(reversal, payment)
+    undone = other.ask(undo)
+    assert (undone["t"], undone["39"]) == (f"{int(reversal) + 10:04}", "00")
+    assert line.ask(undo | {"t": reversal[:3] + "1"}) == undone
+    assert curl.balance(card) == 10_000
+
+
+def test_a_reversal_that_overtakes_its_original_has_it_declined(line, card):
+    payment = message("0200", card, 1_250)
+    assert line.ask(about("0420", payment))["39"] == "25"
+    response = line.ask(payment)
+    assert (response["39"], response["44"], balances(response)) == ("05", "already_reversed", {"02": 10_000})
+
+
+def test_declines_have_the_standard_codes(curl, line, card):
+    assert line.ask(message("0100", card, 10_001))["39"] == "51"
+    assert line.ask(message("0100", "4000000000000002", 1))["39"] == "14"
+    curl.decide("PUT", card, "/payment-cap", {"cap": 100})
+    assert line.ask(message("0100", card, 101))["39"] == "61"
+    curl.decide("POST", card, "/freeze")
+    assert line.ask(message("0100", card, 1))["39"] == "62"
+
+
+def test_a_refund_credits_and_a_partial_approval_says_how_much(line, card):
+    assert balances(line.ask(message("0200", card, 500, f3="200000"))) == {"02": 10_500}
+    response = line.ask(message("0100", card, 12_000, f60="PARTIAL"))
+    assert (response["39"], int(response["4"]), balances(response)) == ("10", 10_500, {"02": 0, "57": 12_000})
+
+
+def test_a_hold_is_completed_reduced_and_later_closed(line, card):
+    def inquire():
+        return balances(line.ask(message("0100", card, 0, f3="310000")))
+
+    hold = message("0100", card, 5_000, offset_seconds=-20, f25="06")
+    assert line.ask(hold)["39"] == "00"
+    assert inquire() == {"02": 5_000, "01": 10_000}
+    assert line.ask(about("0400", hold, f25="06", f95=f"{4_000:012}".ljust(42, "0")))["39"] == "00"
+    assert line.ask(about("0220", hold, 4_001, f25="06"))["39"] == "13"
+    assert line.ask(about("0220", hold, 1_500, f25="06"))["39"] == "00"
+    assert inquire() == {"02": 6_000, "01": 8_500}
+    assert line.ask(about("0420", hold, offset_seconds=45, f25="06"))["39"] == "00"
+    assert inquire() == {"02": 8_500, "01": 8_500}
+
+
+@pytest.mark.parametrize("spec", [default_ascii, default], ids=["hexadecimal", "raw"])
+def test_every_standard_field_may_be_there(cluster, card, spec):
+    def longest(field):
+        return "1" * spec[field]["max_len"] * (2 if spec[field]["data_enc"] == "b" else 1)
+
+    line, everything = Line(cluster.iso8583, spec=spec), {str(field): longest(str(field)) for field in range(2, 129)}
+    assert line.ask(everything | message("0100", card, 1))["39"] == "00"
+    echo = line.ask({"t": "0800", "11": "000001", "70": "301"})
+    assert (echo["t"], echo["39"], echo["70"]) == ("0810", "00", "301")
+
+
+def test_bad_input_names_its_field_and_changes_nothing(curl, line, card):
+    good = message("0200", card, 1)
+    for bad, code, reason in [
+        (good | {"4": "00000000012."}, "30", "field 4: not digits"),
+        (good | {"4": "0" * 12}, "13", "field 4: out of range"),
+        (good | {"7": "0230120000"}, "30", "field 7: no such time"),
+        (good | {"3": "400000"}, "12", "field 3: unsupported"),
+        (good | {"t": "0600"}, "12", "unsupported message type"),
+        (good | {"t": "0400"}, "30", "field 90: missing"),
+        (about("0400", good, f11=good["11"], f95="1" * 42), "12", "field 95: only for holds"),
+        (message("0200", card, 1, offset_seconds=3_600, f11=good["11"]), "12", "invalid"),
+        (line.encode(good)[:-1], "30", "field 49: cut short"),
+        (line.encode(good) + b"0", "30", "bytes after last field"),
+    ]:
+        response = line.ask(bad)
+        assert (response["39"], response["44"], response["11"]) == (code, reason, good["11"])
+    line.send(b"", b"GET / HTTP/1.1")
+    with pytest.raises(ConnectionError):
+        line.receive()
+    assert curl.balance(card) == 10_000
+
+
+def test_messages_in_flight_are_all_answered_even_after_the_sender_has_finished(cluster, curl, line, card):
+    payments = {each["11"]: each for each in (message("0100", card, 1) for _ in range(1_500))}
+    line.send(*payments.values())
+    line.socket.shutdown(socket.SHUT_WR)
+    codes = {response["11"]: response["39"] for response in (line.receive() for _ in payments)}
+    assert codes.keys() == payments.keys()
+    again = Line(cluster.iso8583)
+    assert {again.ask(payments[at])["39"] if code in PASSING_CODES else code for at, code in codes.items()} == {"00"}
+    assert curl.balance(card) == 8_500

@@ -1,0 +1,78 @@
+import ssl
+
+import pytest
+from clients import Curl, Line, message, new_key
+from processes import eventually
+
+
+def callers(cluster, edge, name):
+    """Both doors of `edge`, for the holder `name`."""
+    context = ssl.create_default_context(cafile=cluster.authorities)
+    context.load_cert_chain(cluster.holder(name))
+    return Curl(edge.http, "--cacert", cluster.authorities, "--cert", cluster.holder(name)), Line(edge.iso8583, context)
+
+
+def secure_edge(cluster, name, role):
+    cluster.run(f"certificate issue {name} --role {role} --host 127.0.0.1")
+    cluster.run(f"certificate renew {name}")
+    return cluster.start_edge(f"--tls --identity {cluster.holder(name)}")
+
+
+@pytest.mark.parametrize(
+    "edge_role, caller, may_pay, may_credit",
+    [
+        ("issuer", "issuer", True, True),
+        ("issuer", "gateway", True, False),
+        ("gateway", "issuer", True, False),
+        ("issuer", "operator", False, False),
+    ],
+)
+def test_a_caller_gets_the_lesser_of_its_role_and_the_edges(cluster, card, edge_role, caller, may_pay, may_credit):
+    curl, line = callers(cluster, secure_edge(cluster, f"{edge_role}-for-{caller}", edge_role), caller)
+    for path, code, is_allowed in [("authorizations", "000000", may_pay), ("credits", "200000", may_credit)]:
+        status = curl.call("POST", f"/v1/accounts/{card}/{path}", {"amount": 1}, new_key()).status
+        response = line.ask(message("0200", card, 1, f3=code))
+        assert (status, response["39"]) == ((200, "00") if is_allowed else (403, "58"))
+    credit = {"kind": "credit", "account": card, "id": new_key(), "amount": 1}
+    [answer] = curl.call("POST", "/v1/batch", {"requests": [credit]}).body["answers"]
+    assert (answer["outcome"] == "forbidden") != may_credit
+
+
+def test_strangers_and_revoked_callers_get_no_answer(cluster):
+    edge = secure_edge(cluster, "strict", "issuer")
+    assert Curl(edge.http, "--cacert", cluster.authorities).once("GET", "/openapi.json").status == 0
+    assert Curl(edge.http.replace("https", "http")).once("GET", "/openapi.json").status == 0
+    cluster.run("certificate issue leaver")
+    curl, line = callers(cluster, edge, "leaver")
+    assert (curl.once("GET", "/openapi.json").status, line.ask({"t": "0800", "70": "301"})["39"]) == (200, "00")
+    cluster.run("certificate revoke leaver")
+    edge.wait_for("the sessions of the gateway `leaver` end")
+    with pytest.raises(OSError):
+        line.ask({"t": "0800", "70": "301"})
+    assert curl.once("GET", "/openapi.json").status == 0
+
+
+@pytest.mark.parametrize("door", ["--http", "--iso8583"])
+def test_without_tls_only_loopback_is_allowed(cluster, door):
+    ran = cluster.run(f"edge {door} 0.0.0.0:0", check=False)
+    assert ran.returncode == 1 and "add --tls" in ran.stderr
+
+
+def test_a_host_cannot_pass_for_an_identity(cluster):
+    ran = cluster.run("certificate issue sly --host r0s0.node.00000000000000ab.Clockwork.internal", check=False)
+    assert ran.returncode == 1 and "cannot be an edge's host" in ran.stderr
+
+
+def test_no_card_number_reaches_the_most_talkative_log(cluster, card):
+    edge = cluster.start_edge()
+    curl, line, payment = Curl(edge.http), Line(edge.iso8583), message("0100", card, 1, f35=f"{card}=2812")
+    for request in [payment, payment | {"4": "x" * 12}, line.encode(payment)[:40]]:
+        line.ask(request)
+    line.send(card.encode()[:3] + b"x" + card.encode())
+    for path, body in [("/authorizations", {"amount": 1}), ("/authorizations", {card: card}), ("/nothing", None)]:
+        curl.call("POST", f"/v1/accounts/{card}{path}", body, new_key())
+    # The log is written in order, so once a later event is in it, all of the above would be too.
+    cluster.run("certificate renew issuer")
+    eventually("a later line", lambda: "has taken up changed certificate files" in edge.output.read_text())
+    for log in [edge.output, *cluster.folder.glob("*.log")]:
+        assert card not in log.read_text(), log
