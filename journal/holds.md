@@ -70,3 +70,6 @@ ledger time only to within seconds. But an expiry shows in the balance and time 
 at each expiry and midnight that may have passed, and keeps the states that fit. On real processes that proves the order of
 expiries, but their time only to 5 s; the simulator and the ledger's naive model pin the time. The seven spare bytes of a
 history record were enough, as generated requests derive their IDs from their hold's.
+
+Four faults were put into the ledger by hand: expiry 200 ms late, a reversal that makes no room in the day, a payment cap that forgets
+captures, and a day that never ends. The naive model caught each. The simulator caught three within 80 seeds, and the cap in 2 of 600.
