@@ -1,9 +1,12 @@
 //! Which nodes a gateway wants to be connected to.
 //!
 //! Each gateway ranks all nodes in an order of its own. The best usable one is active, and the best usable
-//! one of another replica is the standby. The gateway always keeps trying its home node, the first in its
-//! order, so load evens out again by itself after a failure. While it lacks an active node or a standby it
-//! also scouts the others, but one at a time: thousands of gateways must not each dial a whole grid.
+//! one of another replica is the standby. While it lacks either it scouts the others, but one at a time:
+//! thousands of gateways must not each dial a whole grid.
+//!
+//! It always keeps trying the first two in its order, its home and its proper standby, so that both even out again
+//! after a failure. A replica comes back a node at a time. If gateways kept the first standby that they found, most
+//! would have the same few, and swamp those at the next failure.
 
 use std::time::Duration;
 
@@ -49,7 +52,8 @@ impl Route {
 
     pub fn wanted(&self) -> NodeSet {
         let scouted = self.scout.map(|scout| self.order[scout.rank]);
-        [Some(self.order[0]), self.active, self.standby, scouted].into_iter().flatten().collect()
+        let preferred = self.order.iter().copied().take(2);
+        preferred.chain([self.active, self.standby, scouted].into_iter().flatten()).collect()
     }
 
     pub fn next_deadline(&self) -> Moment {

@@ -106,6 +106,18 @@ fn a_gateway_returns_home_once_that_serves_and_drops_what_it_no_longer_needs() {
 }
 
 #[test]
+fn a_gateway_gives_up_a_makeshift_standby_once_its_proper_one_serves() {
+    let mut world = World::new(2, 4);
+    [5, 6, 7].into_iter().for_each(|node| world.crash(node));
+    world.run(millis(5_000));
+    assert_eq!(world.route(), [Some(0), Some(4)]);
+
+    world.nodes[5].is_down = false;
+    world.run(millis(5_000));
+    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 5]));
+}
+
+#[test]
 fn in_an_outage_every_node_is_tried_in_turn_and_ever_more_slowly() {
     let mut world = World::new(2, 4);
     (0..8).for_each(|node| world.crash(node));
@@ -124,7 +136,7 @@ fn a_grid_that_is_not_serving_yet_is_not_dialled_all_at_once() {
     (0..32).for_each(|node| world.set_serving(node, false));
     for _ in 0..1_000 {
         world.run(millis(10));
-        assert!(world.connected().len() <= 2);
+        assert!(world.connected().len() <= 3);
     }
 }
 
