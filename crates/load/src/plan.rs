@@ -152,7 +152,8 @@ impl Plan {
     /// A trace's `rate` is not known ahead, so it gets all that the tool may take: a little under half, as the
     /// nodes often share the machine. A part has its machine to itself, and leaves one core for recording.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
-        const RATE_PER_SENDER: f64 = 100_000.0;
+        /// Until turns begin, each request of many gateways is a message of its own, and a thread can send 70,000.
+        const RATE_PER_SENDER: f64 = 35_000.0;
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);

@@ -28,6 +28,8 @@ const DOOR_ROOM: usize = 1 << 19;
 
 /// The heap that the backlog of a failover at the peak needs.
 const BACKLOG_MEBIBYTES: usize = 128;
+/// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
+const BUSY_ID_MEMORY: u64 = 1 << 30;
 
 /// Runs node `me` of the cluster, with the calling thread as its core thread.
 ///
@@ -40,7 +42,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     machine::raise_descriptor_limit();
     let machine = Machine::inspect();
     machine.check_memory(&cluster.settings)?;
-    if cluster.touch_id_memory {
+    if cluster.settings.id_memory >= BUSY_ID_MEMORY {
         host::touch_heap(BACKLOG_MEBIBYTES);
     }
     let node = cluster.node(me);
