@@ -134,7 +134,6 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
     let rate = |key, size| size_within(key, size, KIB, TIB);
     Ok(Tuning {
         loss_bound,
-        repeats: within("repeats", file.repeats, 0..=8)?,
         apply_on_arrival: file.apply_on_arrival,
         crash_after,
         hung_after,

@@ -18,32 +18,11 @@ pub struct Paths {
     paths: Vec<Path>,
     /// The nodes that are due a frame.
     pub due: NodeSet,
-    /// The last datagram, whom it is for, and how many more times it goes ahead of need.
-    repeated: (Vec<u8>, NodeId, u8),
 }
 
 impl Paths {
     pub fn new(nodes: usize) -> Self {
-        Self {
-            paths: vec![Path::default(); nodes],
-            due: NodeSet::EMPTY,
-            repeated: (Vec::new(), NodeId(0), 0),
-        }
-    }
-
-    /// Has `datagram` sent `times` more, so that this many losses in a row need no repair.
-    pub fn repeat(&mut self, to: NodeId, datagram: &[u8], times: u8) {
-        if times > 0 {
-            datagram.clone_into(&mut self.repeated.0);
-            (self.repeated.1, self.repeated.2) = (to, times);
-        }
-    }
-
-    pub fn poll_repeat(&mut self, out: &mut Vec<u8>) -> Option<NodeId> {
-        let (datagram, to, left) = &mut self.repeated;
-        *left = left.checked_sub(1)?;
-        out.clone_from(datagram);
-        Some(*to)
+        Self { paths: vec![Path::default(); nodes], due: NodeSet::EMPTY }
     }
 
     /// Numbers the next datagram to `node`.

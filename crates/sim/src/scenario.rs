@@ -210,7 +210,6 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
     let rate = |dice: &mut Dice| dice.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
-        repeats: 0,
         apply_on_arrival: dice.one_in(2),
         crash_after,
         hung_after: if is_roomy { 1_000 } else { dice.spread(u64::from(crash_after) + 10..=400) as u32 },

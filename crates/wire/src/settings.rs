@@ -60,8 +60,6 @@ impl Default for Settings {
 pub struct Tuning {
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
     pub loss_bound: u32,
-    /// How many more times each datagram is sent, ahead of need.
-    pub repeats: u8,
     /// Whether a member applies an entry while its disk syncs it, and not only after the commit.
     pub apply_on_arrival: bool,
     /// This many missed frames mark their sender as crashed.
@@ -90,7 +88,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             loss_bound: 3,
-            repeats: 0,
             apply_on_arrival: false,
             crash_after: 50,
             hung_after: 1_000,

@@ -107,16 +107,12 @@ impl Node {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
-        let to = self.paths.poll_repeat(out).or_else(|| {
-            let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
-            if self.paths.is_doubted(to) && self.peers.alive().contains(to) {
-                self.write_padding(now, to, out);
-            } else {
-                self.write_piece(now, to, out);
-            }
-            self.paths.repeat(to, out, self.cx.config.tuning.repeats);
-            Some(to)
-        })?;
+        let to = self.paths.due.iter().next().filter(|_| !self.cx.stopped)?;
+        if self.paths.is_doubted(to) && self.peers.alive().contains(to) {
+            self.write_padding(now, to, out);
+        } else {
+            self.write_piece(now, to, out);
+        }
         self.cx.counters.datagrams_sent += 1;
         self.cx.counters.datagram_bytes_sent += out.len() as u64;
         Some(to)
