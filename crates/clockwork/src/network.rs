@@ -24,11 +24,10 @@ pub fn slot_for(grid: Grid) -> Override {
     Override::new("slot_micros", if grid.size() > MOST_NODES_FOR_SHORT_SLOTS { 2 * usual } else { usual })
 }
 
-pub fn tuning_for(slot: Duration) -> [Override; 4] {
+pub fn tuning_for(slot: Duration) -> [Override; 3] {
     let slots = (CRASHED_AFTER.as_micros() / slot.as_micros()) as u32;
     [
         Override::new("crash_after", slots.max(Tuning::default().loss_bound + 1)),
-        Override::new("apply_on_arrival", true),
         Override::new("turn_budget_per_s", TURN_BUDGET_PER_S),
         Override::new("longest_turn_micros", LONGEST_TURN.as_micros()),
     ]

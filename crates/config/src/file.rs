@@ -75,8 +75,6 @@ keys! {
     "Read when a node starts" {
         /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
         loss_bound: u32 = Tuning::default().loss_bound,
-        /// Whether to apply commands while they are synced, and undo them if they are cut off. It saves a hop.
-        apply_on_arrival: bool = Tuning::default().apply_on_arrival,
         /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
         crash_after: u32 = Tuning::default().crash_after,
         /// A sync that takes this many slots marks the disk as hung.

@@ -134,7 +134,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
     let rate = |key, size| size_within(key, size, KIB, TIB);
     Ok(Tuning {
         loss_bound,
-        apply_on_arrival: file.apply_on_arrival,
+        ahead_bytes_per_s: Tuning::default().ahead_bytes_per_s,
         crash_after,
         hung_after,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,

@@ -9,7 +9,7 @@
 //! Only what is known to be committed is applied for good, so a cut only ever shortens the tail. Members and
 //! joiners differ in where entries come from, not in what happens to them.
 //!
-//! With `apply_on_arrival` a member also applies the first entries of the tail *ahead*. The ledger keeps each
+//! A member with time to spare also applies the first entries of the tail *ahead*. The ledger keeps each
 //! when it is committed, and undoes those that a cut drops. Until then they count as applied for nothing else.
 
 use std::collections::VecDeque;
@@ -127,13 +127,14 @@ impl ShardCopy {
     }
 
     /// Applies one more entry ahead of its commit, if there is one within the bounds. Returns whether it did.
-    pub fn apply_ahead(&mut self, mut results: impl FnMut(&Entry, NodeId, &[u8])) -> bool {
+    pub fn apply_ahead(&mut self, cx: &Context, mut results: impl FnMut(&Entry, NodeId, &[u8])) -> bool {
         let ahead = self.ledger.ahead();
         let bytes: usize = self.tail.iter().take(ahead + 1).map(|entry| entry.body.len()).sum();
-        let Some(entry) = self.tail.get(ahead).filter(|_| ahead < AHEAD_ENTRIES && bytes <= AHEAD_BYTES)
-        else {
-            return false;
-        };
+        let is_within_bounds = ahead < AHEAD_ENTRIES && bytes <= AHEAD_BYTES;
+        let longest = cx.config.tuning.ahead_bytes_per_s as f64 * cx.limits.slot.as_secs_f64();
+        let next =
+            self.tail.get(ahead).filter(|entry| is_within_bounds && entry.body.len() as f64 <= longest);
+        let Some(entry) = next else { return false };
         self.ledger.apply_ahead(entry, |lane, answers| results(entry, lane, answers));
         true
     }

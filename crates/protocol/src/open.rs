@@ -4,7 +4,7 @@
 //! and confirms it once it is on disk. When all copies have confirmed the same digest the entry is committed:
 //! they apply it and return the results, which the lane compares before it answers.
 //!
-//! With `apply_on_arrival` a copy applies the entry while its disk syncs it, and returns the results together
+//! A copy with time to spare applies the entry while its disk syncs it, and returns the results together
 //! with its confirmation. The lane's comparison is then the commit, one hop sooner than the copies learn of it.
 //!
 //! A node's messages to itself take a link too, so there is one path and not two. Sealing drops this whole
@@ -183,13 +183,9 @@ impl OpenEpoch {
         Ok(())
     }
 
-    /// Returns what the ledger made of `lane`'s commands in an entry of this epoch.
-    pub fn return_results(&mut self, cx: &Context, lane: NodeId, point: Point, results: &[u8]) {
-        if cx.config.tuning.apply_on_arrival {
-            self.withheld.push(lane, point, results);
-        } else {
-            self.send_results(cx, lane, point, results);
-        }
+    /// Takes what the ledger made of `lane`'s commands in an entry of this epoch. `hold` sends it.
+    pub fn return_results(&mut self, lane: NodeId, point: Point, results: &[u8]) {
+        self.withheld.push(lane, point, results);
     }
 
     /// The copy in the lane's own replica, or else the first, sends the results, and the others send a digest.

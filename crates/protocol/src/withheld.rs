@@ -1,4 +1,4 @@
-//! Results that were worked out on an entry's arrival, and wait for it to reach this node's disk.
+//! Results on their way out. Those that were worked out on an entry's arrival wait for it to reach the disk.
 //!
 //! To return a result is to confirm its entry, so it must wait for the same thing as a confirmation does
 //! (Rule 3). These belong to the open epoch, and a seal drops them with it (Rule 7).
@@ -14,7 +14,7 @@ pub struct Withholding {
     pub results: Vec<u8>,
 }
 
-/// It is bounded by the entries that a copy applies ahead.
+/// It is bounded by the entries that a copy applies ahead, or at one go.
 #[derive(Default)]
 pub struct Withheld {
     waiting: VecDeque<Withholding>,

@@ -210,7 +210,7 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
     let rate = |dice: &mut Dice| dice.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
-        apply_on_arrival: dice.one_in(2),
+        ahead_bytes_per_s: dice.pick(&[0, 100_000, u64::MAX, u64::MAX]),
         crash_after,
         hung_after: if is_roomy { 1_000 } else { dice.spread(u64::from(crash_after) + 10..=400) as u32 },
         skew_bound_micros: slot.as_micros() as u32 * dice.pick(&[1, 2, 2, 5]),

@@ -60,8 +60,9 @@ impl Default for Settings {
 pub struct Tuning {
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
     pub loss_bound: u32,
-    /// Whether a member applies an entry while its disk syncs it, and not only after the commit.
-    pub apply_on_arrival: bool,
+    /// A member applies an entry on arrival, ahead of its commit, unless its slot has commands at more than this
+    /// rate. That saves a hop, but takes a quarter more of the ledger's time, which a busy shard needs for bursts.
+    pub ahead_bytes_per_s: u64,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
@@ -88,7 +89,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             loss_bound: 3,
-            apply_on_arrival: false,
+            ahead_bytes_per_s: 32 * MIB,
             crash_after: 50,
             hung_after: 1_000,
             skew_bound_micros: 2_000,

@@ -50,13 +50,13 @@ fn init_chooses_other_timing_for_a_network_unless_told() {
         let folder = tempfile::tempdir().unwrap();
         clockwork(folder.path(), &format!("init --hosts {hosts} --arbiter 192.0.2.9 {more}")).exits(0);
         let Cluster { settings, tuning, .. } = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
-        (settings.slot_micros, tuning.crash_after, tuning.apply_on_arrival)
+        (settings.slot_micros, tuning.crash_after)
     };
     let ten = ["192.0.2.1,192.0.2.2"; 5].join(",");
-    assert_eq!(timing("localhost,127.0.0.2", ""), (1_000, 50, false));
-    assert_eq!(timing("192.0.2.1,192.0.2.2", ""), (1_000, 70, true));
-    assert_eq!(timing(&ten, ""), (2_000, 35, true));
-    assert_eq!(timing(&ten, "--set slot_micros=500 --set apply_on_arrival=false"), (500, 140, false));
+    assert_eq!(timing("localhost,127.0.0.2", ""), (1_000, 50));
+    assert_eq!(timing("192.0.2.1,192.0.2.2", ""), (1_000, 70));
+    assert_eq!(timing(&ten, ""), (2_000, 35));
+    assert_eq!(timing(&ten, "--set slot_micros=500"), (500, 140));
 }
 
 #[test]

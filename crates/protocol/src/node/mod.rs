@@ -245,23 +245,21 @@ impl Node {
             return false;
         };
         let (cx, has_entries) = (&mut self.cx, copy.has_more_to_apply());
-        let goes_ahead = cx.config.tuning.apply_on_arrival && matches!(role, Role::Open(_));
+        let is_open = matches!(role, Role::Open(_));
         // The lanes of an earlier epoch have sent their commands again, and want no results for them.
         let mut return_results = |entry: &Entry, lane, results: &[u8]| match role {
             Role::Open(open) if entry.epoch == record.epoch => {
-                open.return_results(cx, lane, entry.point, results)
+                open.return_results(lane, entry.point, results)
             }
             _ => {}
         };
         copy.apply(cx, &mut return_results);
-        let went_ahead = goes_ahead && !copy.has_more_to_apply() && copy.apply_ahead(return_results);
+        let went_ahead = is_open && !copy.has_more_to_apply() && copy.apply_ahead(cx, return_results);
         // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
         let has_applied = has_entries || went_ahead;
         let may_checkpoint = !has_applied || copy.checkpoints.is_hurried();
         let has_stepped = may_checkpoint && copy.checkpoints.work(cx, &mut copy.ledger, record);
-        let is_busy = has_applied || has_stepped;
-        self.hurry_news();
-        is_busy
+        has_applied || has_stepped
     }
 
     /// Counts the time since the last call, leaving out what the process slept through.
