@@ -21,7 +21,7 @@ impl Machine {
         let disk = fs::create_dir_all(folder).and_then(|()| free_bytes(folder));
         Ok(Self {
             cores: thread::available_parallelism().map_or(1, NonZero::get),
-            memory: node::usable_memory(),
+            memory: host::usable_memory(),
             disk: disk.with_context(|| format!("cannot use {}; give another --dir", folder.display()))?,
         })
     }

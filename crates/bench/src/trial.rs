@@ -69,7 +69,7 @@ impl<'a> Trial<'a> {
         is_stopped: &'a dyn Fn() -> bool,
     ) -> Result<Self> {
         let folder = TempDir::with_prefix_in("clockwork-bench-", args.parent())?;
-        let layout = Layout::filling(setup.grid, node::usable_memory(), folder.path())?
+        let layout = Layout::filling(setup.grid, host::usable_memory(), folder.path())?
             .set("touch_id_memory", setup.takes_ids_quickly())
             .with(&args.overrides);
         let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };
@@ -107,7 +107,7 @@ impl<'a> Trial<'a> {
         self.load = Some(Load::start(self.local.cluster(), plan, source)?);
         self.wait_for_stage(Stage::Opening)?;
         let opening_began = Instant::now();
-        self.wait_for_stage(Stage::ReadingFirst)?;
+        self.wait_for_stage(Stage::Resting)?;
         self.opening = opening_began.elapsed();
         self.wait_for_stage(Stage::Loading)?;
         self.began = Instant::now();

@@ -4,9 +4,11 @@
 
 mod allocator;
 mod interrupts;
+mod memory;
 mod priority;
 mod time_slice;
 
 pub use allocator::{keep_freed_memory, touch_heap};
 pub use interrupts::avoid_disk_interrupts;
+pub use memory::usable_memory;
 pub use priority::Priority;

@@ -132,6 +132,8 @@ impl Args {
             history: self.history.clone(),
             history_share: self.history_share,
             history_reserve: 0,
+            // A part has its machine's disk to itself. Any other load may share it, and the memory, with the nodes.
+            history_memory: if self.part.is_some() { 0 } else { host::usable_memory() / 6 },
             packs_hot_account: false,
             audit: self.audit,
             verify_profiles: self.verify_profiles,

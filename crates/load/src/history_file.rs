@@ -3,9 +3,13 @@
 //! At peak a history grows by 288 MB a second, often on the nodes' own disk. Left to the page cache, that would
 //! be written back in gusts of gigabytes, with the nodes' syncs queued behind them. So it goes out steadily,
 //! past the cache, in blocks that keep the disk for under a millisecond, from a thread of its own.
+//!
+//! Even that doubles what the disk is given. Records may come in any order, so a run can keep as many as it has
+//! memory for, and write those last.
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
+use std::mem;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
@@ -35,8 +39,31 @@ impl Block {
     }
 }
 
+/// Blocks that stay in memory until the run is over.
+struct Kept {
+    blocks: Vec<Block>,
+    /// One touched block comes from here for each that may be kept.
+    fresh: Receiver<Block>,
+}
+
+impl Kept {
+    fn within(most_bytes: u64, expected_bytes: u64) -> io::Result<Self> {
+        const LEAST_AHEAD: u64 = 16;
+        let [most, expected] = [most_bytes, expected_bytes].map(|bytes| bytes / BLOCK_BYTES as u64);
+        let (touched, fresh) = bounded(expected.max(LEAST_AHEAD).min(most) as usize);
+        let touch = move |_| {
+            let mut block = Block::new().ok()?;
+            block.memory.fill(0);
+            touched.send(block).ok()
+        };
+        thread::Builder::new().name("load-warmer".into()).spawn(move || (0..most).try_for_each(touch))?;
+        Ok(Self { blocks: Vec::new(), fresh })
+    }
+}
+
 pub(crate) struct HistoryFile {
     block: Block,
+    kept: Option<Kept>,
     full: Sender<Block>,
     spare: Receiver<Block>,
     writer: JoinHandle<io::Result<()>>,
@@ -54,16 +81,20 @@ impl HistoryFile {
         let writer = thread::Builder::new()
             .name("load-history".into())
             .spawn(move || write(file, &to_write, &written))?;
-        Ok(Self { block: Block::new()?, full, spare, writer })
+        Ok(Self { block: Block::new()?, kept: None, full, spare, writer })
+    }
+
+    /// Keeps up to `most_bytes` in memory until `finish`, and starts to touch what is expected of that.
+    pub fn keep_in_memory(&mut self, most_bytes: u64, expected_bytes: u64) -> io::Result<()> {
+        self.kept = Some(Kept::within(most_bytes, expected_bytes)?);
+        Ok(())
     }
 
     /// After an error, [`HistoryFile::finish`] tells the cause.
     #[inline]
     pub fn append_record(&mut self, record: &[u8; Exchange::BYTES]) -> io::Result<()> {
         if self.block.filled == BLOCK_BYTES {
-            let next = self.spare.try_recv().or_else(|_| Block::new())?;
-            let full = std::mem::replace(&mut self.block, next);
-            self.full.send(full).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            self.begin_block()?;
         }
         let Block { memory, filled } = &mut self.block;
         memory[*filled..][..Exchange::BYTES].copy_from_slice(record);
@@ -71,9 +102,21 @@ impl HistoryFile {
         Ok(())
     }
 
+    fn begin_block(&mut self) -> io::Result<()> {
+        if let Some(kept) = &mut self.kept
+            && let Ok(next) = kept.fresh.try_recv()
+        {
+            kept.blocks.push(mem::replace(&mut self.block, next));
+            return Ok(());
+        }
+        let next = self.spare.try_recv().or_else(|_| Block::new())?;
+        self.full.send(mem::replace(&mut self.block, next)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
     pub fn finish(self) -> io::Result<()> {
-        // The send fails only if the writer has, and the writer knows why.
-        let _ = self.full.send(self.block);
+        let mut rest = std::iter::once(self.block).chain(self.kept.into_iter().flat_map(|kept| kept.blocks));
+        // A send fails only if the writer has, and the writer knows why.
+        let _ = rest.try_for_each(|block| self.full.send(block).ok());
         drop(self.full);
         self.writer.join().expect("the history's writer does not panic")
     }
@@ -147,6 +190,27 @@ mod tests {
             let expected: Vec<_> = exchanges.iter().flat_map(Exchange::encode).collect();
             assert!(std::fs::read(&path).unwrap() == expected, "{count} records");
         }
+    }
+
+    #[test]
+    fn records_that_were_kept_in_memory_are_written_too_when_only_some_fit() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("history");
+        let mut records: Vec<_> =
+            (0..40_000).map(|at| exchange(arrival(at), 1, Outcome::OK).encode()).collect();
+        let mut file = HistoryFile::create(&path, 0).unwrap();
+        file.keep_in_memory(2 * BLOCK_BYTES as u64, u64::MAX).unwrap();
+        while !file.kept.as_ref().unwrap().fresh.is_full() {
+            thread::yield_now();
+        }
+        records.iter().try_for_each(|record| file.append_record(record)).unwrap();
+        assert_eq!(file.kept.as_ref().unwrap().blocks.len(), 2);
+        file.finish().unwrap();
+
+        let mut written = std::fs::read(&path).unwrap().as_chunks::<{ Exchange::BYTES }>().0.to_vec();
+        written.sort_unstable();
+        records.sort_unstable();
+        assert!(written == records);
     }
 
     #[test]

@@ -110,6 +110,8 @@ pub struct Plan {
     /// For a history in a file system of memory: this many bytes are taken before the load, because the first
     /// touch of memory can be slower than a history grows.
     pub history_reserve: u64,
+    /// For a history on a disk: up to this many bytes stay in memory until the load is over.
+    pub history_memory: u64,
     /// Keeps most of account 1's generated requests out of the history, and in [`Report::packed`](crate::Report),
     /// where they take a quarter of the room.
     pub packs_hot_account: bool,
@@ -138,6 +140,7 @@ impl Plan {
             history: None,
             history_share: 1.0,
             history_reserve: 0,
+            history_memory: 0,
             packs_hot_account: false,
             audit: false,
             verify_profiles: 0,

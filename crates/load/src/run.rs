@@ -164,6 +164,7 @@ impl Run {
         let plan = &self.plan;
         let history = plan.history.as_deref().map(|path| self.create_history(path)).transpose()?;
         let opened = self.open_accounts()?;
+        self.rest_after(opened)?;
         let audit =
             plan.audit.then(|| self.sweeper(Stage::ReadingFirst)?.starting_balances(opened)).transpose()?;
         let audit = audit.map(|balances| Audit::new(balances, !self.steps.is_empty()));
@@ -199,9 +200,25 @@ impl Run {
         Ok(Report { audit, ..report })
     }
 
+    /// Opening accounts writes several times faster than the peak does, and a disk that is still flushing that
+    /// would be measured in place of the load.
+    fn rest_after(&self, opened: u64) -> anyhow::Result<()> {
+        const ACCOUNTS_FOR_A_SECOND: u64 = 2_500_000;
+        const LONGEST_SECONDS: u64 = 35;
+        self.control.begin(Stage::Resting, None);
+        for _ in 0..(opened / ACCOUNTS_FOR_A_SECOND).min(LONGEST_SECONDS) {
+            self.control.check_not_stopped_before_load()?;
+            thread::sleep(Duration::from_secs(1));
+        }
+        Ok(())
+    }
+
     fn create_history(&self, path: &Path) -> anyhow::Result<PackingHistory> {
-        let file = HistoryFile::create(path, self.plan.history_reserve)
+        let mut file = HistoryFile::create(path, self.plan.history_reserve)
             .with_context(|| format!("cannot create {}", path.display()))?;
+        let requests: f64 = self.steps.iter().map(|step| step.rate * step.duration.as_secs_f64()).sum();
+        let expected = requests * self.plan.history_share * Exchange::BYTES as f64;
+        file.keep_in_memory(self.plan.history_memory, expected as u64)?;
         let packs = self.plan.packs_hot_account && !self.steps.is_empty();
         Ok(PackingHistory {
             file,

@@ -34,5 +34,5 @@ mod threads;
 
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
-pub use machine::{raise_descriptor_limit, usable_memory};
+pub use machine::raise_descriptor_limit;
 pub use start::run;

@@ -3,7 +3,6 @@
 use std::thread;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use wire::{Grid, Settings};
 
 use crate::NodeError;
@@ -18,7 +17,7 @@ pub(crate) struct Machine {
 impl Machine {
     pub(crate) fn inspect() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        Self { cores, memory: usable_memory() }
+        Self { cores, memory: host::usable_memory() }
     }
 
     /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
@@ -42,20 +41,6 @@ impl Machine {
     pub(crate) fn warmer_threads(self) -> usize {
         (self.cores / 4).clamp(1, 4)
     }
-}
-
-/// The bytes of memory that this process may use: the machine's, or its control group's if that is less.
-pub fn usable_memory() -> u64 {
-    let host = rustix::system::sysinfo();
-    (host.totalram * u64::from(host.mem_unit)).min(control_group_memory().unwrap_or(u64::MAX))
-}
-
-fn control_group_memory() -> Option<u64> {
-    let me = sysinfo::Pid::from_u32(std::process::id());
-    let mut system = System::new().ok()?;
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, ProcessRefreshKind::nothing());
-    Some(system.process(me)?.cgroup_limits()?.total_memory)
 }
 
 /// Each gateway takes a descriptor, and the usual soft limit is 1,024.

@@ -34,7 +34,7 @@ impl System {
             Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1)?),
             Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1)?),
         };
-        let layout = Layout::filling(grid, node::usable_memory(), folder)?
+        let layout = Layout::filling(grid, host::usable_memory(), folder)?
             .set("door_threads", DOOR_THREADS)
             .set("longest_turn_micros", LONGEST_TURN_MICROS)
             // A trial would be over before all of it had been touched.

@@ -90,7 +90,7 @@ impl Args {
         let grid =
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::filling(grid, node::usable_memory(), &self.dir)?.with(&self.overrides());
+        let layout = Layout::filling(grid, host::usable_memory(), &self.dir)?.with(&self.overrides());
         let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
     }

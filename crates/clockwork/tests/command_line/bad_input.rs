@@ -50,7 +50,7 @@ fn a_taken_port_is_named() {
 
 #[test]
 fn a_node_that_could_outgrow_its_machine_does_not_start() {
-    let too_much = node::usable_memory().next_multiple_of(1 << 20);
+    let too_much = host::usable_memory().next_multiple_of(1 << 20);
     let fixture = Fixture::laid_out(&Layout::small(PAIR).set("account_memory", too_much));
     fixture.run("node --name r0s0").fails_with("account_memory and id_memory come to");
 }
