@@ -271,3 +271,9 @@ Three of the first 10,800 seeds with holds in the workload failed. In 8202671 a 
 and served for 2 ms with the time of that swap, between two of the judge's readings. In 8304571 and 8304993 a late lane put new
 requests into slots up to 40 ms old. Rule 5 allows both, but nothing had depended on ledger time that finely. Expiries and midnights
 are now allowed the lag measured as each epoch begins, and eight slots. The other checks keep the error that they had.
+
+## The simulator compared two states at different entries
+
+Seed 799311671263 said that copies with the same log differed in state. Both had committed slot 4,142, but only one had slot 4,143
+applied ahead at that instant. A slot later both had that one's digest, so the ledger was right. The last comparison now waits until
+the copies are equally far ahead as well.

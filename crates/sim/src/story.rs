@@ -226,7 +226,8 @@ fn recover(world: &mut World) -> Step {
     world.demand("every account is read", |world| world.unfinished_errands() == 0)?;
     demand_every_lane_decides(world)?;
     world.demand("all copies have applied the same", |world| {
-        world.serving() == world.grid().nodes() && !world.owes_answers() && agree(world, |it| it.applied())
+        let is_idle = world.serving() == world.grid().nodes() && !world.owes_answers();
+        is_idle && agree(world, |it| (it.applied(), it.ahead()))
     })?;
     demand!(agree(world, ledger::Ledger::state_digest), Copies, "copies with the same log differ in state");
     Ok(())
