@@ -66,7 +66,7 @@ enum Door {
 pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     node::raise_descriptor_limit();
     let folder = tempfile::tempdir()?;
-    let layout = Layout::filling(GRID, node::usable_memory().min(8 << 30), folder.path())?;
+    let layout = Layout::filling(GRID, host::usable_memory().min(8 << 30), folder.path())?;
     let mut local = LocalCluster::create(binary, folder.path(), &layout.set("log_bytes", "256MiB"))?;
     let mut edge = LocalEdge::new()?;
     (edge.is_secure, edge.cores) = (true, Some(args.cores));
