@@ -26,16 +26,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         command.args(["test", "--no-fail-fast"]).args(packages).args(&args.filter);
         finish(command.env(etcd::VARIABLE, &etcd).env("RUST_TEST_THREADS", threads.to_string()))
     };
-    let libraries = test(&["--workspace", "--exclude", BINARY], cores);
+    let libraries = test(&["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));
     let doors = test_doors(args.filter.as_deref());
     libraries.and(processes).and(doors)
 }
 
-/// Drives the edge with curl, schemathesis and pyiso8583. The tests of its package have just built the binary.
+/// Drives the edge with curl, schemathesis and pyiso8583, and the cluster with the Python package. The binary's
+/// own tests have just built it.
 fn test_doors(filter: Option<&str>) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
-    let mut pytest = Command::new(python::obtain()?);
+    let python = python::obtain()?;
+    python::install_package(&python)?;
+    let mut pytest = Command::new(python);
     // A filter may be a Rust path, which is no expression to pytest.
     let keyword = filter.unwrap_or_default().replace("::", " and ");
     pytest

@@ -1,0 +1,33 @@
+"""The client of Clockwork, a replicated ledger that authorizes card payments.
+
+    endpoints = clockwork.Endpoints.from_cluster_file("cluster.toml")
+    with clockwork.Client.connect(endpoints) as client:
+        decision = client.authorize(4242424242, clockwork.new_id(), 1250)
+
+A request returns a `Decision`, approved or declined, or raises `Refused` or `Unknown`. `AsyncClient` has the same
+methods for asyncio.
+"""
+
+from ._asyncio import AsyncClient
+from ._blocking import Client
+from ._connect import Endpoints, Options
+from ._ids import new_id
+from ._native import ConnectError, Error
+from ._replies import Decision, Hold, Outcome, Position, Refused, Statement, Unknown
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ConnectError",
+    "Decision",
+    "Endpoints",
+    "Error",
+    "Hold",
+    "Options",
+    "Outcome",
+    "Position",
+    "Refused",
+    "Statement",
+    "Unknown",
+    "new_id",
+]

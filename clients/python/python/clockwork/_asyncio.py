@@ -1,0 +1,85 @@
+"""The client for asyncio."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+from collections.abc import Coroutine
+from typing import TYPE_CHECKING, Any, Self
+
+from ._connect import Endpoints, Options, start_gateway
+from ._native import Gateway, Mailbox, Pending
+from ._replies import Decision, decision_of
+from ._requests import Call, Requests
+
+if TYPE_CHECKING:
+    from ._native import _Reply
+
+
+class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
+    """A gateway that all tasks of one event loop can share. Make it with `connect`.
+
+    A request is sent when it is awaited. Cancelling then ends the wait but not the request, which is in doubt.
+    """
+
+    def __init__(self, gateway: Gateway, timeout: float) -> None:
+        super().__init__(gateway, timeout)
+        self._waiters = _Waiters()
+
+    @classmethod
+    async def connect(cls, endpoints: Endpoints, options: Options = Options()) -> Self:
+        """Waits up to ten seconds for a node that serves, or raises `ConnectError`. Later it reconnects by itself."""
+        return cls(await asyncio.wrap_future(start_gateway(endpoints, options)), options.timeout)
+
+    async def close(self) -> None:
+        """Takes no more requests, and waits until those in flight have ended, cancelled ones too."""
+        self._gateway.close()
+        await self._waiters.drain()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is not None and not issubclass(kind, Exception):
+            # Cancellation and Ctrl-C are not kept waiting.
+            self._gateway.close()
+        else:
+            await self.close()
+
+    async def _ask(self, call: Call) -> Decision:
+        if asyncio.get_running_loop() is not self._waiters.loop:
+            raise RuntimeError("an AsyncClient belongs to the event loop that connected it; connect in each loop")
+        return decision_of(call.method, call.id, await self._waiters.expect(self._send(call)))
+
+
+class _Waiters:
+    """Resolves futures from a mailbox. The loop watches it only while a reply is due, so nothing has to be closed."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._mailbox = Mailbox()
+        self._tickets = itertools.count()
+        self._futures: dict[int, asyncio.Future[_Reply]] = {}
+        self._idle = asyncio.Event()
+        self._idle.set()
+
+    def expect(self, pending: Pending) -> asyncio.Future[_Reply]:
+        if self._idle.is_set():
+            self.loop.add_reader(self._mailbox.fileno(), self._deliver)
+            self._idle.clear()
+        ticket = next(self._tickets)
+        future = self._futures[ticket] = self.loop.create_future()
+        self._mailbox.expect(ticket, pending)
+        return future
+
+    async def drain(self) -> None:
+        await self._idle.wait()
+
+    def _deliver(self) -> None:
+        for ticket, reply in self._mailbox.take():
+            future = self._futures.pop(ticket)
+            if not future.cancelled():
+                future.set_result(reply)
+        if not self._futures:
+            self.loop.remove_reader(self._mailbox.fileno())
+            self._idle.set()

@@ -1,0 +1,32 @@
+"""The client for threads."""
+
+from typing import Self
+
+from ._connect import Endpoints, Options, start_gateway
+from ._replies import Decision, decision_of
+from ._requests import Call, Requests
+
+
+class Client(Requests[Decision]):
+    """A gateway that any number of threads can share. Make one for each process, with `connect`.
+
+    A call lets other threads run while it waits. Ctrl-C ends the wait but not the request, which is then in doubt.
+    """
+
+    @classmethod
+    def connect(cls, endpoints: Endpoints, options: Options = Options()) -> Self:
+        """Waits up to ten seconds for a node that serves, or raises `ConnectError`. Later it reconnects by itself."""
+        return cls(start_gateway(endpoints, options).result(), options.timeout)
+
+    def close(self) -> None:
+        """Takes no more requests. Those in flight still get their replies."""
+        self._gateway.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _ask(self, call: Call) -> Decision:
+        return decision_of(call.method, call.id, self._send(call).wait())

@@ -1,0 +1,96 @@
+"""Checks of arguments. Each returns the form that the Rust client takes, or raises before anything is sent.
+
+No message shows an account, which may be a card number.
+"""
+
+import operator
+from datetime import timedelta
+from typing import SupportsIndex
+from uuid import UUID
+
+from ._ids import millis_of, present_millis
+
+_MOST_MONEY = 2**63 - 1
+_MOST_PROFILE_BYTES = 4096
+_DAY = timedelta(days=1)
+_DAY_MILLIS = 86_400_000
+
+
+def _wrong_type(name: str, wanted: str, value: object) -> TypeError:
+    return TypeError(f"{name} must be {wanted}, not {type(value).__name__}")
+
+
+def _index(name: str, value: SupportsIndex, wanted: str) -> int:
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise _wrong_type(name, wanted, value)
+    return operator.index(value)
+
+
+def integer(name: str, value: int, least: int, most: int, wanted: str = "an int") -> int:
+    value = _index(name, value, wanted)
+    if not least <= value <= most:
+        raise ValueError(f"{name} must be from {least} to {most}, not {value}")
+    return value
+
+
+def account(value: int) -> int:
+    value = _index("account", value, "an int")
+    if not 0 <= value < 2**64:
+        raise ValueError("account must be from 0 to 2**64 - 1")
+    return value
+
+
+def money(name: str, value: int, least: int = -_MOST_MONEY - 1) -> int:
+    return integer(name, value, least, _MOST_MONEY, "an int of minor units, such as cents")
+
+
+def amount(value: int) -> int:
+    return money("amount", value, least=1)
+
+
+def cap(value: int | None) -> int | None:
+    return None if value is None else money("cap", value, least=0)
+
+
+def id(name: str, value: UUID) -> int:
+    if not isinstance(value, UUID):
+        raise _wrong_type(name, "a UUID, such as one from clockwork.new_id()", value)
+    # Clocks that merely disagree are for the ledger to judge.
+    if millis_of(value) > present_millis() + _DAY_MILLIS:
+        raise ValueError(
+            f"{name} must begin with the time at which it was made, unlike a uuid4; use clockwork.new_id()"
+        )
+    return value.int
+
+
+def profile(value: bytes) -> bytes:
+    if not isinstance(value, bytes | bytearray | memoryview):
+        raise _wrong_type("profile", "bytes", value)
+    value = bytes(value)
+    if len(value) > _MOST_PROFILE_BYTES:
+        raise ValueError(f"profile must have at most {_MOST_PROFILE_BYTES} bytes, not {len(value)}")
+    return value
+
+
+def seconds(name: str, value: float) -> timedelta:
+    if isinstance(value, bool) or not isinstance(value, int | float):
+        raise _wrong_type(name, "a number of seconds", value)
+    if not 0.001 <= value <= 86_400:
+        raise ValueError(f"{name} must be from 0.001 to 86400 seconds, not {value}")
+    return timedelta(seconds=value)
+
+
+def lifetime(value: timedelta) -> timedelta:
+    if not isinstance(value, timedelta):
+        raise _wrong_type("lifetime", "a timedelta", value)
+    if not timedelta(milliseconds=1) <= value <= 49 * _DAY:
+        raise ValueError(f"lifetime must be from 1 ms to 49 days, not {value}")
+    return value
+
+
+def day_starts(value: timedelta) -> int:
+    if not isinstance(value, timedelta):
+        raise _wrong_type("day_starts", "a timedelta", value)
+    if value.days or value.microseconds:
+        raise ValueError(f"day_starts must be whole seconds from 0:00:00 to 23:59:59, not {value}")
+    return value.seconds

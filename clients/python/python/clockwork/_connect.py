@@ -1,0 +1,78 @@
+"""Finding a cluster, and starting a gateway to it."""
+
+import threading
+from collections.abc import Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from os import PathLike
+from typing import Self
+
+from . import _checks as check
+from ._native import Gateway, read_cluster_file
+
+_MOST_NODES = 64
+
+
+@dataclass(frozen=True)
+class Endpoints:
+    """Where a cluster's nodes listen, and which certificate to show them."""
+
+    addresses: Sequence[Sequence[str]]
+    """One list for each replica, of its shards' `host:port` for gateways. Names are looked up once."""
+    certificates: str | PathLike[str]
+    """The folder with `authorities.pem`, `revoked.pem` and `holders/`. Changes there are taken up while running."""
+    holder: str = "gateway"
+    """The name of the certificate in `holders/`, without `.pem`."""
+
+    def __post_init__(self) -> None:
+        if any(isinstance(replica, str) for replica in self.addresses):
+            raise TypeError('addresses must have one list for each replica, as in [["a:7400"], ["b:7400"]]')
+        sizes = [len(replica) for replica in self.addresses]
+        if len(set(sizes)) != 1 or not 1 <= sum(sizes) <= _MOST_NODES:
+            raise ValueError(f"addresses must be lists of one length, with 1 to {_MOST_NODES} in all, not {sizes}")
+
+    @classmethod
+    def from_cluster_file(cls, path: str | PathLike[str], holder: str = "gateway") -> Self:
+        """Reads an operator's cluster file, or raises `ConnectError`."""
+        return cls(*read_cluster_file(path), holder)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    """What a gateway's owner may choose."""
+
+    timeout: float = 2.0
+    """For how many seconds each request is tried."""
+    number: int = 0
+    """Chooses the home node and the standby. Gateways numbered from 0 spread evenly over all nodes."""
+    max_outstanding: int = 65_536
+    """With this many requests unfinished, more are refused as `OVERLOADED`."""
+    patience: float = 0.06
+    """For how many seconds a node may be silent before its requests are repeated elsewhere."""
+
+    def __post_init__(self) -> None:
+        check.seconds("timeout", self.timeout)
+        check.integer("number", self.number, 0, 2**32 - 1)
+        check.integer("max_outstanding", self.max_outstanding, 1, 2**20)
+        check.seconds("patience", self.patience)
+
+
+def start_gateway(endpoints: Endpoints, options: Options) -> Future[Gateway]:
+    """Connects on a thread of its own, so that the wait for it can be interrupted or cancelled."""
+    if not isinstance(endpoints, Endpoints):
+        raise TypeError("endpoints must be an Endpoints, such as Endpoints.from_cluster_file(path)")
+    grid = len(endpoints.addresses), len(endpoints.addresses[0])
+    addresses = [address for replica in endpoints.addresses for address in replica]
+    choices = options.number, options.max_outstanding, check.seconds("patience", options.patience)
+    started: Future[Gateway] = Future()
+    started.set_running_or_notify_cancel()
+
+    def connect() -> None:
+        try:
+            started.set_result(Gateway(grid, addresses, (endpoints.certificates, endpoints.holder), choices))
+        except Exception as error:
+            started.set_exception(error)
+
+    # Not an executor's thread, which a program that is ending would wait for.
+    threading.Thread(target=connect, name="clockwork-connect", daemon=True).start()
+    return started

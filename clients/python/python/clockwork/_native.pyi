@@ -1,0 +1,63 @@
+from collections.abc import Sequence
+from datetime import timedelta
+from os import PathLike
+from pathlib import Path
+from typing import Self, TypeAlias, TypedDict, final, type_check_only
+
+__all__ = ["ConnectError", "Error", "Gateway", "Mailbox", "Pending", "read_cluster_file"]
+
+class Error(Exception):
+    """The base of this package's errors."""
+
+class ConnectError(Error):
+    """The client could not start. The text says what to check."""
+
+@type_check_only
+class _Statement(TypedDict):
+    posted: int
+    limit: int
+    payment_cap: int | None
+    daily_cap: int | None
+    spent_today: int
+    day_starts: int
+    frozen: bool
+    open_holds: int
+    holds: list[tuple[int, int, int, int]]
+
+@type_check_only
+class _Decision(TypedDict):
+    position: tuple[int, int]
+    balance: int
+    node: int
+    amount: int | None
+    statement: _Statement | None
+    payload: bytes
+
+_Reply: TypeAlias = tuple[int, _Decision | None]
+
+def read_cluster_file(path: str | PathLike[str]) -> tuple[list[list[str]], Path]: ...
+
+@final
+class Gateway:
+    def __new__(
+        cls,
+        grid: tuple[int, int],
+        addresses: Sequence[str],
+        certificate: tuple[str | PathLike[str], str],
+        options: tuple[int, int, timedelta],
+    ) -> Self: ...
+    def send(
+        self, method: str, account: int, id: int, arguments: tuple[object, ...], timeout: timedelta
+    ) -> Pending: ...
+    def close(self) -> None: ...
+
+@final
+class Pending:
+    def wait(self) -> _Reply: ...
+
+@final
+class Mailbox:
+    def __new__(cls) -> Self: ...
+    def fileno(self) -> int: ...
+    def expect(self, ticket: int, pending: Pending) -> None: ...
+    def take(self) -> list[tuple[int, _Reply]]: ...

@@ -1,0 +1,189 @@
+"""The three ways in which a request ends: a `Decision`, `Refused` or `Unknown`."""
+
+from __future__ import annotations
+
+import enum
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from typing import TYPE_CHECKING, NamedTuple
+from uuid import UUID
+
+from ._native import Error
+
+if TYPE_CHECKING:
+    from ._native import _Reply, _Statement
+
+_UNKNOWN_CODE = 0
+_UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+class Outcome(enum.Enum):
+    """Why a request was approved, declined or refused. The value is its stable code, as in docs/gateways.md."""
+
+    OK = 1
+    INSUFFICIENT_FUNDS = 2
+    UNKNOWN_ACCOUNT = 3
+    ALREADY_REVERSED = 4
+    NOTHING_TO_REVERSE = 5
+    OVERFLOW = 6
+    ACCOUNT_EXISTS = 7
+    WRONG_PROFILE_SIZE = 8
+    LEDGER_FULL = 9
+    FROZEN = 10
+    OVER_PAYMENT_CAP = 11
+    OVER_DAILY_CAP = 12
+    UNKNOWN_HOLD = 13
+    EXCEEDS_HOLD = 14
+    TOO_MANY_HOLDS = 15
+    ALREADY_EXPIRED = 16
+    BALANCE_BELOW_LIMIT = 17
+
+    UNAVAILABLE = 64
+    OVERLOADED = 65
+    TOO_OLD = 66
+    ID_CONFLICT = 67
+    INVALID = 68
+    FORBIDDEN = 69
+
+    @classmethod
+    def _missing_(cls, value: object) -> Outcome | None:
+        # A newer cluster's decline is still a decline, and must not be lost in a ValueError.
+        if not isinstance(value, int):
+            return None
+        outcome = object.__new__(cls)
+        outcome._name_, outcome._value_ = f"OUTCOME_{value}", value
+        cls._value2member_map_[value] = outcome
+        return outcome
+
+    def __str__(self) -> str:
+        return self.name.lower()
+
+
+class Position(NamedTuple):
+    """A place in the one total order of requests. Positions compare in that order."""
+
+    slot: int
+    place: int
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    """An open hold, named by the ID of the request that placed it."""
+
+    id: UUID
+    remaining: int
+    captured: int
+    expires: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class Statement:
+    """An account's balances and controls. A summary counts the open holds, but leaves `holds` empty."""
+
+    available: int
+    posted: int
+    """The available balance, and all that is held."""
+    limit: int
+    payment_cap: int | None
+    daily_cap: int | None
+    spent_today: int
+    """What counts against the daily cap. Zero if there is none."""
+    day_starts: timedelta
+    """How long after midnight UTC the account's day starts."""
+    frozen: bool
+    open_holds: int
+    holds: tuple[Hold, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Decision:
+    """What the ledger decided, for good. It is true only if it is `ok`. A retry gets an equal one."""
+
+    outcome: Outcome
+    balance: int
+    """The available balance just after the request."""
+    position: Position
+    node: int = field(compare=False)
+    """The node that answered, counting by replica and then by shard."""
+    amount: int | None = None
+    """What a partial approval, a request about a hold, or the reversal of either has moved."""
+    statement: Statement | None = None
+    """What `read_summary` or `read_statement` found."""
+    profile: bytes | None = field(default=None, repr=False)
+    """What `read_profile` found."""
+
+    @property
+    def ok(self) -> bool:
+        """Whether it was carried out, rather than declined."""
+        return self.outcome is Outcome.OK
+
+    def __bool__(self) -> bool:
+        return self.ok
+
+
+_ADVICE = {
+    Outcome.UNAVAILABLE: "no node took it in time; try later",
+    Outcome.OVERLOADED: "there is no room for more requests just now; slow down",
+    Outcome.TOO_OLD: "the ledger has forgotten IDs this old; if the ID is new, check this machine's clock",
+    Outcome.ID_CONFLICT: "this ID was used for a different request; make a new one for each",
+    Outcome.INVALID: "the ledger cannot use it; check that this machine's clock is not ahead",
+    Outcome.FORBIDDEN: "the certificate's role does not allow it; connect with an issuer's",
+}
+
+
+class Refused(Error):
+    """This call had no effect. That says nothing about earlier calls with the same ID."""
+
+    def __init__(self, method: str, id: UUID | None, outcome: Outcome) -> None:
+        super().__init__(method, id, outcome)
+        self.method, self.id, self.outcome = method, id, outcome
+
+    def __str__(self) -> str:
+        advice = _ADVICE.get(self.outcome, "see docs/gateways.md")
+        return f"{self.method} was refused as {self.outcome}: {advice}"
+
+
+class Unknown(Error):
+    """The request may have been applied, or may still be. Retry with the same ID, or reverse."""
+
+    def __init__(self, method: str, id: UUID | None) -> None:
+        super().__init__(method, id)
+        self.method, self.id = method, id
+
+    def __str__(self) -> str:
+        if self.id is None:
+            return f"{self.method} had no answer in time; try again"
+        return f"{self.method} had no answer in time, and may yet be applied; retry with the same ID, {self.id}"
+
+
+def decision_of(method: str, id: UUID | None, reply: _Reply) -> Decision:
+    """The decision in the Rust client's reply. Raises if there is none."""
+    code, decided = reply
+    if decided is None:
+        raise Unknown(method, id) if code == _UNKNOWN_CODE else Refused(method, id, Outcome(code))
+    outcome, balance = Outcome(code), decided["balance"]
+    head = outcome, balance, Position(*decided["position"]), decided["node"]
+    if method == "read_profile":
+        return Decision(*head, profile=decided["payload"] if outcome is Outcome.OK else None)
+    if statement := decided["statement"]:
+        return Decision(*head, statement=_statement_of(balance, statement))
+    return Decision(*head, amount=decided["amount"])
+
+
+def _statement_of(available: int, fields: _Statement) -> Statement:
+    holds = (
+        Hold(UUID(int=id), remaining, captured, _UNIX_EPOCH + timedelta(milliseconds=expires))
+        for id, remaining, captured, expires in fields["holds"]
+    )
+    return Statement(
+        available=available,
+        posted=fields["posted"],
+        limit=fields["limit"],
+        payment_cap=fields["payment_cap"],
+        daily_cap=fields["daily_cap"],
+        spent_today=fields["spent_today"],
+        day_starts=timedelta(seconds=fields["day_starts"]),
+        frozen=fields["frozen"],
+        open_holds=fields["open_holds"],
+        holds=tuple(holds),
+    )

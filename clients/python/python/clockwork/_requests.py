@@ -1,0 +1,139 @@
+"""Every request, written once for both clients."""
+
+import copy
+from abc import ABC, abstractmethod
+from datetime import timedelta
+from typing import Generic, NamedTuple, Self, TypeVar
+from uuid import UUID
+
+from . import _checks as check
+from ._native import Gateway, Pending
+
+# A `Decision`, or a coroutine that returns one.
+Result = TypeVar("Result")
+
+
+class Call(NamedTuple):
+    """A checked call of a method of the Rust client."""
+
+    method: str
+    account: int
+    id: UUID | None
+    arguments: tuple[object, ...]
+
+
+class Requests(ABC, Generic[Result]):
+    """Money is in minor units. The same `id` on the same account is a retry, and is applied at most once."""
+
+    def __init__(self, gateway: Gateway, timeout: float) -> None:
+        self._gateway, self._timeout = gateway, check.seconds("timeout", timeout)
+
+    def with_timeout(self, timeout: float) -> Self:
+        """A client on the same connections, whose requests are tried for this many seconds."""
+        other = copy.copy(self)
+        other._timeout = check.seconds("timeout", timeout)
+        return other
+
+    def authorize(self, account: int, id: UUID, amount: int) -> Result:
+        """Debits `amount` if the balance stays at or above the limit."""
+        return self._change("authorize", account, id, check.amount(amount))
+
+    def authorize_up_to(self, account: int, id: UUID, amount: int) -> Result:
+        """Debits as much of `amount` as the funds and the caps allow. The decision's `amount` says how much."""
+        return self._change("authorize_up_to", account, id, check.amount(amount))
+
+    def reverse(self, account: int, id: UUID) -> Result:
+        """Gives back the authorization, hold, increase or capture with this `id`, or has it declined if it is late."""
+        return self._change("reverse", account, id)
+
+    def place_hold(self, account: int, id: UUID, amount: int, lifetime: timedelta) -> Result:
+        """Sets `amount` aside until `lifetime` after the time in `id`, which from now on names the hold."""
+        return self._change("place_hold", account, id, check.amount(amount), check.lifetime(lifetime))
+
+    def place_hold_up_to(self, account: int, id: UUID, amount: int, lifetime: timedelta) -> Result:
+        """Like `place_hold`, for as much of `amount` as the funds and the caps allow."""
+        return self._change("place_hold_up_to", account, id, check.amount(amount), check.lifetime(lifetime))
+
+    def increase_hold(self, account: int, id: UUID, amount: int, *, hold: UUID) -> Result:
+        """Adds `amount` to an open hold, which expires when it would have."""
+        return self._change("increase_hold", account, id, check.id("hold", hold), check.amount(amount))
+
+    def capture(self, account: int, id: UUID, amount: int, *, hold: UUID) -> Result:
+        """Turns `amount` of an open hold into a debit. The rest stays held."""
+        return self._change("capture", account, id, check.id("hold", hold), check.amount(amount))
+
+    def release(self, account: int, id: UUID, amount: int, *, hold: UUID) -> Result:
+        """Gives `amount` of an open hold back."""
+        return self._change("release", account, id, check.id("hold", hold), check.amount(amount))
+
+    def close_hold(self, account: int, id: UUID, *, hold: UUID) -> Result:
+        """Gives back all that is left of an open hold."""
+        return self._change("close_hold", account, id, check.id("hold", hold))
+
+    def balance(self, account: int) -> Result:
+        """Reads the available balance, which reflects every request that was answered before this call."""
+        return self._read("balance", account)
+
+    def read_summary(self, account: int) -> Result:
+        """Reads both balances, the limit and the controls, into the decision's `statement`."""
+        return self._read("read_summary", account)
+
+    # The rest need an issuer's certificate.
+
+    def open(self, account: int, id: UUID, balance: int, *, limit: int = 0, profile: bytes = b"") -> Result:
+        """Opens an account whose available balance never goes below `limit`."""
+        balance, limit = check.money("balance", balance), check.money("limit", limit)
+        if balance < limit:
+            raise ValueError(f"balance {balance} is below limit {limit}; the limit of an overdraft is negative")
+        return self._change("open", account, id, balance, limit, check.profile(profile))
+
+    def credit(self, account: int, id: UUID, amount: int) -> Result:
+        """Adds `amount`."""
+        return self._change("credit", account, id, check.amount(amount))
+
+    def freeze(self, account: int, id: UUID) -> Result:
+        """Has authorizations, holds and increases declined. Everything else goes on."""
+        return self._change("freeze", account, id)
+
+    def unfreeze(self, account: int, id: UUID) -> Result:
+        """Ends a freeze."""
+        return self._change("unfreeze", account, id)
+
+    def set_payment_cap(self, account: int, id: UUID, cap: int | None) -> Result:
+        """Sets the most that one authorization or hold may come to, or removes it."""
+        return self._change("set_payment_cap", account, id, check.cap(cap))
+
+    def set_daily_cap(self, account: int, id: UUID, cap: int | None, *, day_starts: timedelta = timedelta()) -> Result:
+        """Sets the most that may be approved in a day, or removes it. `day_starts` counts from midnight UTC."""
+        return self._change("set_daily_cap", account, id, check.cap(cap), check.day_starts(day_starts))
+
+    def set_limit(self, account: int, id: UUID, limit: int) -> Result:
+        """Changes the limit, unless the available balance is below the new one."""
+        return self._change("set_limit", account, id, check.money("limit", limit))
+
+    def read_statement(self, account: int) -> Result:
+        """Like `read_summary`, with every open hold."""
+        return self._read("read_statement", account)
+
+    def write_profile(self, account: int, id: UUID, profile: bytes) -> Result:
+        """Replaces the profile. All profiles have the size of the first."""
+        return self._change("write_profile", account, id, check.profile(profile))
+
+    def read_profile(self, account: int) -> Result:
+        """Reads the balance, and the decision's `profile`."""
+        return self._read("read_profile", account)
+
+    def _change(self, method: str, account: int, id: UUID, *arguments: object) -> Result:
+        check.id("id", id)
+        return self._ask(Call(method, check.account(account), id, arguments))
+
+    def _read(self, method: str, account: int) -> Result:
+        return self._ask(Call(method, check.account(account), None, ()))
+
+    def _send(self, call: Call) -> Pending:
+        id = 0 if call.id is None else call.id.int
+        return self._gateway.send(call.method, call.account, id, call.arguments, self._timeout)
+
+    @abstractmethod
+    def _ask(self, call: Call) -> Result:
+        """Sends the call, and waits for its reply."""

@@ -1,0 +1,123 @@
+//! Starting the Rust client, and calling its methods.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::process;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use client::{AccountId, Client, Credentials, Endpoints, Folder, Grid, Options, RequestId};
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+
+use crate::ConnectError;
+use crate::pending::{Pending, lock};
+
+/// The nodes' addresses for gateways, one list for each replica, and the folder of certificates.
+#[pyfunction]
+pub fn read_cluster_file(path: PathBuf) -> PyResult<(Vec<Vec<String>>, PathBuf)> {
+    let cluster = config::Cluster::load(&path).map_err(cannot_connect)?;
+    let replicas = cluster.nodes.chunks(cluster.grid.shards.into());
+    let addresses = replicas.map(|nodes| nodes.iter().map(|node| node.gateways.to_string()).collect());
+    Ok((addresses.collect(), cluster.certificates.folder.0))
+}
+
+/// A [`Client`] that can be closed.
+#[pyclass(frozen, module = "clockwork._native")]
+pub struct Gateway {
+    client: Mutex<Option<Client>>,
+    /// A forked child has this value but not the gateway's thread, and would wait for ever.
+    process: u32,
+}
+
+#[pymethods]
+impl Gateway {
+    /// Blocks for up to ten seconds.
+    #[new]
+    fn connect(
+        python: Python<'_>,
+        grid: (u8, u8),
+        addresses: Vec<String>,
+        certificate: (PathBuf, String),
+        options: (u32, usize, Duration),
+    ) -> PyResult<Self> {
+        let ((replicas, shards), (folder, holder)) = (grid, certificate);
+        let (number, max_outstanding, patience) = options;
+        let options = Options { number, max_outstanding, patience };
+        python.detach(|| {
+            let (grid, folder) = (Grid { replicas, shards }, Folder(folder));
+            let credentials = Credentials::load(&folder, &folder.holder(&holder))
+                .and_then(Credentials::watch)
+                .map_err(cannot_connect)?;
+            let client = Endpoints::resolve(credentials, grid, addresses)
+                .and_then(|endpoints| Client::connect(endpoints, options))
+                .map_err(cannot_connect)?;
+            Ok(Self { client: Mutex::new(Some(client)), process: process::id() })
+        })
+    }
+
+    /// Calls the method of [`Client`] with this name. `arguments` are those after the account and the ID.
+    fn send(
+        &self,
+        method: &str,
+        account: u64,
+        id: u128,
+        arguments: &Bound<'_, PyTuple>,
+        timeout: Duration,
+    ) -> PyResult<Pending> {
+        if self.process != process::id() {
+            return Err(PyRuntimeError::new_err("a client does not survive a fork; connect in each process"));
+        }
+        let client = lock(&self.client).as_ref().map(|client| client.with_timeout(timeout));
+        let client = client.ok_or_else(|| PyRuntimeError::new_err("the client is closed"))?;
+        call(&client, method, AccountId(account), RequestId(id), arguments).map(Pending::new)
+    }
+
+    /// The connections close once the requests in flight have ended.
+    fn close(&self) {
+        lock(&self.client).take();
+    }
+}
+
+fn call(
+    client: &Client,
+    method: &str,
+    account: AccountId,
+    id: RequestId,
+    arguments: &Bound<'_, PyTuple>,
+) -> PyResult<client::Pending> {
+    macro_rules! argument {
+        ($index:literal) => {
+            arguments.get_item($index)?.extract()?
+        };
+    }
+    Ok(match method {
+        "authorize" => client.authorize(account, id, argument!(0)),
+        "authorize_up_to" => client.authorize_up_to(account, id, argument!(0)),
+        "reverse" => client.reverse(account, id),
+        "credit" => client.credit(account, id, argument!(0)),
+        "place_hold" => client.place_hold(account, id, argument!(0), argument!(1)),
+        "place_hold_up_to" => client.place_hold_up_to(account, id, argument!(0), argument!(1)),
+        "increase_hold" => client.increase_hold(account, id, RequestId(argument!(0)), argument!(1)),
+        "capture" => client.capture(account, id, RequestId(argument!(0)), argument!(1)),
+        "release" => client.release(account, id, RequestId(argument!(0)), argument!(1)),
+        "close_hold" => client.close_hold(account, id, RequestId(argument!(0))),
+        "open" => client.open(account, id, argument!(0), argument!(1), argument!(2)),
+        "write_profile" => client.write_profile(account, id, argument!(0)),
+        "freeze" => client.freeze(account, id),
+        "unfreeze" => client.unfreeze(account, id),
+        "set_payment_cap" => client.set_payment_cap(account, id, argument!(0)),
+        "set_daily_cap" => client.set_daily_cap(account, id, argument!(0), argument!(1)),
+        "set_limit" => client.set_limit(account, id, argument!(0)),
+        "balance" => client.balance(account),
+        "read_summary" => client.read_summary(account),
+        "read_statement" => client.read_statement(account),
+        "read_profile" => client.read_profile(account),
+        _ => return Err(PyValueError::new_err(format!("the Rust client has no method {method}"))),
+    })
+}
+
+fn cannot_connect(cause: impl Display) -> PyErr {
+    ConnectError::new_err(cause.to_string())
+}

@@ -1,0 +1,34 @@
+//! `clockwork._native`, the part of the Python package that is not Python. `_native.pyi` gives its types.
+//!
+//! Batching, deadlines, failover and retries are the Rust client's. Names, checks of arguments and exceptions
+//! are in `python/clockwork`. This joins the two, under one rule: **the gateway's thread never touches Python.**
+//! If it waited for the interpreter's lock, a busy program would make it miss its nodes' pings.
+
+mod gateway;
+mod mailbox;
+mod pending;
+mod reply;
+
+pyo3::create_exception!(
+    clockwork,
+    Error,
+    pyo3::exceptions::PyException,
+    "The base of this package's errors."
+);
+pyo3::create_exception!(
+    clockwork,
+    ConnectError,
+    Error,
+    "The client could not start. The text says what to check."
+);
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        ConnectError, Error,
+        gateway::{Gateway, read_cluster_file},
+        mailbox::Mailbox,
+        pending::Pending,
+    };
+}

@@ -1,0 +1,72 @@
+//! Replies as plain values, from which `_replies.py` makes its own types.
+
+use client::{OpenHold, Outcome};
+use pyo3::IntoPyObject;
+
+/// The outcome's code, and the rest if it was decided.
+#[derive(IntoPyObject)]
+pub struct Reply(u8, Option<Decision>);
+
+/// `amount` and `statement` are readings of the payload, which mean nothing if that is a profile.
+#[derive(IntoPyObject)]
+struct Decision {
+    position: (u64, u64),
+    balance: i64,
+    node: u8,
+    amount: Option<u64>,
+    statement: Option<Statement>,
+    payload: Vec<u8>,
+}
+
+#[derive(IntoPyObject)]
+struct Statement {
+    posted: i64,
+    limit: i64,
+    payment_cap: Option<u64>,
+    daily_cap: Option<u64>,
+    spent_today: u64,
+    day_starts: u32,
+    frozen: bool,
+    open_holds: u8,
+    holds: Vec<(u128, u64, u64, u64)>,
+}
+
+impl From<client::Reply> for Reply {
+    fn from(reply: client::Reply) -> Self {
+        match reply {
+            client::Reply::Decided(decision) => Self(decision.outcome.0, Some(decision.into())),
+            client::Reply::Refused(outcome) => Self(outcome.0, None),
+            client::Reply::Unknown => Self(Outcome::UNKNOWN.0, None),
+        }
+    }
+}
+
+impl From<client::Decision> for Decision {
+    fn from(decision: client::Decision) -> Self {
+        Self {
+            position: (decision.position.slot.0, decision.position.place),
+            balance: decision.balance,
+            node: decision.node.0,
+            amount: decision.amount(),
+            statement: decision.statement().map(Statement::from),
+            payload: decision.payload,
+        }
+    }
+}
+
+impl From<client::Statement> for Statement {
+    fn from(statement: client::Statement) -> Self {
+        let fields = |hold: &OpenHold| (hold.id.0, hold.remaining, hold.captured, hold.expires_millis);
+        Self {
+            posted: statement.posted,
+            limit: statement.limit,
+            payment_cap: statement.payment_cap,
+            daily_cap: statement.daily_cap,
+            spent_today: statement.spent_today,
+            day_starts: statement.day_starts,
+            frozen: statement.is_frozen,
+            open_holds: statement.open_holds,
+            holds: statement.holds.iter().map(fields).collect(),
+        }
+    }
+}

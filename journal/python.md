@@ -1,0 +1,45 @@
+# The Python package
+
+Retry logic should exist once, so the package wraps `client::Client` with pyo3. What was left to decide was how a reply
+reaches Python, what it looks like there, and how to build it without troubling those who have no Python.
+
+## How a reply reaches asyncio
+
+Closed loops for 1.5 s, three runs each: Python 3.11, a release wheel, a `dev` cluster of 2 x 1.
+The machine was busy (load 11 to 18 on 32 cores), so only large differences count. CPU is the whole Python process's, and includes
+`new_id` (2.4 µs).
+
+| | In flight | Authorizations a second | p50, ms | CPU for each, µs |
+| --- | --- | --- | --- | --- |
+| Blocking | 1 | 945, 647, 995 | 1.0 to 1.1 | 109 to 137 |
+| **A mailbox and one pipe** | 1 | 915, 987, 994 | 1.0 | 138 to 191 |
+| **A mailbox and one pipe** | 500 | 31,000, 57,800, 60,800 | 8.2 to 10.2 | 24 to 36 |
+| The blocking client in a pool of 500 threads | 500 | 3,800, 5,700, 5,600 | 86 to 119 | 232 to 254 |
+
+Only reasoned about: `call_soon_threadsafe` from the gateway's thread, which is also what pyo3's own coroutines do. That thread
+would wait for the GIL, 5 ms for each reply in a busy program and without limit behind a long C call, while its patience with a node
+is 60 ms. `pyo3-async-runtimes` would add a Tokio runtime that has nothing else to do.
+
+A blocking wait wakes every 50 ms to let Python run signal handlers. From SIGINT to the end of the process took 72 ms in a blocking
+`connect` to a dead cluster, 51 ms in an asyncio one, and 26 ms with 100 tasks in flight (one run each). Twenty programs that ended with
+16 daemon threads in mid-call all exited with 0.
+
+## What a reply looks like (reasoned)
+
+- A decline is an answer, so it is returned. Refused and unknown are raised: returned as a union, as in Rust, nothing would make an
+  untyped program look at them, and an ignored `Unknown` loses money. `Unknown` is no `TimeoutError`, whose handlers assume that
+  nothing happened.
+- A declined `Decision` is false. Otherwise `if client.authorize(...)` would approve everything.
+- The ID is never made for the caller, who needs it after a cancellation, when no result or exception of ours can carry it.
+- An ID is a `UUID`, which databases and serializers know. The likely mistake, a `uuid4`, gets an error of its own, since all but
+  0.6% of them have a time in the future.
+- A hold is passed by keyword, because it has the type of the ID beside it.
+
+## Building
+
+The crate is a member of the workspace, so it shares the lock file, clippy and the dependency policy. With the stable ABI and
+`PYO3_NO_PYTHON` it needs neither an interpreter nor headers. A plain `pip install` took 52 s from nothing (246 s of CPU).
+
+The tests install it with pip too, but in the `dev` profile, in the same `target`. AWS-LC and the other large dependencies are reused.
+pyo3 has to be built, and some 20 crates again because their features differ from the binary's: 43 s the first time, of which cargo took 14 s
+(130 s of CPU in all), and 3 s after that. Copying a library from a workspace build would be quicker, and would leave `pip install` untested.
