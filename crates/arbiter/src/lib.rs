@@ -75,7 +75,7 @@ impl From<Report> for ArbiterReply {
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
     match &cluster.arbiter.backend {
         Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster.id, address, credentials)),
-        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster.id, config)),
+        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, config)),
     }
 }
 
@@ -84,7 +84,7 @@ pub fn initialize(cluster: &Cluster) -> Result<(), ArbiterError> {
     match &cluster.arbiter.backend {
         Backend::BuiltIn(_) => built_in::initialize(cluster),
         Backend::Etcd(config) => {
-            etcd::Etcd::new(cluster.id, config).create(&Record::genesis(cluster.id, cluster.settings))
+            etcd::Etcd::new(cluster, config).create(&Record::genesis(cluster.id, cluster.settings))
         }
     }
 }

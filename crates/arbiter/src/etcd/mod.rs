@@ -21,13 +21,13 @@ use std::time::Instant;
 use std::{io, thread};
 
 pub use command::member_command;
-use config::EtcdUrl;
+use config::{Cluster, EtcdUrl};
 use crossbeam_channel::{Sender, bounded};
 pub use member::MemberStatus;
 use net::NetError;
 pub use transaction::Key;
 use trust::TrustError;
-use wire::{ArbiterRequest, ClusterId, Record};
+use wire::{ArbiterRequest, Record};
 
 use self::http::Response;
 use self::member::Member;
@@ -89,14 +89,14 @@ pub(crate) struct Etcd {
 type Outcome = (usize, Result<Response, MemberError>);
 
 impl Etcd {
-    pub(crate) fn new(cluster: ClusterId, config: &config::Etcd) -> Self {
+    pub(crate) fn new(cluster: &Cluster, config: &config::Etcd) -> Self {
         let members = config.members.iter().map(|member| Member::new(&member.url, &config.files).into());
         Self {
             config: config.clone(),
-            key: Key::of(cluster),
+            key: Key::of(cluster.id),
             members: members.collect(),
             preferred: 0,
-            pace: Pace::new(Instant::now()),
+            pace: Pace::new(Instant::now(), cluster.grid.size()),
         }
     }
 

@@ -3,30 +3,38 @@
 //! Hedging is load, and most of it is handshakes, which cost etcd far more than calls. At a fixed pace the nodes
 //! would keep an etcd that is merely slow from ever catching up. So a caller runs up a debt with each hedge, which
 //! lengthens the gap to the next, whichever call that belongs to, and which only time pays off.
+//!
+//! All nodes call at the same moment, so in a wide grid a healthy etcd takes longer, and the gaps start longer.
 
 use std::time::{Duration, Instant};
 
 /// A few times what a swap takes on a healthy etcd, and a small part of what a failover may take.
 pub(super) const LEAST_GAP: Duration = Duration::from_millis(10);
 
+/// About what one call costs etcd.
+const GAP_FOR_A_NODE: Duration = Duration::from_millis(2);
+
 /// The gap doubles after this many hedges. An election is over before the second doubling.
 const HEDGES_PER_DOUBLING: u32 = 6;
-/// At the longest gap, a call still reaches three members before it times out.
 const MOST_DOUBLINGS: u32 = 4;
+/// A call still reaches three members before it times out.
+const LONGEST_GAP: Duration = LEAST_GAP.saturating_mul(1 << MOST_DOUBLINGS);
 const PAID_OFF_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) struct Pace {
+    first_gap: Duration,
     paid_off_at: Instant,
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Self {
-        Self { paid_off_at: now }
+    pub fn new(now: Instant, nodes: usize) -> Self {
+        Self { first_gap: (GAP_FOR_A_NODE * nodes as u32).max(LEAST_GAP), paid_off_at: now }
     }
 
     /// How long to wait for a reply before hedging.
     pub fn gap(&self, now: Instant) -> Duration {
-        LEAST_GAP * (1 << (self.debt(now) / HEDGES_PER_DOUBLING).min(MOST_DOUBLINGS))
+        let doublings = (self.debt(now) / HEDGES_PER_DOUBLING).min(MOST_DOUBLINGS);
+        (self.first_gap * (1 << doublings)).min(LONGEST_GAP)
     }
 
     pub fn note_hedge(&mut self, now: Instant) {
@@ -47,9 +55,16 @@ mod tests {
     use crate::CALL_TIMEOUT;
 
     #[test]
+    fn a_wide_grid_hedges_no_more_often_than_a_narrow_one() {
+        let now = Instant::now();
+        let hedges_per_s = |nodes| nodes as u128 * 1_000 / Pace::new(now, nodes).gap(now).as_millis();
+        assert_eq!([6, 24, 63].map(hedges_per_s), [500; 3]);
+    }
+
+    #[test]
     fn hedges_are_close_through_an_election_and_few_through_an_outage() {
         let began = Instant::now();
-        let (mut pace, mut now) = (Pace::new(began), began);
+        let (mut pace, mut now) = (Pace::new(began, 3), began);
         while now - began < Duration::from_secs(60) {
             let gap = pace.gap(now);
             match (now - began).as_millis() {
