@@ -78,6 +78,18 @@ impl Shard {
 
     fn take_checkpoint(&mut self) {
         self.ledger.begin_snapshot(PART_BYTES);
+        self.finish_checkpoint();
+    }
+
+    /// Takes a checkpoint while `entry` is applied ahead, and then undoes the entry.
+    fn take_checkpoint_before(&mut self, entry: &Entry) {
+        self.ledger.begin_snapshot(PART_BYTES);
+        self.ledger.apply_ahead(entry, |_, _| {});
+        self.finish_checkpoint();
+        self.ledger.undo_after(self.ledger.applied().slot);
+    }
+
+    fn finish_checkpoint(&mut self) {
         loop {
             match self.ledger.poll_snapshot() {
                 SnapshotStep::Working => {}
@@ -121,11 +133,18 @@ fn apply(ledger: &mut Ledger, entry: &Entry) -> Vec<u8> {
     all
 }
 
-/// Any body can be applied, and a copy that loaded a checkpoint before each entry gives the same results.
+/// Any body can be applied. A copy that loaded a checkpoint before each entry gives the same results, and so does
+/// one that had applied the entry once already and undone it.
 pub fn entries(slots: Vec<Slot>) {
-    let (mut steady, mut restarted) = (Shard::new(), Shard::new());
+    let (mut steady, mut restarted, mut undoing) = (Shard::new(), Shard::new(), Shard::new());
     for entry in log(&slots) {
-        assert_eq!(apply(&mut steady.ledger, &entry), apply(&mut restarted.ledger, &entry));
+        undoing.take_checkpoint_before(&entry);
+        for ledger in [&undoing.ledger, &undoing.load().expect("an honest checkpoint loads")] {
+            assert_eq!(ledger.state_digest(), steady.ledger.state_digest());
+        }
+        let results = apply(&mut steady.ledger, &entry);
+        assert_eq!(apply(&mut restarted.ledger, &entry), results);
+        assert_eq!(apply(&mut undoing.ledger, &entry), results);
         restarted.take_checkpoint();
         restarted.ledger = restarted.load().expect("an honest checkpoint loads");
         assert_eq!(restarted.ledger.state_digest(), steady.ledger.state_digest());

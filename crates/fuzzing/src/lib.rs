@@ -13,6 +13,7 @@ mod cluster;
 mod doors;
 mod edit;
 mod envelope;
+mod etcd;
 mod files;
 mod folder;
 mod gateway;
@@ -28,7 +29,7 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 13] = [
+pub const TARGETS: [(&str, Target); 14] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
     ("shortcut", |input| run(input, shortcut::exchange)),
@@ -37,6 +38,7 @@ pub const TARGETS: [(&str, Target); 13] = [
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
     ("folder", |input| run(input, |script| script::play(script, Channel::Folder))),
     ("calls", |input| run(input, calls::receive)),
+    ("etcd", |input| run(input, etcd::reply)),
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("files", |input| run(input, files::read)),

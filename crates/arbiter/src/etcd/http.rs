@@ -54,6 +54,11 @@ fn exchange(stream: &mut (impl Read + Write), url: &str, body: &str) -> Result<R
     receive(stream, call)
 }
 
+/// Reads a response without having sent a request.
+pub(super) fn decode(stream: &mut impl Read) -> Result<Response, MemberError> {
+    receive(stream, encode("http://localhost/", "{}").expect("that is a request").1)
+}
+
 fn encode(url: &str, body: &str) -> Option<(Vec<u8>, Call<RecvResponse>)> {
     let request =
         Request::post(url).header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, body.len());
@@ -121,7 +126,7 @@ mod tests {
 
     fn receive_in_two(response: &str, split: usize) -> Result<Response, MemberError> {
         let (first, second) = response.as_bytes().split_at(split);
-        receive(&mut first.chain(second), encode("http://localhost:1/", "{}").unwrap().1)
+        decode(&mut first.chain(second))
     }
 
     #[test]

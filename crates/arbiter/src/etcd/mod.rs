@@ -27,7 +27,7 @@ pub use member::MemberStatus;
 use net::NetError;
 pub use transaction::Key;
 use trust::TrustError;
-use wire::{ArbiterRequest, Record};
+use wire::{ArbiterRequest, Record, UnixTime};
 
 use self::http::Response;
 use self::member::Member;
@@ -76,6 +76,15 @@ pub fn survey(etcd: &config::Etcd) -> Vec<Result<MemberStatus, MemberError>> {
     })
 }
 
+/// The stored value, if any, and the member's clock in the bytes of a reply to a transaction.
+pub fn decode_reply(mut bytes: impl io::Read) -> Result<(Option<Vec<u8>>, UnixTime), MemberError> {
+    value_and_clock(http::decode(&mut bytes)?)
+}
+
+fn value_and_clock(response: Response) -> Result<(Option<Vec<u8>>, UnixTime), MemberError> {
+    Ok((transaction::value(&response.body)?, response.date))
+}
+
 pub(crate) struct Etcd {
     config: config::Etcd,
     key: Key,
@@ -111,7 +120,7 @@ impl Etcd {
             let now = Instant::now();
             let next_attempt = deadline.min(now + self.pace.gap(now));
             while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
-                match outcome.and_then(|response| Ok((transaction::value(&response.body)?, response.date))) {
+                match outcome.and_then(value_and_clock) {
                     Ok((value, clock)) => {
                         self.preferred = index;
                         let record = value.map(|value| self.key.record_in(&value)).transpose()?;
