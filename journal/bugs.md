@@ -277,3 +277,10 @@ are now allowed the lag measured as each epoch begins, and eight slots. The othe
 Seed 799311671263 said that copies with the same log differed in state. Both had committed slot 4,142, but only one had slot 4,143
 applied ahead at that instant. A slot later both had that one's digest, so the ledger was right. The last comparison now waits until
 the copies are equally far ahead as well.
+
+## `init` let a member of etcd share a replica's machine without a word
+
+For two replicas it warned of nothing, as losing that machine stops neither. But Rule 5 counts the replying member's clock as a witness
+apart from the replicas. One stepped clock would then be two of three, and could carry ledger time ahead for good, expiring holds and
+shortening the retry window. Found by reading, and not reproduced with real clocks. `init` now warns. Ignoring such a member's clock
+was only reasoned about: a lone survivor would then have no witness for the jump that it needs after an outage.

@@ -44,6 +44,9 @@ One core each, 200 s, after that fix. Edges include those of libraries.
 A later run of 480 s on `frames`, `transfer`, `folder`, `calls` and `checkpoint` found a second bug, in `calls`. Both
 are in [bugs.md](bugs.md). The live targets were still gaining edges at its end.
 
+After holds, undo, the dense log and the edge had come, every target ran for 60 s and found nothing. `etcd` was new then: edits to a
+member's HTTP reply, 1,109,273 inputs and 2,195 edges. `entries` also began to apply each entry ahead under a running checkpoint, and undo it.
+
 ## Not covered
 
 - Code that needs a socket: the door's loop, `net`'s length prefix, the metrics page, and the outer enums of the

@@ -31,7 +31,8 @@ impl<'a> Placement<'a> {
         self.nodes_by_machine.len() > 1 && !self.nodes_by_machine.keys().all(is_loopback)
     }
 
-    /// One sentence for each way in which the loss of one machine would count as more than one failure.
+    /// One sentence for each way in which the loss of one machine would count as more than one failure, or its
+    /// clock as more than one.
     pub fn warnings(&self) -> Vec<String> {
         let grid = self.cluster.grid;
         let mut warnings = Vec::new();
@@ -60,6 +61,10 @@ impl<'a> Placement<'a> {
             }),
             (!beside.is_empty() && machines.len() == 3 && grid.replicas > 2).then(|| {
                 format!("etcd shares machines with {beside}, so losing two could stop the cluster; give it its own")
+            }),
+            // Rule 5 takes the clock of whichever member replied for a witness apart from the replicas.
+            (!beside.is_empty() && machines.len() >= 3).then(|| {
+                format!("etcd shares machines with {beside}, so one wrong clock would count twice, and could expire holds early; give it its own")
             }),
             is_crowded.then(|| "members of etcd share a machine; move them apart".to_owned()),
         ];

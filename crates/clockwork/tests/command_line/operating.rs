@@ -71,6 +71,17 @@ fn init_warns_of_processes_that_would_fail_together() {
 }
 
 #[test]
+fn init_warns_of_a_member_of_etcd_that_would_vouch_for_its_own_machines_clock() {
+    let warnings = |members: [u8; 3]| {
+        let folder = tempfile::tempdir().unwrap();
+        let urls = members.map(|host| format!("https://192.0.2.{host}:2379")).join(",");
+        clockwork(folder.path(), &format!("init --hosts 192.0.2.1,192.0.2.2 --etcd {urls}")).exits(0).stderr
+    };
+    assert_eq!(warnings([7, 8, 9]), "");
+    assert!(warnings([2, 8, 9]).contains("r1s0, so one wrong clock would count twice"));
+}
+
+#[test]
 fn init_creates_the_record_itself_when_the_arbiter_is_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
     clockwork(folder.path(), "init --hosts localhost,localhost --arbiter localhost").exits(0);
