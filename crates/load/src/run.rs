@@ -55,10 +55,15 @@ impl Load {
         let endpoints = Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?;
         let retry_window = Duration::from_millis(cluster.settings.retry_window_millis);
         let control = Arc::new(Control::default());
-        let run = Run { endpoints, retry_window, plan, steps, clock: Clock::new(), control: control.clone() };
-        let thread = named("load").spawn(move || match run.plan.sharing.clone() {
-            Some(sharing) => run.run_as_part(&sharing, credentials, source),
-            None => run.run(source),
+        let senders = plan.senders(steps.iter().map(|step| step.rate).reduce(f64::max));
+        let clock = Clock::new();
+        let run = Run { endpoints, retry_window, plan, steps, senders, clock, control: control.clone() };
+        let thread = named("load").spawn(move || {
+            host::avoid_disk_interrupts();
+            match run.plan.sharing.clone() {
+                Some(sharing) => run.run_as_part(&sharing, credentials, source),
+                None => run.run(source),
+            }
         })?;
         Ok(Self { control, thread })
     }
@@ -155,6 +160,8 @@ pub(crate) struct Run {
     pub plan: Plan,
     /// Empty for a trace.
     pub steps: Vec<Generated>,
+    /// How many threads the gateways share.
+    pub senders: usize,
     pub clock: Clock,
     pub control: Arc<Control>,
 }
@@ -177,7 +184,7 @@ impl Run {
             summary: sent.statistics.map(|statistics| statistics.summary(&steps)).unwrap_or_default(),
             seed: self.steps.first().map(|step| step.seed),
             gateways: plan.gateways,
-            threads: self.threads(),
+            threads: self.senders,
             opened,
             stopped_early,
             history_share: plan.history.as_ref().map(|_| plan.history_share),
@@ -224,10 +231,6 @@ impl Run {
             file,
             packed: packs.then(|| check::Packed::new(HOT_ACCOUNT.0, self.clock.now().0)),
         })
-    }
-
-    pub fn threads(&self) -> usize {
-        self.plan.senders(self.steps.iter().map(|step| step.rate).reduce(f64::max))
     }
 
     fn sweeper(&self, stage: Stage) -> anyhow::Result<Sweeper<'_>> {
@@ -292,7 +295,7 @@ impl Run {
         recorder: &mut Recorder<impl History>,
         begin: impl FnOnce(anyhow::Result<()>) -> anyhow::Result<Option<UnixTime>>,
     ) -> anyhow::Result<Sent> {
-        let (clock, control, count, part) = (self.clock, &*self.control, self.threads(), self.plan.part());
+        let (clock, control, count, part) = (self.clock, &*self.control, self.senders, self.plan.part());
         let supply = match source {
             Source::Trace(input) => Supply::Trace(TraceReader::new(input, self.plan.gateways)),
             _ => Supply::generated(self.steps.iter().map(|step| step.shape(&self.plan)).collect()),
@@ -340,7 +343,6 @@ impl Run {
         let tell = |result| drop(connected.send(result));
         let Ok(gateways) = self.connect(numbers).map_err(|error| tell(Err(error))) else { return Ok(0) };
         host::touch_heap(backlog_mebibytes(gateways.count()));
-        host::avoid_disk_interrupts();
         tell(Ok(()));
         let sender = Sender::new(gateways, own.count(), self.clock, queue, recorder);
         sender.run(&self.control, self.plan.settle).inspect_err(|_| self.control.stop())

@@ -90,7 +90,7 @@ impl PartRun<'_> {
             part: company.part,
             seed: run.steps.first().map(|step| step.seed),
             gateways: company.part.among(plan.gateways).len() as u32,
-            threads: run.threads(),
+            threads: run.senders,
             opened: opened[company.part.index() as usize],
             steps: run.steps.iter().map(|step| step.duration).collect(),
             stopped_early: run.control.is_stopped(),
