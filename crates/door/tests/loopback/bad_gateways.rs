@@ -56,7 +56,20 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     let node = Node::start(0);
     assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
     let mut gateway = Raw::greet_as("gateway", &node);
-    let allowed = [Kind::AUTHORIZE, Kind::READ, Kind::REVERSE];
+    let mut allowed = [
+        Kind::AUTHORIZE,
+        Kind::READ,
+        Kind::REVERSE,
+        Kind::AUTHORIZE_UP_TO,
+        Kind::PLACE_HOLD,
+        Kind::PLACE_HOLD_UP_TO,
+        Kind::INCREASE_HOLD,
+        Kind::CAPTURE,
+        Kind::RELEASE,
+        Kind::CLOSE_HOLD,
+        Kind::READ_SUMMARY,
+    ];
+    allowed.sort_by_key(|kind| kind.0);
     for kind in (0..=u8::MAX).map(Kind) {
         gateway.send(1, request(kind, 0)).unwrap();
         let outcome = if allowed.contains(&kind) { Outcome::OK } else { Outcome::FORBIDDEN };
