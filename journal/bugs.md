@@ -284,3 +284,8 @@ For two replicas it warned of nothing, as losing that machine stops neither. But
 apart from the replicas. One stepped clock would then be two of three, and could carry ledger time ahead for good, expiring holds and
 shortening the retry window. Found by reading, and not reproduced with real clocks. `init` now warns. Ignoring such a member's clock
 was only reasoned about: a lone survivor would then have no witness for the jump that it needs after an outage.
+
+## An advice could repeat a capture or a partial reversal
+
+The whole message type was part of an ISO 8583 message's name. So a completion sent as 0200 and again as 0220 captured twice, and a partial
+reversal sent as 0400 and again as 0420 released twice. Reading the code found it. An advice now has its request's name.

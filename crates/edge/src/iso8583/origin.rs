@@ -29,7 +29,7 @@ impl<'a> Origin<'a> {
     fn own(message: &'a Message, now: UnixTime) -> Result<Self, Flaw> {
         let sent_at = message.number(Field::SENT_AT)?;
         Ok(Self {
-            message_type: message.message_type.without_repeat(),
+            message_type: naming_type(message.message_type),
             trace: message.number(Field::TRACE)?,
             sent_millis: nearest_millis(sent_at, now).ok_or(Flaw::NoSuchTime(Field::SENT_AT))?,
             acquirer: message.get(Field::ACQUIRER).map_or(Ok(0), |_| message.number(Field::ACQUIRER))?,
@@ -42,7 +42,7 @@ impl<'a> Origin<'a> {
         let quote = message.get(Field::ORIGINAL).ok_or(Flaw::Missing(Field::ORIGINAL))?;
         let part = |from: usize, to: usize| number(&quote[from..to]).ok_or(Flaw::NotDigits(Field::ORIGINAL));
         Ok(Self {
-            message_type: MessageType(part(0, 4)? as u16).without_repeat(),
+            message_type: naming_type(MessageType(part(0, 4)? as u16)),
             trace: part(4, 10)?,
             sent_millis: nearest_millis(part(10, 20)?, now).ok_or(Flaw::NoSuchTime(Field::ORIGINAL))?,
             acquirer: part(20, 31)?,
@@ -74,6 +74,15 @@ pub fn sent_at(time: UnixTime) -> String {
     let time = calendar(time);
     let (hour, minute, second) = time.as_hms();
     format!("{:02}{:02}{hour:02}{minute:02}{second:02}", u8::from(time.month()), time.day())
+}
+
+/// A sender that gets no response to a request may send it again as an advice: 0400 as 0420, or 0200 as 0220.
+fn naming_type(message_type: MessageType) -> MessageType {
+    match message_type.without_repeat() {
+        MessageType(220) => MessageType(200),
+        MessageType(420) => MessageType(400),
+        other => other,
+    }
 }
 
 fn terminal(message: &Message) -> &[u8] {
@@ -133,6 +142,12 @@ mod tests {
                 assert_eq!(Origin::quoted(&reversal, at(seen)).unwrap().id(), id);
             }
         }
+    }
+
+    #[test]
+    fn a_request_that_comes_again_as_an_advice_keeps_its_name() {
+        let id = |message_type| request_id(&payment(message_type, NEW_YEAR_2028), at(NEW_YEAR_2028)).unwrap();
+        assert_eq!([id(220), id(221), id(420), id(421)], [id(200), id(200), id(400), id(400)]);
     }
 
     #[test]
