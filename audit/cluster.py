@@ -8,12 +8,15 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 import tomllib
+from pathlib import Path
 
 import wire
 from record import SECOND, now
 
 PATIENCE = 30 * SECOND
+ETCD = ["etcd0", "etcd1", "etcd2"]
 
 
 class Stuck(Exception):
@@ -30,6 +33,11 @@ async def until(what, condition):
 
 def has_ended(pidfd):
     return bool(select.select([pidfd], [], [], 0)[0])
+
+
+def as_options(settings):
+    options = " ".join(f"--set {key}={value}" for key, value in settings.items())
+    return options.replace("--set replicas=", "--replicas ")
 
 
 class Cluster:
@@ -66,16 +74,57 @@ class Cluster:
         await until(f"{name} says '{text}'", is_there)
 
     async def create(self, settings):
-        options = " ".join(f"--set {key}={value}" for key, value in settings.items())
-        options = options.replace("--set replicas=", "--replicas ")
+        options = as_options(settings)
         options = options.replace("--set shards=", "--shards ")
         self.launch("dev", f"dev --dir {self.folder} {options}")
         await self.wait_for_log("dev", "Every node is serving")
-        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
-        self.nodes = sorted(self.file["nodes"])
+        self.read_file()
         status = await self.status()
         self.running = {node["name"]: os.pidfd_open(node["pid"]) for node in status["nodes"]}
         self.running["arbiter"] = os.pidfd_open(status["arbiter_pid"])
+
+    async def create_with_etcd(self, settings):
+        """As docs/operating.md says to. Each node has a loopback address of its own for a host."""
+        settings = {**settings, "allow_faults": "true", "touch_id_memory": "false"}
+        network = "127.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256))
+        count = int(settings["replicas"]) * int(settings.pop("shards"))
+        hosts = ",".join(f"{network}.{number + 1}" for number in range(count))
+        # etcd wants a peer's certificate to name the address that it calls from, which is always this one.
+        port = 8_000 + os.getpid() % 300 * 2 * len(ETCD)
+        members = ",".join(f"https://127.0.0.1:{port + 2 * number}" for number in range(len(ETCD)))
+        await self.run(f"init --hosts {hosts} --etcd {members} --no-record {as_options(settings)}")
+        self.read_file()
+        self.start(ETCD)
+        await self.etcd_leader()
+        await self.run("init --record")
+        self.start(self.nodes)
+
+    async def etcd_leader(self):
+        leaders = []
+
+        async def has_one():
+            states = [member["state"] for member in (await self.status())["etcd"]]
+            leaders[:] = [name for name, state in zip(ETCD, states) if state == "leader"]
+            return len(leaders) == 1
+
+        await until("etcd has a leader", has_one)
+        return leaders[0]
+
+    def read_file(self):
+        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        self.nodes = sorted(self.file["nodes"])
+
+    async def relay(self, seed):
+        """Starts a bad network before the nodes. Returns a cluster file that leads through it."""
+        addresses = [self.file["nodes"][node]["gateways"] for node in self.nodes]
+        ports = [address.split(":")[1] for address in addresses]
+        self.spawn("relay", [sys.executable, Path(__file__).with_name("relay.py"), seed, *ports])
+        await self.wait_for_log("relay", "\n")
+        text = (self.folder / "cluster.toml").read_text()
+        for address, port in zip(addresses, (self.folder / "relay.log").read_text().split()):
+            text = text.replace(f'"{address}"', f'"127.0.0.1:{port}"')
+        (self.folder / "relayed.toml").write_text(text)
+        return self.folder / "relayed.toml"
 
     def credentials(self, holder):
         folder = self.folder / "certificates"
@@ -106,6 +155,8 @@ class Cluster:
     def start(self, names):
         for name in names:
             command = "arbiter" if name == "arbiter" else f"node --name {name}"
+            if name in ETCD:
+                command = f"arbiter --member {ETCD.index(name)}"
             self.running[name] = os.pidfd_open(self.launch(name, command).pid)
 
     def check_running(self):

@@ -113,14 +113,16 @@ class Probe:
     async def finish(self):
         """Settles every doubt, then reads each account that the probe has used."""
         self.sender.cancel()
-        reads = [Request(READ, account) for account in [*HOT_ACCOUNTS, *SPARSE_ACCOUNTS]]
         deadline = now() + 20 * SECOND
         while (self.in_doubt or self.is_waiting()) and now() < deadline:
             await self.ask_everybody(list(self.in_doubt.values())[:200])
         if self.is_waiting():
             self.record.incidents.append("a request on an open connection was never answered")
-        await self.ask_everybody(reads)
+        await self.ask_everybody(self.final_reads())
         await self.close()
+
+    def final_reads(self):
+        return [Request(READ, account) for account in [*HOT_ACCOUNTS, *SPARSE_ACCOUNTS]]
 
     async def ask_everybody(self, requests):
         for connection in self.connections.values():

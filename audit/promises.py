@@ -4,10 +4,14 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 
+from account import Account
 from record import *
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
+# How late an expiry may be, by docs/load.md, and how early, which is this audit's own demand.
+LEDGER_LAG, LEDGER_LEAD = 5 * SECOND, 250 * MILLISECOND
+MEMORIES = "approved", "reversed"
 
 
 def decided(record):
@@ -37,13 +41,18 @@ def retries_get_the_first_answer(record):
             yield f"{attempt} was taken for a retry of {first}"
 
 
-def order_follows_real_time(record):
+def first_sendings(record):
     """A refused attempt does not count as a sending, so one that took effect is caught too."""
     first_sent = {}
     for attempt in record.attempts:
         if not attempt.is_refused():
             key = identity(attempt)
             first_sent[key] = min(first_sent.get(key, attempt), attempt, key=lambda each: each.sent)
+    return first_sent
+
+
+def order_follows_real_time(record):
+    first_sent = first_sendings(record)
     positions = {identity(attempt): attempt.position for attempt in decided(record)}
     for by_load_tool in (False, True):
         answers = [each for each in decided(record) if (each.node is None) == by_load_tool]
@@ -58,66 +67,30 @@ def order_follows_real_time(record):
                 yield f"{first} got {position}, but {highest[earlier - 1]} was answered before"
 
 
-class Account:
-    """One account, as docs/gateways.md describes it."""
-
-    def __init__(self, number):
-        self.is_open = 1 <= number <= ACCOUNTS
-        self.balance = OPENING_BALANCE if self.is_open else 0
-        self.profile, self.approved, self.reversed = None, {}, set()
-
-    def apply(self, request):
-        """Returns the outcomes that the documents allow."""
-        if request.kind == REVERSE:
-            # It stops an authorization that comes later, even if the account is opened in between.
-            self.reversed.add(request.id)
-        if request.kind == OPEN:
-            if self.is_open:
-                return [ACCOUNT_EXISTS]
-            self.is_open, self.balance, self.profile = True, request.amount, request.payload[8:]
-        elif not self.is_open:
-            return [UNKNOWN_ACCOUNT]
-        elif request.kind == AUTHORIZE:
-            return self.authorize(request)
-        elif request.kind == CREDIT:
-            return self.add(request.amount)
-        elif request.kind == REVERSE:
-            amount = self.approved.pop(request.id, None)
-            return self.add(amount) if amount else [NOTHING_TO_REVERSE]
-        elif request.kind == WRITE_PROFILE:
-            self.profile = request.payload
-        return [OK]
-
-    def authorize(self, request):
-        left = self.balance - request.amount
-        if request.id in self.reversed:
-            return [ALREADY_REVERSED]
-        if left < LIMIT:
-            return [INSUFFICIENT_FUNDS, OVERFLOW] if left < -LARGEST - 1 else [INSUFFICIENT_FUNDS]
-        self.balance, self.approved[request.id] = left, request.amount
-        return [OK]
-
-    def add(self, amount):
-        if self.balance + amount > LARGEST:
-            return [OVERFLOW]
-        self.balance += amount
-        return [OK]
-
-
 def one_order_explains_every_answer(record):
-    """An effect that is lost, doubled or never acknowledged spoils the next balance."""
-    by_account = defaultdict(dict)
-    for attempt in decided(record):
-        by_account[attempt.request.account][attempt.position] = attempt
-    for number, attempts in by_account.items():
-        account = Account(number)
-        for _, attempt in sorted(attempts.items()):
-            outcomes = account.apply(attempt.request)
-            if attempt.outcome not in outcomes or attempt.balance != account.balance:
-                yield f"{attempt} should be {outcomes} with balance {account.balance}"
-                break
-            if attempt.request.kind == READ_PROFILE and attempt.payload != (account.profile or b""):
-                yield f"{attempt} should have the profile {account.profile}"
+    """An effect that is lost, doubled or never acknowledged spoils the next balance.
+
+    All accounts share one ledger time, so once any hold is seen to have expired, every hold that
+    ends no later must be gone in all later positions.
+    """
+    sent, firsts = first_sendings(record), {}
+    for attempt in sorted(decided(record), key=lambda each: each.answered):
+        firsts.setdefault((attempt.position, attempt.request.account), attempt)
+    accounts, time = {}, 0
+    for (_, number), attempt in sorted(firsts.items()):
+        before = accounts[number] if number in accounts else [Account(number)]
+        time = max(time, sent[identity(attempt)].sent - LEDGER_LAG)
+        after = {}
+        for account in before:
+            for successor in account.successors(attempt, time, attempt.answered + LEDGER_LEAD):
+                after.setdefault(successor.future(), successor)
+        if after:
+            before[0].remember(attempt)
+            time = min(account.time for account in after.values())
+        elif before:
+            state = {key: value for key, value in vars(before[0]).items() if key not in MEMORIES}
+            yield f"{attempt} cannot follow {state} at a ledger time of {time} or later"
+        accounts[number] = list(after.values())
 
 
 def no_balance_is_below_its_limit(record):
@@ -154,6 +127,12 @@ def every_doubt_is_settled(record):
             yield f"{attempt}"
 
 
+def lost_datagrams_cost_no_answer(record):
+    for attempt in record.attempts if record.is_harmless else []:
+        if attempt.node is None and not attempt.is_decided():
+            yield f"{attempt}"
+
+
 def nodes_that_cannot_know_stay_silent(record):
     for window in record.silences:
         attempts = list(filter(window.holds, record.attempts))
@@ -183,6 +162,7 @@ CHECKS = [
     no_balance_is_below_its_limit,
     refusals_have_their_reasons,
     every_doubt_is_settled,
+    lost_datagrams_cost_no_answer,
     nodes_that_cannot_know_stay_silent,
     copies_end_alike,
     nothing_else_went_wrong,

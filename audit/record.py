@@ -5,12 +5,19 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 AUTHORIZE, CREDIT, READ, REVERSE, OPEN, WRITE_PROFILE, READ_PROFILE = 1, 2, 3, 4, 16, 17, 18
+AUTHORIZE_UP_TO, PLACE_HOLD, PLACE_HOLD_UP_TO = 5, 6, 7
+ON_A_HOLD = INCREASE_HOLD, CAPTURE, RELEASE, CLOSE_HOLD = 8, 9, 10, 11
+STATEMENTS = READ_SUMMARY, READ_STATEMENT = 12, 24
+FREEZE, UNFREEZE, SET_PAYMENT_CAP, SET_DAILY_CAP, SET_LIMIT = 19, 20, 21, 22, 23
+REVERSIBLE = AUTHORIZE, AUTHORIZE_UP_TO, PLACE_HOLD, PLACE_HOLD_UP_TO, INCREASE_HOLD, CAPTURE
 
 UNKNOWN, OK, INSUFFICIENT_FUNDS, UNKNOWN_ACCOUNT, ALREADY_REVERSED = 0, 1, 2, 3, 4
 NOTHING_TO_REVERSE, OVERFLOW, ACCOUNT_EXISTS = 5, 6, 7
+FROZEN, OVER_PAYMENT_CAP, OVER_DAILY_CAP, UNKNOWN_HOLD, EXCEEDS_HOLD = 10, 11, 12, 13, 14
+TOO_MANY_HOLDS, ALREADY_EXPIRED, BALANCE_BELOW_LIMIT = 15, 16, 17
 UNAVAILABLE, OVERLOADED, TOO_OLD, ID_CONFLICT, INVALID, FORBIDDEN = 64, 65, 66, 67, 68, 69
 
-LARGEST = 2**63 - 1
+LARGEST, NO_CAP = 2**63 - 1, 2**64 - 1
 MILLISECOND = 10**6
 SECOND = 10**9
 
@@ -37,7 +44,7 @@ class Request(NamedTuple):
     payload: bytes = b""
 
     def is_read(self):
-        return self.kind in (READ, READ_PROFILE)
+        return self.kind in (READ, READ_PROFILE, *STATEMENTS)
 
     def name(self):
         """What the ledger remembers it by. A reversal is remembered apart."""
@@ -45,6 +52,14 @@ class Request(NamedTuple):
 
     def made(self):
         return (self.id >> 80) * MILLISECOND
+
+    def detail(self):
+        return int.from_bytes(self.payload, "little")
+
+    hold = detail
+
+    def expires(self):
+        return self.made() + self.detail() * MILLISECOND
 
 
 class Attempt(NamedTuple):
@@ -65,8 +80,15 @@ class Attempt(NamedTuple):
     def is_refused(self):
         return 64 <= self.outcome <= 127
 
+    def moved(self):
+        """The amount that the answer names. For a statement, that is all that is held."""
+        if self.request.kind == READ_PROFILE or not self.payload:
+            return 0
+        amount = int.from_bytes(self.payload[:8], "little", signed=True)
+        return amount - self.balance if self.node and self.request.kind in STATEMENTS else amount
+
     def answer(self):
-        return self.outcome, self.position, self.balance
+        return self.outcome, self.position, self.balance, self.moved()
 
 
 class Window(NamedTuple):
@@ -89,6 +111,8 @@ class Record:
     retry_window: int
     attempts: list = field(default_factory=list)
     silences: list = field(default_factory=list)
+    # Whether the story's faults are all of a kind that the Rust client promises to hide.
+    is_harmless: bool = False
     # The nodes' entries in `clockwork status`, once the traffic has ended.
     copies: list = field(default_factory=list)
     # What went wrong in plain sight, such as a process that ended by itself.

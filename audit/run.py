@@ -16,19 +16,20 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
+import card_stories  # noqa: F401 (it adds to STORIES)
 import tamper
 from cluster import Stuck
 from promises import CHECKS
 from stories import STORIES
 from trial import Trial
 
-# The story whose record is also forged, to show that each check can fail.
-FORGED = "stale_replica_alone_2x1"
+# The stories whose records are also forged, to show that each check can fail.
+FORGED = {"stale_replica_alone_2x1": tamper.unnoticed, "cards_everything_dies_2x1": tamper.unnoticed_in_cards}
 
 
 def judge(name, record):
     broken = [f"{check.__name__}: {why}" for check in CHECKS for why in islice(check(record), 3)]
-    return broken or (list(tamper.unnoticed(record)) if name == FORGED else [])
+    return broken or (list(FORGED[name](record)) if name in FORGED else [])
 
 
 def audit(options, name):
@@ -36,8 +37,8 @@ def audit(options, name):
     # The record is large and has no cycles. Collecting would only stall the probe.
     gc.disable()
     started, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
-    story, settings = STORIES[name]
-    trial = Trial(options.binary.resolve(), folder, settings, options.seed)
+    story, settings, extras = STORIES[name]
+    trial = Trial(options.binary.resolve(), folder, settings, extras, options.seed)
     try:
         broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
     except Stuck as stuck:

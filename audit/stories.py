@@ -14,12 +14,14 @@ PATIENT = {"crash_after": 600, "hung_after": 5_000}
 JUMPY = {"crash_after": 20}
 
 
-def story(*grids, **settings):
+def story(*grids, extras="", **settings):
+    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, and `etcd`."""
+
     def add(function):
         for grid in grids:
             replicas, shards = grid.split("x")
             shape = {"replicas": replicas, "shards": shards}
-            STORIES[f"{function.__name__}_{grid}"] = function, {**shape, **settings}
+            STORIES[f"{function.__name__}_{grid}"] = function, {**shape, **settings}, extras.split()
         return function
 
     return add

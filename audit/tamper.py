@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import promises as check
+from cards import CARDS
 from record import *
 
 
@@ -48,6 +49,8 @@ def forgeries(record):
         payment._replace(request=request._replace(amount=0)))
     yield "a doubt for ever", check.every_doubt_is_settled, adding(
         payment._replace(outcome=UNKNOWN), to=others)
+    yield "a request lost with its datagram", check.lost_datagrams_cost_no_answer, replace(
+        adding(payment._replace(node=None, outcome=UNKNOWN)), is_harmless=True)
     yield "a stale node that answers", check.nodes_that_cannot_know_stay_silent, adding(
         read._replace(node=silence.nodes[0], sent=silence.start, answered=silence.end))
     yield "a silence that nobody tested", check.nodes_that_cannot_know_stay_silent, adding(to=[])
@@ -65,3 +68,45 @@ def unnoticed(record):
             yield f"{objector.__name__} did not notice {planted}"
     for objector in untried:
         yield f"{objector.__name__} was never shown to fail"
+
+
+def card_forgeries(record):
+    """Yields what was planted, a real answer, and what it is replaced by. The replay must object."""
+
+    def find(kind, outcome=OK, node=True):
+        return next(each for each in reversed(record.attempts)
+                    if (each.request.kind, each.outcome, bool(each.node)) == (kind, outcome, node))
+
+    for node in (True, False):
+        capture = find(CAPTURE, node=node)
+        yield "a capture of another amount", capture, capture._replace(payload=b"\xff\xff")
+    excess = find(CAPTURE, EXCEEDS_HOLD)
+    yield "a capture beyond its hold", excess, excess._replace(outcome=OK)
+    yield "a lost hold", capture, capture._replace(outcome=UNKNOWN_HOLD, payload=b"")
+    frozen = find(AUTHORIZE_UP_TO, FROZEN)
+    yield "a lost freeze", frozen, frozen._replace(outcome=INSUFFICIENT_FUNDS)
+    statement = next(each for each in record.attempts if each.request.kind == READ_STATEMENT
+                     and each.node and each.outcome == OK and each.moved())
+    yield "a hold that is not listed", statement, statement._replace(payload=statement.payload[:-40])
+    requests = [each.request for each in record.attempts]
+    touched = {each.hold() for each in requests if each.kind in ON_A_HOLD}
+    touched |= {each.id for each in requests if each.kind == REVERSE}
+    # An expiry shows only if the cluster serves around it, as it does at the story's end.
+    end = max(each.sent for each in record.attempts if each.request.kind == PLACE_HOLD)
+    holds = [each for each in record.attempts if each.outcome == OK and each.request.kind == PLACE_HOLD
+             and each.request.id not in touched and each.request.detail() == 100]
+    hold = max((each for each in holds if each.request.made() < end - 200 * MILLISECOND),
+               key=lambda each: each.position)
+    for planted, lifetime in [("a hold that expired early", 180), ("a hold that expired late", 20)]:
+        request = hold.request._replace(payload=lifetime.to_bytes(4, "little"))
+        yield planted, hold, hold._replace(request=request)
+
+
+def unnoticed_in_cards(record):
+    # Statements are left out, as they would give away a forged lifetime before its time shows.
+    cards = [each for each in record.attempts
+             if each.request.account in CARDS and each.request.kind != READ_STATEMENT]
+    for planted, real, forged in card_forgeries(record):
+        others = [each for each in cards if each.position != real.position]
+        if not any(check.one_order_explains_every_answer(replace(record, attempts=[*others, forged]))):
+            yield f"the replay did not notice {planted}"

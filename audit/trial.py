@@ -5,6 +5,7 @@ import signal
 from random import Random
 
 from background import Background
+from cards import CardProbe
 from cluster import PATIENCE, Cluster, Stuck, until
 from probe import Probe
 from record import HOT_ACCOUNTS, MILLISECOND, Record, Window, now
@@ -15,7 +16,8 @@ SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
 
 
 class Trial:
-    def __init__(self, binary, folder, settings, seed):
+    def __init__(self, binary, folder, settings, extras, seed):
+        self.extras = extras
         self.settings, self.seed, self.random = {**SIZES, **settings}, seed, Random(seed)
         self.cluster = Cluster(binary, folder)
         self.record = Record(self.settings["retry_window_millis"] * MILLISECOND)
@@ -24,10 +26,13 @@ class Trial:
     async def tell(self, story, rate):
         """Returns the record. It is whole only if the story did not get stuck."""
         try:
-            await self.cluster.create(self.settings)
-            background = Background(self.cluster)
-            await background.start(self.seed, rate)
-            self.probe = Probe(self.cluster, self.record, Random(self.seed + 1))
+            cluster, extras = self.cluster, self.extras
+            await (cluster.create_with_etcd if "etcd" in extras else cluster.create)(self.settings)
+            file = await cluster.relay(self.seed) if "relay" in extras else cluster.folder / "cluster.toml"
+            background = Background(cluster)
+            await background.start(self.seed, rate, "cards" in extras, file)
+            probe = CardProbe if "cards" in extras else Probe
+            self.probe = probe(cluster, self.record, Random(self.seed + 1))
             await self.expect_service()
             await story(self)
             await self.expect_everybody()
@@ -101,6 +106,15 @@ class Trial:
     async def expect_everybody(self):
         await self.expect_everybody_in_status()
         await asyncio.gather(*map(self.expect_service, self.cluster.nodes))
+
+    async def expect_at_the_doors(self, *counters):
+        """Shows that a story has had its effect. Each of these must be counted by some node's door."""
+
+        async def are_counted():
+            doors = [node["report"]["door"] for node in (await self.cluster.status())["nodes"] if node["report"]]
+            return all(any(door[counter] for door in doors) for counter in counters)
+
+        await until(f"the doors count {counters}", are_counted)
 
     async def expect_silence(self, why, *nodes):
         """These nodes must decide nothing, from now until two seconds after they can be reached."""

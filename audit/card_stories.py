@@ -1,0 +1,163 @@
+"""Stories with holds and controls in their traffic: about those, datagrams, etcd, undoing and overload."""
+
+import asyncio
+from asyncio import sleep
+
+import stories
+from cluster import ETCD, Stuck
+from record import *
+from stories import JUMPY, PATIENT, all_but, replica, story
+from wire import Connection
+
+
+def again(prefix, told, *grids, **options):
+    """Tells one of the first stories with other traffic."""
+
+    async def retold(trial):
+        await told(trial)
+
+    retold.__name__ = f"{prefix}_{told.__name__}"
+    story(*grids, **options)(retold)
+
+
+again("cards", stories.rejoin_with_bad_disks, "2x2", extras="cards", **PATIENT)
+again("cards", stories.everything_dies, "2x1", extras="cards", **PATIENT)
+again("cards", stories.partitions, "3x1", extras="cards", **PATIENT)
+again("cards", stories.broken_timing, "2x2", extras="cards")
+again("datagrams", stories.pauses, "2x1", extras="cards relay", **JUMPY)
+again("datagrams", stories.random_blows, "2x2", "3x1", extras="cards relay")
+
+
+@story("2x2", extras="cards relay", **PATIENT)
+async def datagrams_mistreated(trial):
+    trial.record.is_harmless = True
+    await sleep(12)
+    await trial.expect_at_the_doors("datagrams_received", "datagrams_dropped", "repairs", "fallbacks")
+
+
+@story("2x1", "3x1", "2x2", extras="cards", **PATIENT)
+async def applied_and_then_cut_off(trial):
+    """One replica applies what the others never get, is left out, and must serve alone afterwards."""
+    for number in (0, 1, 0):
+        ahead = replica(trial, number)
+        rest = ",".join(all_but(trial, ahead))
+        await trial.fault(f"partition --one-way r{number} {rest},arbiter")
+        await trial.expect_service(*all_but(trial, ahead))
+        await trial.fault("clear")
+        await trial.lean_on(*ahead)
+
+
+@story("2x1", "3x1", "2x2", extras="cards", crash_after=100, hung_after=100)
+async def applied_and_never_synced(trial):
+    """Every copy applies what one disk never gets. That node, or its siblings, then die."""
+    for _ in range(6):
+        await trial.expect_everybody()
+        slow = trial.random.choice(trial.cluster.nodes)
+        victims = trial.random.choice([[slow], all_but(trial, [slow]), trial.cluster.nodes, []])
+        await trial.fault(f"disk {slow} hang-sync")
+        await sleep(trial.random.uniform(0, 0.12))
+        await trial.kill(*victims)
+        trial.start(*victims)
+        await trial.fault(f"clear {slow}", may_fail=slow in victims)
+
+
+@story("2x1", "2x2", extras="cards", lane_bytes="256KiB", **PATIENT)
+async def flood(trial):
+    """One gateway sends far beyond its share, through a failover. The others must still be served."""
+    cluster, refused = trial.cluster, 0
+    flooder = await Connection.dial(cluster, "r0s0", cluster.credentials("issuer"))
+
+    async def listen():
+        nonlocal refused
+        async for attempt in flooder.answers():
+            refused += attempt.outcome == OVERLOADED
+            trial.probe.note(attempt)
+
+    listener = asyncio.create_task(listen())
+    for burst in range(6):
+        payments = [trial.probe.payment(trial.random.randint(1, ACCOUNTS)) for _ in range(15_000)]
+        if burst == 3:
+            await trial.kill(*replica(trial, 1))
+        for first in range(0, len(payments), 1_500):
+            flooder.send(payments[first : first + 1_500])
+        await trial.expect_service("r0s0")
+    trial.start(*replica(trial, 1))
+    await trial.lean_on(*replica(trial, 1))
+    await listener
+    if flooder.close() or not refused:
+        raise Stuck(f"the flooder had {len(flooder.unanswered)} unanswered and {refused} refused")
+
+
+@story("3x1", "3x2", extras="cards etcd", **PATIENT)
+async def etcd_any_two_die(trial):
+    """Each replica in turn is left alone. etcd's leader dies in the same moment."""
+    for number in range(3):
+        await trial.expect_everybody()
+        survivors = replica(trial, number)
+        victims = [await trial.cluster.etcd_leader(), *all_but(trial, survivors)]
+        await trial.kill(*victims)
+        await trial.expect_service(*survivors)
+        await sleep(0.5)
+        if number == 1:
+            for node in victims[1:]:
+                trial.cluster.empty_disk(node)
+        trial.start(*victims)
+
+
+@story("3x1", extras="cards etcd", **PATIENT)
+async def etcd_loses_its_majority(trial):
+    await trial.expect_everybody()
+    leader = await trial.cluster.etcd_leader()
+    followers = [member for member in ETCD if member != leader]
+    await trial.kill(*followers)
+    await trial.expect_service()
+    await trial.kill("r0s0")
+    await trial.expect_silence("a lone leader cannot name survivors", "r1s0", "r2s0")
+    await trial.kill(leader)
+    trial.start(*followers)
+    await trial.expect_service()
+    trial.start(leader, "r0s0")
+
+
+@story("3x1", extras="cards etcd", **PATIENT)
+async def etcd_old_leader_wakes_alone(trial):
+    """A frozen leader and a frozen replica both wake in the past, with nobody to tell them."""
+    await trial.expect_everybody()
+    leader = await trial.cluster.etcd_leader()
+    others = ["r1s0", "r2s0", *(member for member in ETCD if member != leader)]
+    trial.freeze(leader, "r0s0")
+    await trial.expect_service("r1s0", "r2s0")
+    await trial.kill(*others)
+    trial.wake(leader, "r0s0")
+    await trial.expect_silence("the others went on without them", "r0s0")
+    trial.start(*others)
+    await trial.lean_on("r0s0")
+
+
+@story("3x1", extras="cards etcd", **PATIENT)
+async def etcd_survivor_returns_late(trial):
+    """Holds must expire after an outage, also when only one replica and etcd can tell the time."""
+    await trial.expect_everybody()
+    await trial.kill("r1s0", "r2s0")
+    await trial.expect_service("r0s0")
+    await trial.kill("r0s0", *ETCD)
+    await sleep(8)
+    trial.start("r0s0", *ETCD)
+    await trial.expect_service("r0s0")
+    await sleep(3)
+    trial.start("r1s0", "r2s0")
+
+
+@story("3x1", extras="cards etcd", **JUMPY)
+async def etcd_random_blows(trial):
+    random = trial.random
+    for _ in range(20):
+        victims = random.sample(trial.cluster.nodes, random.choice([1, 2, 2]))
+        victims += random.choice([[await trial.cluster.etcd_leader()], random.sample(ETCD, 2), []])
+        if random.random() < 0.5:
+            await trial.kill(*victims)
+            await sleep(random.uniform(0.02, 0.4))
+            trial.start(*victims)
+        else:
+            await trial.pause(random.uniform(0.02, 0.4), *victims)
+        await sleep(random.uniform(0, 0.6))
