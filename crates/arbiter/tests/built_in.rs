@@ -40,12 +40,27 @@ fn record(cluster: &Cluster, epoch: u64) -> Record {
     Record { epoch: Epoch(epoch), ..Record::genesis(cluster.id, cluster.settings) }
 }
 
+/// A call can also fail by its timeout, so only the record shows that it was refused.
+fn stored(cluster: &Cluster) -> Option<Record> {
+    loop {
+        if let Ok(report) = connect_as("r0s0", cluster).report() {
+            return report.record;
+        }
+    }
+}
+
 #[test]
 fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
     let (_folder, cluster) = lay_out();
     start(&cluster);
     assert!(connect_as("r0s0", &cluster).create(&record(&cluster, 6)).is_err());
+    assert_eq!(stored(&cluster), None);
+
+    let create = || connect_as("operator", &cluster).create(&record(&cluster, 0));
+    while matches!(create(), Err(ArbiterError::Unreachable(..))) {}
     assert!(connect_as("operator", &cluster).ask(&ArbiterRequest::Swap(record(&cluster, 1))).is_err());
+    assert_eq!(stored(&cluster), Some(record(&cluster, 0)));
+
     let stranger = Cluster { id: ClusterId(!cluster.id.0), ..cluster };
     assert!(connect_as("r0s0", &stranger).report().is_err());
 }

@@ -171,8 +171,8 @@ mod tests {
     fn turns_shorten_and_end_as_traffic_falls() {
         let mut lane = Lane::default();
         lane.run(2_000.0, 3e6);
-        assert_eq!(lane.run(40.0, 1e6)[8..], [1_000; 12]);
-        assert_eq!(lane.run(2_000.0, 10_000.0)[8..], [0; 12]);
+        assert_eq!(lane.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
+        assert_eq!(lane.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
     }
 
     #[test]

@@ -136,7 +136,10 @@ fn a_grid_that_is_not_serving_yet_is_not_dialled_all_at_once() {
     (0..32).for_each(|node| world.set_serving(node, false));
     for _ in 0..1_000 {
         world.run(millis(10));
-        assert!(world.connected().len() <= 3);
+        // Its home, its proper standby, and one scout.
+        let mut others = world.connected();
+        others.retain(|node| ![0, 17].contains(node));
+        assert!(others.len() <= 1, "{others:?}");
     }
 }
 

@@ -18,8 +18,9 @@ fn demand_passes(run: Run) {
 fn a_campaign_keeps_every_promise_and_reaches_every_probe() {
     let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
     // The rarest probes take a few hundred seeds on average, and any change to the protocol shuffles them.
+    // Only the even seeds, 500 at least, hold every balance to its bounds after an unsettled request.
     let summary = Campaign { seeds: 0..3_000, profile: None, threads }.run(|summary| {
-        summary.failures.is_empty() && (summary.runs < 500 || !summary.tally.unreached().is_empty())
+        summary.failures.is_empty() && (summary.runs < 1_000 || !summary.tally.unreached().is_empty())
     });
     assert!(summary.failures.is_empty(), "{summary}");
     assert_eq!(summary.tally.unreached(), [""; 0], "{summary}");
