@@ -23,6 +23,8 @@ pub(crate) struct Account<'a> {
     pub unsettled: Unsettled,
     /// Whether it uses holds, partial approvals or controls.
     pub uses_cards: bool,
+    /// Every limit that it may have been given.
+    pub limits: Vec<i64>,
 }
 
 /// The unsettled requests of an account, and the most that they can move its balance.
@@ -73,6 +75,9 @@ pub(crate) fn gather<'a>(
         for attempt in attempts.clone() {
             report.count(attempt);
             account.uses_cards |= attempt.uses_cards();
+            if attempt.kind == Kind::SET_LIMIT && attempt.may_have_landed() {
+                account.limits.push(attempt.amount.cast_signed());
+            }
             check_validity(attempt, terms, report);
         }
         let originals = attempts.clone().filter(|attempt| attempt.kind != Kind::REVERSE);

@@ -34,7 +34,7 @@ impl<'a> Replay<'a> {
                 account.steps.iter().rev().any(|step| step.placed.record.phase == Record::FINAL_READ);
             report.accounts_without_final_read += u64::from(!is_audited);
         }
-        let cards = account.uses_cards.then(|| Cards::new(terms, account.unsettled.first_sent_ns));
+        let cards = account.uses_cards.then(|| Cards::new(account, terms));
         Self { account, terms, previous: None, unsettled: account.unsettled, cards }
     }
 

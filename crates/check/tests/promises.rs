@@ -344,3 +344,12 @@ fn partial_approvals_and_controls_are_held_to_their_rules() {
     accepts(&[capped[0], capped[1], authorize(2, 5).ok(86_400_000, 90)]);
     breaks(Promise::RightOutcome, &[capped[0], capped[1], authorize(2, 5).ok(3, 90)]);
 }
+
+#[test]
+fn an_unsettled_request_does_not_excuse_an_overdraft_on_an_account_with_holds() {
+    let doubt = authorize(1, 10).undecided(2, Outcome::UNKNOWN);
+    let lower = request(Kind::SET_LIMIT, 9, (-900_i64).cast_unsigned()).with_detail(0);
+    let overdrawn = authorize(2, 940).ok(4, -900);
+    breaks(Promise::Limit, &[hold(), doubt, overdrawn]);
+    accepts(&[hold(), doubt, lower.undecided(3, Outcome::UNKNOWN), overdrawn]);
+}

@@ -5,12 +5,13 @@
 //! where it passes an expiry or a midnight. So each answer is tried at each such moment that it may have come after,
 //! and every book that gives it is kept. There is hardly ever more than one, as an expiry shows in the balance.
 //!
-//! The replay ends at the first breach, and where an unsettled request may have landed.
+//! The replay ends at the first breach, and where an unsettled request may have landed. After that, balances are
+//! held only to the lowest limit that the account can have had.
 
 mod book;
 
 use self::book::{Book, Expected};
-use crate::attempts::{Fate, Step};
+use crate::attempts::{Account, Fate, Step};
 use crate::{Kind, Outcome, Promise, Record, Report, Terms};
 
 pub(crate) struct Cards<'a> {
@@ -19,13 +20,15 @@ pub(crate) struct Cards<'a> {
     books: Vec<Book>,
     /// When the account's first unsettled request was sent.
     doubt_begins_ns: Option<u64>,
+    floor: i64,
     previous: Option<Record>,
 }
 
 impl<'a> Cards<'a> {
-    pub fn new(terms: &'a Terms, doubt_begins_ns: Option<u64>) -> Self {
+    pub fn new(account: &Account, terms: &'a Terms) -> Self {
         let books = vec![Book::new(terms.opening_balance, terms.limit)];
-        Self { terms, books, doubt_begins_ns, previous: None }
+        let floor = account.limits.iter().copied().fold(terms.limit.min(terms.opening_balance), i64::min);
+        Self { terms, books, doubt_begins_ns: account.unsettled.first_sent_ns, floor, previous: None }
     }
 
     /// Judges the account's next request.
@@ -38,6 +41,9 @@ impl<'a> Cards<'a> {
             self.books = vec![Book::new(record.balance, self.terms.limit)];
         }
         if self.books.is_empty() {
+            if record.balance < self.floor {
+                report.breach(Promise::Limit, format_args!("no limit was below {}", self.floor), [record]);
+            }
             return;
         }
         report.card_answers += 1;
