@@ -16,6 +16,7 @@ use crate::usage::Usage;
 
 /// The wait that 99% of requests must keep for a rate to count as held.
 pub(crate) const P99_LIMIT_MS: f64 = 10.0;
+const WINDOW: Duration = Duration::from_secs(10);
 
 /// What a benchmark found. It shows as the summary, and serializes to everything.
 #[derive(Debug, Serialize)]
@@ -23,6 +24,8 @@ pub struct Report {
     setup: Setup,
     opening_s: f64,
     load_threads: usize,
+    /// The waits before the first step is measured.
+    warming: Option<Figures>,
     steps: Vec<Measured>,
     /// The highest rate at which every ten seconds kept [`P99_LIMIT_MS`].
     highest_held: Option<u32>,
@@ -46,6 +49,8 @@ struct Measured {
     to_s: f64,
     #[serde(flatten)]
     span: Span,
+    /// Each whole ten seconds, in turn.
+    windows: Vec<Figures>,
     usage: Usage,
 }
 
@@ -59,6 +64,8 @@ struct Level {
 
 impl Report {
     pub(crate) fn new(setup: &Setup, run: Run, finding: Finding, history: &History) -> anyhow::Result<Self> {
+        let figures = |times| run.span(run.instants(&times)).figures;
+        let warm = setup.steps[0].measured.start;
         let measure = |Step { rate, mut measured }| {
             if let Finding::Returned { measured_until, .. } = finding {
                 measured.end =
@@ -66,7 +73,10 @@ impl Report {
             }
             let (from_s, to_s, span) =
                 (measured.start.as_secs_f64(), measured.end.as_secs_f64(), run.instants(&measured));
-            Measured { rate, from_s, to_s, span: run.span(span.clone()), usage: run.usage(span) }
+            let ends =
+                (1..).map(|count| measured.start + WINDOW * count).take_while(|&end| end <= measured.end);
+            let windows = ends.map(|end| figures(end - WINDOW..end)).collect();
+            Measured { rate, from_s, to_s, span: run.span(span.clone()), windows, usage: run.usage(span) }
         };
         let steps: Vec<_> = setup.steps.iter().cloned().map(measure).collect();
         let held = steps.iter().filter(|step| step.was_held());
@@ -80,6 +90,7 @@ impl Report {
             opening_s: run.opening.as_secs_f64(),
             load_threads: run.load.threads,
             highest_held: held.map(|step| step.rate).max(),
+            warming: (!warm.is_zero()).then(|| figures(Duration::ZERO..warm)),
             steps,
             finding,
             checked_share: history.share,
