@@ -1,0 +1,65 @@
+# The peak on one machine
+
+## The final runs
+
+Commit `c902f00`, with only the report of `bench` extended to give the warming and each 10 s. The commands are in
+[performance.md](../docs/performance.md), and the windows and time lines in its tables. 80M accounts, 2,000 gateways, two shards. These are all
+the runs, in their order, on two 32-core VMs. *Host* is the seconds that the cores waited for the host's, of a run of so many.
+Waits are p50, p99, p99.9 and the longest decided, in ms; a dash is a percentile that fell among the undecided. Every check was clean.
+
+| Run | Seed | Host | Decided | Waits | Worst 10 s | Waits in the warming | Sync p99, longest | Tool late, p99 | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3M/s, 600 s | 573476636 | 9 of 740 | 3.00M | 5.4, 13.5, 27, 73 | 41 | 6.5, 38, 118, 145 | 1.3, 53 | 0.4 | 9.55 |
+| Kill | 1326398939 | 1 of 114 | 3.00M | 7.8, 46, 80, 147 | 57 | 8.7, 30, 35, 70 | 10, 57 | 0.4 | 6.4 |
+| Freeze | 2404701738 | 1 of 114 | 3.00M | 11.2, 40, 94, 153 | 50 | 6.9, 31, 40, 80 | 11, 37 | 0.4 | 6.3 |
+| Pause | 1405242195 | 1 of 115 | 3.00M | 6.5, 41, 57, 97 | 45 | 6.7, 33, 49, 76 | 11, 45 | 0.5 | 9.5 |
+| Loss | 638456460 | 1 of 115 | 3.00M | 15.1, 45, 143, 157 | 98 | 6.7, 31, 37, 46 | 12, 123 | 0.4 | 8.9 |
+| Hot account | 1413717625 | 1 of 130 | 3.00M | 5.9, 11.5, 14, 19 | 12.2 | 6.2, 20, 37, 54 | 1.5, 5 | 0.4 | 9.7 |
+| 10k/s | 3455346628 | 0 of 48 | 10k | 1.9, 3.1, 4.3, 7.2 | 3.1 | 2.0, 3.8, 4.7, 6.3 | 0.9, 4 | 0.4 | 2.45 |
+| Idle | 2790613553 | 0 of 39 | | | | | | | 0.125 a node |
+| *The second VM:* the baseline and the staircase, below | | | | | | | | | |
+| 4M/s, 60 s | 2019205187 | **56** of 191 | 4.00M | 11.3, 51, 75, 181 | 66 | 17, 71, 107, 188 | 2.8, 61 | 10.5 | 10.4 |
+| Overload: 3M/s before | 3941088240 | 16 of 194 | 3.00M | 24, 46, 60, 71 | 51 | 9.8, 39, 88, 120 | 18, 41 | 0.6 | 9.7 |
+| 8M/s | | | 6.47M | 3,389, -, -, 6,396 | - | | 2.6, 7 | **5,838** | 8.6 |
+| 3M/s after | | | 2.68M | 1,703, -, -, 6,388 | - | | 2.1, 7 | **5,805** | 8.5 |
+| Three replicas, kill | 1947881572 | **483** of 138 | 2.27M | 164, -, -, 1,303 | - | 33, -, -, 572 | 37, 197 | 208 | 7.6 |
+| Three replicas, 600 s | 2939226465 | **1,099** of 741 | 2.92M | 19.7, -, -, 2,440 | - | 85, -, -, 1,128 | 15, 213 | 78 | 12.4 |
+
+- **Ten minutes.** The worst 10 s is of any ten consecutive seconds, and so exceeds the worst fixed window, 37.5 ms. Two spells, from 250 to
+  270 s and from 330 to 370 s, look like the disk's, but syncs were not recorded by the window. Memory stayed at 56.3 GB and the folders at 50 GB,
+  through 116 checkpoints. Doors took 5.77 cores, core threads 2.94, the log 0.67 and bulk writes 0.15.
+- **A wrong guess: 45 s of warming would outlast the opening's slow spell.** It did not, and the four faults came within it or at its end. So these
+  runs cannot tell what 1% loss costs: 0.95% was lost, with 2,523 repairs and a p99 of 76 ms meanwhile.
+- **Freeze.** From the first seal to the last survivor serving took 6.4 ms, so little of the 153 ms is the change of epoch.
+- **Idle** was measured 5 to 15 s after a short load. Checkpoints of the opening were being written during that load, and may have run on.
+- **Overload.** Of the requests due in it, 6.47M/s were decided sooner or later, but answers arrived at 5.0M/s. The tool fell 6 s behind and sent
+  its backlog afterwards, so 30.7M were refused of the overload and 6.5M of the time after it. The 17 s to become normal include that.
+- **Three replicas** fit, in 74 GB of memory and 69 GB of disk. The long run refused 46.6M requests, left 2.3M unknown and began 20 epochs
+  with no fault brought about; all six nodes served at its end. The kill refused 14.7M, and 1.7M in its warming. They do not tell the starved
+  host from the disk, which 430 MB/s overfills, or from too few cores.
+
+The staircase (seed 2248579937) had 2 s of warming and 10 s at each rate. **The host: 520 of 221.** At 5M/s it decided 4.53M/s and refused the rest.
+
+| Offered, M/s | Waits | Tool late, p99 | Cores | Sync p99 |
+| --- | --- | --- | --- | --- |
+| 0.5 | 8.13, 21.6, 28.6, 45 | 1.7 | 7.5 | 5.6 |
+| 1 | 9.44, 18.2, 22.2, 32 | 1.6 | 8.1 | 4.6 |
+| 1.5 | 12.4, 35.9, 42.2, 53 | 2.3 | 9.0 | 10.2 |
+| 2 | 39.8, 86, 138, 158 | 3.7 | 8.7 | 28.7 |
+| 2.5 | 18.1, 37, 44.3, 62 | 2.4 | 9.4 | 11.3 |
+| 3 | 26.6, 69.7, 85.5, 108 | 4.2 | 9.9 | 20.5 |
+| 3.5 | 24.2, 66.1, 90.7, 132 | 5.4 | 10.0 | 10.2 |
+| 4 | 23.9, 59.5, 78.1, 131 | 4.3 | 10.6 | 9.2 |
+| 4.5 | 23.9, 64.2, 79.2, 121 | 4.5 | 10.6 | 7.7 |
+| 5 | 83.9, -, -, 225 | 7.4 | 10.3 | 9.2 |
+
+`bench/staircase` ran before it, about 48 s a run. Each cell has the waits, and then the cores.
+
+| | Host | 0.5M/s | 1M/s | 2M/s | 3M/s |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 0.5 | 6.3, 14.5, 33.4, 46; 5.0 | 6.9, 12.5, 26.7, 48; 6.6 | 9.3, 18.2, 23.3, 45; 8.0 | 14.6, 33.2, 43.8, 65; 8.4 |
+| This version | 5.0 | 4.0, 13.0, 24.5, 43; 6.8 | 4.6, 10.9, 22.5, 41; 8.4 | 6.3, 15.0, 27.3, 51; 9.6 | 8.9, 20.7, 43.5, 64; 10.5 |
+| Baseline | 1.6 | 6.6, 13.6, 21.6, 33; 5.1 | 7.4, 14.3, 22.8, 44; 7.1 | 10.9, 26.2, 36.4, 57; 8.2 | 14.7, 34.6, 43.3, 79; 8.4 |
+| This version | 2.0 | 4.7, 14.7, 25.8, 35; 6.7 | 4.6, 13.0, 29.2, 48; 8.2 | 5.9, 12.4, 25.8, 58; 9.5 | 7.5, 20.7, 45.4, 68; 10.4 |
+| Baseline | 0.4 | 6.5, 13.4, 20.7, 40; 5.0 | 6.8, 11.1, 17.8, 29; 6.3 | 8.7, 17.6, 34.9, 65; 7.6 | 13.2, 33.2, 46.7, 62; 8.2 |
+| This version | 0.5 | 3.7, 11.6, 23.9, 41; 6.4 | 4.5, 8.9, 17.8, 33; 7.9 | 5.6, 13.4, 36.7, 59; 9.1 | 6.5, 16.0, 39.8, 60; 9.8 |
