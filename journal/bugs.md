@@ -289,3 +289,20 @@ was only reasoned about: a lone survivor would then have no witness for the jump
 
 The whole message type was part of an ISO 8583 message's name. So a completion sent as 0200 and again as 0220 captured twice, and a partial
 reversal sent as 0400 and again as 0420 released twice. Reading the code found it. An advice now has its request's name.
+## Gateways kept the wrong standby after a replica had come back
+
+Found on separate machines, by losing one replica 18 s after the other had been cut off and had rejoined. A gateway returned to its
+home, but kept whichever standby it had found first, and a replica comes back a node at a time. At the next failure one survivor got
+790,000 requests a second and another 190,000; waits reached 2 s and 4,188 requests ended as unknown. No answer was wrong.
+A gateway now keeps dialling its proper standby too. The same faults then cost 177 ms.
+
+## Two dozen nodes swamped etcd at every change of epoch
+
+Found on separate machines, with 3 × 8 nodes and one core for each member. All nodes call at once, so replies take longer than the
+10 ms after which each hedged. The hedges made the leader miss heartbeats, and a false eviction stopped payments for 2 s. The first gap
+is now 2 ms for each node of the grid.
+
+## A part that came early for the next load hung the others
+
+It reached the old part 0, was refused as a second process for its part, and left the rest waiting. Found by running loads back to
+back on one port. If the first process has left, the second is now told to keep asking.
