@@ -93,8 +93,55 @@ still with 17 changes, beside two starved machines. So the bound is sensible, an
 
 **Links fall silent for over 50 ms.** It happened once on an idle cluster, and repeatedly under load. Often only one or two
 peers miss the node, which suggests a retransmission in the tunnel's TCP. The node is evicted and is back within about a second,
-after several changes of epoch. Not mended.
+after several changes of epoch. `init` now allows 70 ms. Evictions still happen: one in three minutes of 3 × 8.
 
 **Overload of the tunnel may feed itself.** In the collapse of 2 × 4, late datagrams were repeated on the streams, gateways
 fell back to TCP, and nodes were evicted and fetched the log, all through the same tunnel. The survivor of a lost replica
-of 2 × 8 has as many gateways. Not mended.
+of 2 × 8 has as many gateways. Three changes went in together, so their shares are unknown: turns may grow to 8 ms; a gateway no
+longer takes the gap between two turns for silence, which at 8 ms would have doubled its packets; and gateways of one home move to one
+node, not to all. The survivor then carried the peak at a p99 of about 26. Beyond its ceiling a lone shard still falls to half.
+
+**Standbys bunched up**, and **etcd was swamped**: see [bugs.md](bugs.md). For etcd we changed the hedging and gave it four cores at
+once, and did not measure either alone.
+
+**A slow link between a gateway and its home is not left.** Answers keep coming, so there is no silence. Three load machines of 16
+had waits of 0.8 to 1.2 s in the long run, and the others at most 0.3. Not mended: it would take timing the pings.
+
+**The last of a blank replica is late.** The copies took 106 to 146 s, at up to 98 MiB/s. Catching up then took 18 to 89 s, because it has
+one call in flight: 19 of 2 MiB a second on the slowest link, with no core or disk busy. Calls of 8 MiB gained nothing on 2 × 4 (4.4 to 5.5 s
+against 4.3 to 5.5). Not mended: it needs several calls in flight. Nor does the copy back off by itself; `init` sizes it.
+
+**With two of three replicas lost, gateways had to search.** Those that lost both home and standby waited 700 to 850 ms, and the
+survivor's own 350. A trial client that kept a connection to every replica gave 339 ms in one run.
+
+## Tries at 10 ms
+
+Runs of 5 or 6 s at 3 million/s on 2 × 8, with 2 million bare accounts, checked, taken in turn. The worst steal was 110 to 305%, more than
+most differences.
+
+| Slots of 1 ms | Three runs |
+| --- | --- |
+| Results after the commit, news in the next frame, a machine's turns on whole milliseconds | 18.7/38, 21.2/95, 19.5/49 |
+| Applying on arrival | 15.7/31, 20.8/86, 16.9/38 |
+| News at once to siblings only | 18.1/43, 21.5/51, 17.7/53 |
+| News at once to all | 20.8/53, 21.6/43, 19.5/34 |
+| Door and sender wake once a millisecond; one sender | 19.4/33, 20.4/37, 18.5/35 |
+| Turns not aligned | 22.7/67, 18.9/42, 17.0/31 |
+
+| With seven machines exchanged, on arrival, waking every 0.5 ms | Runs | Tunnel's core |
+| --- | --- | --- |
+| Slots of 1 ms | 13.7/24, 13.2/20 | 64% |
+| The same, after the commit; with news at once | 15.5/24; 15.1/38 | 65%; 66% |
+| Slots of 1.5 ms | 13.8/26, 12.6/19 | 55% |
+| Slots of 2 ms | 15.3/59, 12.7/30 | 50% |
+
+Applying on arrival won the median in five pairs of five, and stayed. News at once won none of four, so grids of over 8 nodes do not
+hurry it. On 2 × 4, three runs each of both slots with and without it could not be told apart. Slots of 2 ms cost no median and
+free a seventh of the tunnel for failures, so `init` chooses them. Aligned turns and news to siblings were dropped. Waking less often
+had a steadier tail and a tenth fewer packets; with slots of 2 ms the door rests 0.5 ms anyway, and we ran one sender on each machine.
+
+Not tried: 2 × 6, smaller nodes, and turns that end just before a boundary. None is likely to be enough: at 50,000/s, with no turns at all,
+2 × 8 gave 8.7/17.
+
+With `crash_after` at 100 ms, a partition between the replicas cost 285 ms, as the backlog must cross the network too. Hence 70.
+The results are in [the report](../docs/performance/separate-machines.md).
