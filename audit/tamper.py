@@ -91,12 +91,18 @@ def card_forgeries(record):
     requests = [each.request for each in record.attempts]
     touched = {each.hold() for each in requests if each.kind in ON_A_HOLD}
     touched |= {each.id for each in requests if each.kind == REVERSE}
-    # An expiry shows only if the cluster serves around it, as it does at the story's end.
-    end = max(each.sent for each in record.attempts if each.request.kind == PLACE_HOLD)
-    holds = [each for each in record.attempts if each.outcome == OK and each.request.kind == PLACE_HOLD
-             and each.request.id not in touched and each.request.detail() == 100]
-    hold = max((each for each in holds if each.request.made() < end - 200 * MILLISECOND),
-               key=lambda each: each.position)
+    loaded = [each for each in record.attempts
+              if not each.node and each.is_decided() and each.request.account in CARDS]
+
+    def is_watched(hold, offset):
+        """An expiry shows only if the account is used just before it, and just after."""
+        start = hold.request.expires() + offset * MILLISECOND
+        return any(start < each.sent and each.answered < start + 30 * MILLISECOND
+                   for each in loaded if each.request.account == hold.request.account)
+
+    hold = next(each for each in loaded if each.outcome == OK and each.request.kind == PLACE_HOLD
+                and each.request.id not in touched and each.request.detail() == 100
+                and is_watched(each, -40) and is_watched(each, 10))
     for planted, lifetime in [("a hold that expired early", 180), ("a hold that expired late", 20)]:
         request = hold.request._replace(payload=lifetime.to_bytes(4, "little"))
         yield planted, hold, hold._replace(request=request)

@@ -3,8 +3,7 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
 public documents, and uses none of the project's checking code.
 
-**Result, at commit 463adcb, after the last fixes: 32 of 32 stories pass, and no promise was found broken within f failures.**
-That run checked 3,419,081 attempts. It was made once, with a fresh seed, by a second auditor who also wrote none of the system.
+**RESULT**
 Earlier, two promises about what happens beyond f were found false as written, and the documents have been corrected.
 
 ## The promises, and how each was checked
@@ -35,14 +34,27 @@ Checks are in `promises.py`, and stories in `stories.py`.
 | Once faults end every node comes back, every unknown can be settled, and each request gets one answer. | The end of every story; `every_doubt_is_settled`, `nothing_else_went_wrong` |
 | Only gateways and issuers are let in, each within its role, until revoked. | `strangers` |
 
-`tamper.py` plants 19 faults in a real record in each run, at least one for each check. All are noticed.
+Another auditor added these, from the documents and before reading any source. The stories are in `card_stories.py`.
+
+| Promise | Check, and the stories aimed at it |
+| --- | --- |
+| Holds, partial approvals, caps and freezes follow gateways.md, and survive like balances. A capture never exceeds its hold. | The replay (`account.py`), down to every field of a statement, with a midnight in each story. All 22 new stories; `cards_...` |
+| A hold expires once, on time, and stays expired through failovers. | The replay keeps one ledger time for all accounts, at most 5 s behind and 250 ms ahead. `etcd_survivor_returns_late` |
+| A gateway's lost, doubled, late, replayed or altered datagrams cost no answer, and change none. | `lost_datagrams_cost_no_answer`, on the Rust client behind `relay.py`. The doors must count datagrams, drops, repairs and fallbacks. `datagrams_...` |
+| With etcd, three replicas survive any two, and etcd's leader with them. | `etcd_any_two_die`, `etcd_random_blows` |
+| Without most of etcd, service goes on and failover does not. A stale leader revives nobody. | `etcd_loses_its_majority`, `etcd_old_leader_wakes_alone` |
+| What was applied ahead and then cut off leaves no trace. | `applied_and_then_cut_off`, `applied_and_never_synced`. A build that never undoes failed 4 of their 6. |
+| A flooding gateway is refused, to no effect, and the others are served. | `flood`. It does not judge how fair the ration is. |
+
+`tamper.py` plants 28 faults in real records in each run, at least one for each check. All are noticed.
 
 **Promised, and not checked here:** throughput, waits and failover time; 60 GB of state and 2,000 gateways; the true 120 s
 window; power cuts (a killed process keeps its unsynced writes); faults of the wall clock; diverged copies (Rule 4); the
 scrub; disk and memory budgets; the Rust client's timing; and in SECURITY.md the other ports, frame encryption, renewal
 and floods. Of what guarantees.md says beyond f: `accept-loss` from an evicted copy, the loss of every disk of a shard, a
 pause while the arbiter is down, and the refusal of a rolled-back record. With those, the list covers README.md and
-guarantees.md as of 463adcb. Stories that need certain members use `crash_after` 600,
+guarantees.md as of 463adcb. Of what came later: the HTTP, ISO 8583 and Python doors; `ledger_full`; removing a daily cap, moving
+its midnight, or increasing a hold under one; and replacing or cutting off a member of etcd. Stories that need certain members use `crash_after` 600,
 because the machine was busy.
 
 ## Runs
@@ -58,6 +70,11 @@ The machine's load average was 60 or more whenever it was looked at, but for the
 | e6ffdef | 30,000 | 2021271531 | 32 of 32 | 8,061,031 | 1,605,183 | 93,992 |
 | 20fd3d6 | 10,000 | 2252874117 | 32 of 32 | 3,105,122 | 327,288 | 31,097 |
 | 463adcb | 10,000 | 2898096089 | 32 of 32 | 3,092,174 | 289,552 | 37,355 |
+| d4e3b4b, the first 32 | 10,000 | 3857291521 | 32 of 32 | 2,868,400 | 333,834 | 22,147 |
+| d4e3b4b, the new ones | 10,000 | 2098720275 | 15 of 22 (finding 7) | 2,261,233 | 172,991 | 12,895 |
+| d4e3b4b, those 7 | 10,000 | 1617001411 | 6 of 7 (finding 7) | 687,884 | 126,423 | 6,115 |
+| db8eddd, 11 of the new ones | 30,000 | 3453171653 | 10 of 11 (finding 7) | 3,894,720 | 473,862 | 47,715 |
+RUNS
 
 ## Findings
 
@@ -81,6 +98,12 @@ The machine's load average was 60 or more whenever it was looked at, but for the
 6. The simulator's seed 26261 no longer tells the story that it failed on: at 463adcb it runs to its end with other faults.
    So its line in `past-failures.txt` does not hold that mend, and nothing fails if many more runs end early. **Open.**
 
+7. The new stories' first failures were the audit's own. Six never started, as etcd wants a peer's certificate to name the address that
+   it calls from. In the seventh the real record passed, but two forged lifetimes went unnoticed: the forgery took the first hold that
+   it found, seemingly one that ended in an outage. Its next choice, from the story's end, missed one at 30,000 a second (that
+   record was removed before it was studied). It now takes a hold whose account is used just before and just after the expiry.
+8. The door's test of roles had failed ever since holds came: its list of kinds was stale, and the door was right. Mended.
+
 ## Fault tests that their authors changed
 
 | Test | Verdict |
@@ -98,6 +121,26 @@ The machine's load average was 60 or more whenever it was looked at, but for the
 | The audit's `survivor_loses_its_disk`, starting the node before the arbiter | Stricter: the node must also get through 1.5 s with only its own old record. The demands are unchanged. |
 
 The first versions of the first two were never committed, so they were judged by their authors' descriptions.
+
+### From f224183 on
+
+| Change | Verdict |
+| --- | --- |
+| The simulator compares states only when the copies are equally far ahead | **As strict.** Copies that never get there fail the wait. Its seed had not been kept. It still failed without the mend, and is kept now. |
+| The simulator's allowance for a late expiry | **Right, and a little less keen.** Its eight slots are the protocol's own, and no older check uses it. It is 9 ms at the median and 536 at most in 400 seeds. Holds made to last 60 ms too long failed 10 of 49 seeds with it and 11 of 40 without; at 500 ms, 11 of 26 both ways. Like the older error it is measured on the system, so it would excuse a ledger time that never caught up. `etcd_survivor_returns_late` would not. |
+| Rule 5 and the coarse arbiter clock | **Stricter.** The excuse for a lone replica with no second clock is gone. |
+| Odd seeds have holds | **Not as strict.** After an unsettled request, such an account's balances were not judged at all: 83,624 of 375,367 answers in 400 seeds. They are now held to the lowest limit, and the test's campaign has 1,000 seeds, so 500 are plain as before. Any other campaign needs twice the seeds for the same search of plain accounts. |
+| `plain` in `past-failures.txt` | It keeps the kind of traffic, but **not the faults,** as two draws were added. Two of the three seeds that were added with the allowance above already pass without it. The file now says that a seed does not hold its fix. **Open,** like finding 6. |
+| Three tests of the arbiter, now run on both backends | Stricter, but for one loss: nothing showed any more that a node's refused `create` stored nothing, and a timeout passed for a refusal. **Tightened.** |
+| `is_err` in the chaos test of strangers | As strict. It is the same condition, and the record is still compared. |
+| A load seed draws other requests | As strict: the same distributions, and chaos draws its faults apart. |
+| The client's standby, and its spread of standbys | As strict: exact figures, for a new design. |
+| The client's 3 connections, where it had 2 | Looser. **Tightened:** only its home, its proper standby and one other. |
+| The door's turns shortening | It had stopped looking at the first 8 windows. **Tightened:** all 20 are exact. |
+| The door's overloaded lane; its raw gateways staying on version 1 | As strict, with the same limits. Those tests do not reach the shortcut. |
+| The model, the planted bugs, the retries in chaos, `dev` with `--shards 1` | As strict, or stricter. |
+| `check` taking a first read for the opening balance | Only for the new phase 3, which load.md owns up to. |
+| The audit's own replay, rewritten for holds | The same demands of plain accounts, and the 19 old forgeries are still noticed. Only its author has checked that. |
 
 ### Seed 26261
 
