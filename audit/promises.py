@@ -75,9 +75,10 @@ def one_order_explains_every_answer(record):
     """
     sent, firsts = first_sendings(record), {}
     for attempt in sorted(decided(record), key=lambda each: each.answered):
-        firsts.setdefault((attempt.position, attempt.request.account), attempt)
+        contents = attempt.payload if attempt.request.is_read() else b""
+        firsts.setdefault((attempt.position, attempt.request.account, contents), attempt)
     accounts, time = {}, 0
-    for (_, number), attempt in sorted(firsts.items()):
+    for (_, number, _), attempt in sorted(firsts.items()):
         before = accounts[number] if number in accounts else [Account(number)]
         time = max(time, sent[identity(attempt)].sent - LEDGER_LAG)
         after = {}

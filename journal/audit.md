@@ -3,7 +3,8 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
 public documents, and uses none of the project's checking code.
 
-**RESULT**
+**Result, at commit 06aae46: 54 of 54 stories pass, and no promise was found broken within f failures.** That run checked
+6,264,210 attempts. It repeats the seed of the run before it, in which the audit itself was at fault (finding 9).
 Earlier, two promises about what happens beyond f were found false as written, and the documents have been corrected.
 
 ## The promises, and how each was checked
@@ -59,7 +60,8 @@ because the machine was busy.
 
 ## Runs
 
-The machine's load average was 60 or more whenever it was looked at, but for the start of the last run (27, rising to 148).
+The machine's load average was 60 or more whenever it was looked at up to 463adcb, but for the start of that run (27, rising to 148). It
+was about 30 to 50 in the later ones.
 
 | Commit | Background rate | Seed | Stories passed | Decided | Refused | Unknown |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -74,7 +76,9 @@ The machine's load average was 60 or more whenever it was looked at, but for the
 | d4e3b4b, the new ones | 10,000 | 2098720275 | 15 of 22 (finding 7) | 2,261,233 | 172,991 | 12,895 |
 | d4e3b4b, those 7 | 10,000 | 1617001411 | 6 of 7 (finding 7) | 687,884 | 126,423 | 6,115 |
 | db8eddd, 11 of the new ones | 30,000 | 3453171653 | 10 of 11 (finding 7) | 3,894,720 | 473,862 | 47,715 |
-RUNS
+| db8eddd, that one | 30,000 | 3453171653 | 1 of 1 | 339,036 | 201,957 | 1,836 |
+| 06aae46 | 10,000 | 518385037 | 53 of 54 (finding 9) | 5,575,903 | 670,843 | 39,295 |
+| 06aae46 | 10,000 | 518385037 | 54 of 54 | 5,572,548 | 653,769 | 37,893 |
 
 ## Findings
 
@@ -103,6 +107,8 @@ RUNS
    it found, seemingly one that ended in an outage. Its next choice, from the story's end, missed one at 30,000 a second (that
    record was removed before it was studied). It now takes a hold whose account is used just before and just after the expiry.
 8. The door's test of roles had failed ever since holds came: its list of kinds was stale, and the door was right. Mended.
+9. The audit's replay, rewritten for holds, judged only the first answer at each position, and so missed the forged profile. Every real
+   record had passed. It now judges each different answer to a read, and the kept record passes with every forgery noticed.
 
 ## Fault tests that their authors changed
 
@@ -140,7 +146,7 @@ The first versions of the first two were never committed, so they were judged by
 | The door's overloaded lane; its raw gateways staying on version 1 | As strict, with the same limits. Those tests do not reach the shortcut. |
 | The model, the planted bugs, the retries in chaos, `dev` with `--shards 1` | As strict, or stricter. |
 | `check` taking a first read for the opening balance | Only for the new phase 3, which load.md owns up to. |
-| The audit's own replay, rewritten for holds | The same demands of plain accounts, and the 19 old forgeries are still noticed. Only its author has checked that. |
+| The audit's own replay, rewritten for holds | The same demands of plain accounts, and since finding 9 the 19 old forgeries are noticed. Only its author has checked that. |
 
 ### Seed 26261
 
