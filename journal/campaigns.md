@@ -15,6 +15,10 @@ we expected one campaign to do. It took five. [bugs.md](bugs.md) has each bug.
 The last chaos runs had the seeds from 13359000 (20 runs), and from 13359100, 13359200 and 13359300 (60 each). The outside audit
 passed on the same commit ([audit.md](audit.md)). All ran on one 32-core machine, at the same time as each other and at a load average of 35 to 140.
 
+After the work on speed, etcd and holds, `238ef44` passed 100,016 fresh seeds from 641033319000. Only the even ones, which have no holds,
+are as strict as before ([audit.md](audit.md)). `3ed2e10` passed 70 random chaos runs (30 from each of the seeds 7700100 and 7700200, and
+10 at 500,000/s from 7700300), and each of the 14 fuzz targets had a minute. That is short of the bar.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and

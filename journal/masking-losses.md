@@ -31,7 +31,7 @@ against 8.4 and 11.0 for twice.
 
 Repair. Repeats do mask the loss (13 repairs in place of 1,347), and may help p99.9, but p99 is the same. They double the
 bytes all day for a fault that is rare, and on separate machines the network is what runs out first. Where loss comes from
-a full queue they would also add to it. The commit "Remove repeats ahead of need" took them out. One part stays, as it did
+a full queue they would also add to it. `3012284` took them out. One part stays, as it did
 before: a repair that is itself lost goes K+1 times.
 
 ## A wrong guess

@@ -1,5 +1,52 @@
 # The peak on one machine
 
+The target is 3 million authorizations a second from 2,000 gateways at p99 10 ms, on at most 10 cores. This follows the
+bottleneck as it moved. Unless a row says otherwise it is 2x2 on a 32-core virtual machine, one short run, checked.
+
+| Step | How we knew | p50/p99 ms | Nodes' cores |
+| --- | --- | --- | --- |
+| The start (`f224183`), 80 million accounts | | 11.8/25.2 | 13.2 |
+| [Confirmations and results at once](news-at-once.md) | p50 was 3.4 ms with no load | 1.1 ms less | the same |
+| [Gateways' batches by datagram](gateway-datagrams.md), half the door threads; 20 million accounts | The doors had 9 of the 13 cores | 6.1/12.2 | 7.6 |
+| [Turns of 3 ms](slot-length.md), and [checkpoints' writes just after a sync](disk-tails.md) | A disk of memory took p99 from 13.6 to 7.9 | 4.9/8.4 | 7.9 |
+| [A third fewer bytes to disk](disk-tails.md); 80 million accounts, 70 s | Spells of slow syncs every 40 s | 5.9/**134** | 7.9 |
+| Busy threads kept off the disk's core; checkpoints in spare time | Below | See the final runs | |
+
+## One thread at a time was slow
+
+The run of 70 s was far worse than the short ones, and its syncs were fast. So we sampled every thread's running and waiting
+time ten times a second, and looked at the worst moments. In each, one thread was 95 to 98% busy while its twins, with the
+same work, were 60 to 70% busy. It was now a node's core thread and now one of the load's senders, and it lasted for seconds.
+
+We first blamed an uneven share of gateways. But the disk has one queue, and core 31 had taken all 36 million of its
+completions. A core thread that we moved by hand was 64% and 56% busy on other cores. On core 31 it was 97% busy in one
+try, with p99 up from 9 to 39 ms, and 58% in another; we take it that a checkpoint ran only in the first. A saturated thread
+never sleeps, so the scheduler never places it again. Nodes and the load tool now keep their busy threads off that core
+(`host/src/interrupts.rs`).
+
+The same samples showed all core threads at 80 to 85% for stretches, against 60% otherwise. A checkpoint may take four tenths
+of each slot, and took them even while a burst was waiting. It now gets only spare time, until the log is half full. The two
+changes landed together (`21711c0`), so the figures do not tell them apart.
+
+## The load tool was part of the tail
+
+With `dev` and `load --history`, as a user would run them, 40 s at 3M/s gave 5.6/43 ms, nearly all from a spell that began at
+33 s. The history's 288 MB/s went to the nodes' disk, straight after the 16 GB that opening the accounts writes. `load` now
+keeps the history in memory while there is room, and rests after opening many accounts. Neither makes the ledger faster. They
+keep the tool out of the measurement. At 500,000/s it also had too few senders, and was itself 3 to 4 ms late.
+
+## What did not help
+
+| Tried | Result |
+| --- | --- |
+| Pinning each busy thread to a core of its own | 6.4/14.6 against 6.1/12.2. |
+| Three shards | 5.2/15.5 on 10.0 cores against 4.9/8.4 on 7.9; at full size 5.8/12.1 on 10.3. Each core thread was as busy as before: what it saves in commands it spends on waking for more peers. |
+| Four shards, 100 gateways | 5.8/13.2 on 13.0 cores against 4.7/10.8 on 8.2. |
+| [Applying on arrival](when-to-apply.md), [shorter slots](slot-length.md), [a faster ledger](apply-speed.md) | No gain at this rate. |
+
+We had expected the bursts in the traffic to be what sets p99 at 3M/s. Without them it was the same: 5.8 against 5.7 ms on a
+disk of memory, and 8.7 against 8.4 on the real one.
+
 ## The final runs
 
 Commit `c902f00`, with only the report of `bench` extended to give the warming and each 10 s. The commands are in
@@ -63,3 +110,31 @@ The staircase (seed 2248579937) had 2 s of warming and 10 s at each rate. **The 
 | This version | 2.0 | 4.7, 14.7, 25.8, 35; 6.7 | 4.6, 13.0, 29.2, 48; 8.2 | 5.9, 12.4, 25.8, 58; 9.5 | 7.5, 20.7, 45.4, 68; 10.4 |
 | Baseline | 0.4 | 6.5, 13.4, 20.7, 40; 5.0 | 6.8, 11.1, 17.8, 29; 6.3 | 8.7, 17.6, 34.9, 65; 7.6 | 13.2, 33.2, 46.7, 62; 8.2 |
 | This version | 0.5 | 3.7, 11.6, 23.9, 41; 6.4 | 4.5, 8.9, 17.8, 33; 7.9 | 5.6, 13.4, 36.7, 59; 9.1 | 6.5, 16.0, 39.8, 60; 9.8 |
+
+## Later runs, on another machine
+
+These are from a VM of 32 Intel cores, on which nothing else ran, with 80 million accounts and 2,000 gateways at 3M/s. They have the rest
+after the opening, and no warming beyond 2 s. Each is one run, and every check was clean.
+
+| Run | Commit | p50/p99/p99.9/longest, ms | |
+| --- | --- | --- | --- |
+| 75 s | (a) | 4.6/7.6/9.8/22 | The worst 10 s had 8.1. 7.1 cores. |
+| 600 s | `3ed2e10` | 4.5/**21**/87/196 | The worst 10 s had 160. 7.0 cores, 56 GB of memory, 48 GB of disk, no eviction. |
+| Freeze, 15 s | `3ed2e10` | 4.8/8.7/69/101 | Afterwards 3.0M/s at p99 7.9. |
+| Kill, 15 s | `3ed2e10` | 4.9/8.7/73/104 | Afterwards 3.0M/s at p99 7.9. |
+| 1% loss, 15 s | `3ed2e10` | 5.0/8.7/10.4/13 | 9.0 while it lasted. |
+| One account takes half, 15 s | `3ed2e10` | 5.9/**17**/24/28 | Syncs were fast. With 4 million accounts it had been 8.3 and 9.0. |
+| Idle, 1 million accounts | (a) | | 0.072 cores a node. |
+| 4M/s, 40 million accounts, three shards, 15 s | the same | 5.8/**10.6**/13/20 | 9.6 cores. |
+| The same, two shards | the same | 6.1/**388**/415/437 | The load tool was 357 ms late. Its other threads were then kept off the disk's core too, untested. |
+| `dev` and `load --history`, 40 s | the same | 5.4/**27**/56/84 | 7 to 11 in each of the first 24 s, then a spell whose cause was not found. |
+| The same cluster next: 500,000/s, 6 s | | 2.2/**66**/83/87 | All in the first second, just after a history of about 15 GB was written and deleted. |
+| And then a kill at 3M/s, 12 s | | 4.6/8.5/73/101 | |
+
+(a) The changes of `0c55735`, before they were merged with holds and the edge.
+
+In the ten minutes, the first 70 s were a spell of slow syncs, of up to 115 ms. We had deleted some gigabytes from that disk just as the
+accounts were opened, which may have lengthened it. After it, 95% of all tenths of a second had a p99 within 10 ms. That build gave no
+figure for each window; from the tenths, 31 of 60 surely held 10 ms and 7 surely did not.
+
+So on a calm disk the peak is held with about 2 ms to spare, through a failover too. We have not had ten calm minutes.

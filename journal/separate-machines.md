@@ -145,3 +145,10 @@ Not tried: 2 × 6, smaller nodes, and turns that end just before a boundary. Non
 
 With `crash_after` at 100 ms, a partition between the replicas cost 285 ms, as the backlog must cross the network too. Hence 70.
 The results are in [the report](../docs/performance/separate-machines.md).
+
+## An MTU of 1,500
+
+2 × 2 nodes of 8 cores, 4 million accounts of 750 B, 500 gateways on four machines, and 750,000 a second for 48 s, with the nodes of `13cd547`.
+One node was killed a second before the load and came back blank; it served again 28 s after its restart. The waits were 6.2/13.4, and 56 ms at
+worst. Nothing was refused or unknown, and the check of 40 million records was clean. The hosts were quiet, and the tunnel took half of its core.
+So on quiet hosts, with a quarter of the nodes and the same load on each, p99 is still over 10 ms.

@@ -79,5 +79,4 @@ and time to spare, and a hop was dear. A shard on the shared machine had 1.5 to 
 undo records took the time that the bursts needed.
 
 So a member applies an entry on arrival unless its slot holds commands at over 32 MiB/s, about a million a second. Both
-paths exist anyway, since joiners and backlogs apply after the commit. The commit "Apply on arrival while a shard has time
-to spare" removed the setting. The threshold lies between the two cases that were measured, and was not itself tuned.
+paths exist anyway, since joiners and backlogs apply after the commit. `e6e077e` removed the setting. The threshold lies between the two cases that were measured, and was not itself tuned.
