@@ -63,6 +63,27 @@ I had guessed that one predictable branch would be free, and the first layout lo
 profile, is that the parsed request had grown and had to be kept in memory for the call that is not taken. The short way parses
 nothing. Opening accounts is about 11% slower, as it now goes the long way, and so do credits, reads and retries.
 
+The whole system, before holds (`e0951ac`) and with holds and the edge (`e2b1a1d`), alternately on a fresh VM of 32 vCPUs:
+
+    clockwork bench --accounts 10M --shards 2 --rates 3M,7.5M --seconds 5 --warm-seconds 5 --history-share 0.05 --dir /dev/shm/b
+
+The data was on a disk of memory, to keep the host's disk out of the comparison, so these waits are not those of a real
+disk. The traffic had no holds, and no edge was running.
+
+| | Before | After |
+| --- | --- | --- |
+| p50 at 3M/s, ms | 4.78, 4.49, 4.46 | 4.36, 4.42, 4.23 |
+| p99 at 3M/s, ms | 9.70, 7.83, 8.85 | 8.45, 8.00, 8.00 |
+| Cores of the nodes at 3M/s | 10.26, 9.48, 9.42 | 9.28, 9.46, 9.18 |
+| Of those, the threads that run the ledger | 2.99, 2.97, 2.98 | 2.92, 2.94, 2.89 |
+| Millions decided a second with 7.5M offered; the rest were refused | 6.54, 6.47, 6.94 | 6.62, 6.74, 6.22 |
+| Opening the accounts, s | 1.8, 1.6, 1.7 | 1.8, 1.9, 1.8 |
+| Seconds for which the host held back the vCPUs, in a run of 31 s | 0.7, 2.1, 0.7 | 0.6, 0.6, 0.4 |
+
+Nothing is slower at 3M/s. At the ceiling the medians are 6.54 and 6.62 million and the means 6.65 and 6.53, and the
+slowest run of all came after. Runs of one commit differ by 7 to 8%, so a loss of a few percent there would not show.
+Every check was clean: the answers of 5% of the accounts and the hottest, and all final balances.
+
 ## Checking
 
 The checker judged each answer from its neighbour, which holds make impossible: the balance rises when nobody asks. It knows
