@@ -152,7 +152,7 @@ Raft and Clockwork took turns at each rate. Each cell is p50/p99 (late), cores, 
 | 100,000 | 432/missed, 7.4, 897: 58,000 | 300,000 | 95/179, 10.4, 1,268 |
 | with 8 partitions | 359/missed, 9.2, 874: 65,000 | 700,000 | 321/missed, 11.7, 1,168: 438,000 |
 
-### What we learned
+### What we learned at `69aeea0`
 
 - **We expected the slots to raise the ceiling of one shard. They do not.** Raft decided 4.1 million/s and 3x1 only
   3.8, and Raft kept up with 3 million/s where 3x1 fell behind. The likely reason, not profiled: a Clockwork node
@@ -167,6 +167,41 @@ Raft and Clockwork took turns at each rate. Each cell is p50/p99 (late), cores, 
   trials begin just after the accounts are opened, when the disk's tails are at their worst. The host also held back
   the vCPUs for 14 s in all during the first trials up to 2 million/s, and 7 s during the kills.
 - All three stalls are several times the 50 ms that it takes to notice a crash, and the load tool was 10 to 31 ms late
-  in them. Clockwork's failover and overload were worked on after this commit, and the comparison was not repeated.
+  in them. Clockwork's failover and overload were worked on after this commit; the next section repeats the comparison.
 - Not measured: the stall of etcd, as our front does not move to another member, and of PostgreSQL, where nothing
   here promotes the standby.
+
+### Again, at `d98ae9d`
+
+Failover had been mended since, and the load tool now takes a thread for each 35,000 requests a second instead of
+100,000. On a fresh VM of the same kind, Raft, 3x1 and 2x2 took turns, twice over:
+
+    bench/peers/run PEER --accounts 4000000 --rates 500000,2000000,3000000 --kills 0
+    bench/peers/run PEER --accounts 4000000 --rates 1000000 --kills 1
+
+These are all 30 trials, and every check was clean. The cells are as above. The host held back the vCPUs for 6.4 s in
+all during Raft's first round, and for 0.6 to 2.0 s in each of the other five, which took about 65 s each.
+
+| Offered | Raft, five members | Clockwork 3x1 | Clockwork 2x2 |
+| --- | --- | --- | --- |
+| 500,000 | 4.4/7.3 (0.9), 11.5, 250 | 3.0/5.5 (0.3), 6.0, 225 | 2.7/4.0 (0.3), 6.7, 102 |
+| again | 4.3/7.7 (0.9), 11.4, 293 | 3.1/7.7 (0.3), 6.1, 223 | 2.9/4.4 (0.3), 7.0, 101 |
+| 1 million | 6.8/13.2 (2.1), 12.9, 266 | 5.2/9.3 (0.3), 7.3, 144 | 4.2/7.0 (0.3), 8.1, 125 |
+| again | 6.9/15.4 (3.1), 13.1, 248 | 4.9/9.6 (0.3), 7.0, 140 | 4.3/7.1 (0.3), 8.0, 131 |
+| 2 million | 9.4/27.4 (7.1), 14.2, 265 | 7.6/15.6 (0.4), 8.6, 151 | 5.7/9.9 (0.5), 9.6, 116 |
+| again | 10.5/45.1 (9.9), 14.2, 263 | 7.4/13.4 (0.3), 8.5, 149 | 5.7/9.6 (0.4), 9.4, 116 |
+| 3 million | 19.4/95.9 (20), 14.6, 252 | 12.7/32.9 (0.4), 9.0, 88 | 7.2/13.3 (0.9), 10.4, 110 |
+| again | 17.4/80.7 (17), 15.1, 253 | 12.0/30.0 (0.4), 9.0, 94 | 6.9/13.3 (0.8), 10.4, 109 |
+| Longest wait at a kill, 1 million/s | 109, 116 | 103, 129 | 106, 102 |
+
+- The p99 at 500,000/s fell by half or more for all three, together with the tool's lateness. So it was the tool's, and
+  Raft does hold 10 ms at that rate.
+- All three stalls fell to 100 to 130 ms, Raft's too, though nothing in its elections changed. So much of the earlier
+  stalls was probably in what they share, the load tool and its gateways, or in the host. Two trials each show no
+  difference between Clockwork and Raft at a crash.
+- 3x1 now keeps up with 3 million/s. We did not look for the cause, and did not measure the ceilings again.
+- Raft did worse than before at 3 million/s, and in one trial at 2 million, and the tool was later beside it. These
+  tails overstate what Raft would show with the load on another machine.
+- 2x2 met 10 ms up to 2 million/s, narrowly there, and still missed it at 3 million, where its median rose by 1 ms.
+
+In `peers.csv` and the plot, these rows replace the earlier ones from 500,000 to 3 million/s.
