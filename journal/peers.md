@@ -194,7 +194,7 @@ all during Raft's first round, and for 0.6 to 2.0 s in each of the other five, w
 | again | 17.4/80.7 (17), 15.1, 253 | 12.0/30.0 (0.4), 9.0, 94 | 6.9/13.3 (0.8), 10.4, 109 |
 | Longest wait at a kill, 1 million/s | 109, 116 | 103, 129 | 106, 102 |
 
-- The p99 at 500,000/s fell by half or more for all three, together with the tool's lateness. So it was the tool's, and
+- The p99 at 500,000/s fell from 14-18 ms to 4-8 for all three, together with the tool's lateness. So it was the tool's, and
   Raft does hold 10 ms at that rate.
 - All three stalls fell to 100 to 130 ms, Raft's too, though nothing in its elections changed. So much of the earlier
   stalls was probably in what they share, the load tool and its gateways, or in the host. Two trials each show no
