@@ -74,11 +74,12 @@ was about 30 to 50 in the later ones.
 | 463adcb | 10,000 | 2898096089 | 32 of 32 | 3,092,174 | 289,552 | 37,355 |
 | d4e3b4b, the first 32 | 10,000 | 3857291521 | 32 of 32 | 2,868,400 | 333,834 | 22,147 |
 | d4e3b4b, the new ones | 10,000 | 2098720275 | 15 of 22 (finding 7) | 2,261,233 | 172,991 | 12,895 |
-| d4e3b4b, those 7 | 10,000 | 1617001411 | 6 of 7 (finding 7) | 687,884 | 126,423 | 6,115 |
+| d4e3b4b, those 7, with another seed and the audit mended | 10,000 | 1617001411 | 6 of 7 (finding 7) | 687,884 | 126,423 | 6,115 |
 | db8eddd, 11 of the new ones | 30,000 | 3453171653 | 10 of 11 (finding 7) | 3,894,720 | 473,862 | 47,715 |
-| db8eddd, that one | 30,000 | 3453171653 | 1 of 1 | 339,036 | 201,957 | 1,836 |
+| db8eddd, that one, with the forgery changed | 30,000 | 3453171653 | 1 of 1 | 339,036 | 201,957 | 1,836 |
 | 06aae46 | 10,000 | 518385037 | 53 of 54 (finding 9) | 5,575,903 | 670,843 | 39,295 |
-| 06aae46 | 10,000 | 518385037 | 54 of 54 | 5,572,548 | 653,769 | 37,893 |
+| 06aae46, with the replay tightened | 10,000 | 518385037 | 54 of 54 | 5,572,548 | 653,769 | 37,893 |
+| 3ed2e10, the seed that had first failed | 10,000 | 2098720275 | 54 of 54 | 5,526,142 | 609,484 | 38,937 |
 
 ## Findings
 
@@ -109,6 +110,9 @@ was about 30 to 50 in the later ones.
 8. The door's test of roles had failed ever since holds came: its list of kinds was stale, and the door was right. Mended.
 9. The audit's replay, rewritten for holds, judged only the first answer at each position, and so missed the forged profile. Every real
    record had passed. It now judges each different answer to a read, and the kept record passes with every forgery noticed.
+
+Somebody else read these changes to the audit. The older stories are judged as strictly as before, and no change excuses the system. The
+reason given in finding 7 for the missed forgery is unproven: the audit lets an expiry be 5 s late or 250 ms early, and is blind within that.
 
 ## Fault tests that their authors changed
 

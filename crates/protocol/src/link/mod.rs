@@ -6,7 +6,7 @@
 //! direction. A loss is thus noticed with the next frame that arrives, and asked for until it is repaired.
 //!
 //! Only commands wait for a slot boundary. A confirmation, a result, a new gap or a repair is *news*: some
-//! request is waiting for it, so it gets a frame of its own at once.
+//! request is waiting for it, so in a narrow grid it gets a frame of its own at once.
 //!
 //! That a slot is closed is not in the stream but in the head: "once you have the stream up to here, you
 //! have everything for the slots up to there". A lost frame that was empty therefore needs no repair, and
