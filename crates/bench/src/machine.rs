@@ -1,8 +1,7 @@
 //! What this machine has to give.
 
-use std::num::NonZero;
 use std::path::Path;
-use std::{fmt, fs, io, thread};
+use std::{fmt, fs, io};
 
 use anyhow::Context;
 
@@ -20,7 +19,7 @@ impl Machine {
     pub fn inspect(folder: &Path) -> anyhow::Result<Self> {
         let disk = fs::create_dir_all(folder).and_then(|()| free_bytes(folder));
         Ok(Self {
-            cores: thread::available_parallelism().map_or(1, NonZero::get),
+            cores: host::usable_cores(),
             memory: host::usable_memory(),
             disk: disk.with_context(|| format!("cannot use {}; give another --dir", folder.display()))?,
         })

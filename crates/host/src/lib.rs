@@ -3,12 +3,12 @@
 //! All of it is a matter of speed alone, so whatever the host refuses is left as it was.
 
 mod allocator;
+mod capacity;
 mod interrupts;
-mod memory;
 mod priority;
 mod time_slice;
 
 pub use allocator::{keep_freed_memory, touch_heap};
+pub use capacity::{usable_cores, usable_memory};
 pub use interrupts::avoid_disk_interrupts;
-pub use memory::usable_memory;
 pub use priority::Priority;

@@ -3,7 +3,6 @@
 //! Hand `h` of `n` takes every `n`-th account, and runs no further ahead of the slowest hand than its `n`-th of the
 //! window. Together they therefore keep to one window, as a single thread would.
 
-use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
@@ -30,7 +29,7 @@ impl Crew {
 
     /// It takes a quarter of the cores at most, as the nodes often share the machine.
     pub fn for_accounts(accounts: usize) -> Self {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let cores = host::usable_cores();
         Self::of((accounts / ACCOUNTS_PER_HAND).min(cores / 4).clamp(1, MOST_HANDS))
     }
 

@@ -159,7 +159,7 @@ impl Plan {
         const RATE_PER_SENDER: f64 = 35_000.0;
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let cores = host::usable_cores();
         let cores = if self.sharing.is_some() { cores - 1 } else { cores * 7 / 16 };
         let (parts, gateways) = (f64::from(self.part().count()), self.part().among(self.gateways).len());
         let wanted = rate.map_or(usize::MAX, |rate| (rate / parts / RATE_PER_SENDER).ceil() as usize);

@@ -220,11 +220,16 @@ impl Run {
         Ok(())
     }
 
+    /// How many this part will send, which is not known of a trace.
+    fn expected_requests(&self) -> Option<u64> {
+        self.steps.iter().map(|step| step.expected_requests(self.plan.part())).reduce(u64::saturating_add)
+    }
+
     fn create_history(&self, path: &Path) -> anyhow::Result<PackingHistory> {
         let mut file = HistoryFile::create(path, self.plan.history_reserve)
             .with_context(|| format!("cannot create {}", path.display()))?;
-        let requests: f64 = self.steps.iter().map(|step| step.rate * step.duration.as_secs_f64()).sum();
-        let expected = requests * self.plan.history_share * Exchange::BYTES as f64;
+        let requests = self.expected_requests().unwrap_or(0);
+        let expected = requests as f64 * self.plan.history_share * Exchange::BYTES as f64;
         file.keep_in_memory(self.plan.history_memory, expected as u64)?;
         let packs = self.plan.packs_hot_account && !self.steps.is_empty();
         Ok(PackingHistory {
@@ -317,10 +322,7 @@ impl Run {
                 news.start.get_or_init(|| start);
             }
 
-            control.begin(
-                Stage::Loading,
-                self.steps.iter().map(|step| step.expected_requests(part)).reduce(u64::saturating_add),
-            );
+            control.begin(Stage::Loading, self.expected_requests());
             // Never joined: when the load is stopped, it may be waiting on a pipe.
             named("load-feed").spawn(move || feed.run(supply, clock))?;
             let statistics = recorder.follow(&answers, &news, control);

@@ -41,7 +41,7 @@ impl Layout {
     pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
         let disk =
             rustix::fs::statvfs(folder).map_err(|error| LocalError::File(folder.into(), error.into()))?;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = host::usable_cores();
         Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize).sharing_cores(cores))
     }
 

@@ -1,7 +1,5 @@
 //! What this machine has, and how much of it a node takes.
 
-use std::thread;
-
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use wire::{Grid, Settings};
 
@@ -16,7 +14,7 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub(crate) fn inspect() -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let cores = host::usable_cores();
         Self { cores, memory: host::usable_memory() }
     }
 

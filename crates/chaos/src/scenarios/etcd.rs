@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::operators::outlive_a_lost_record;
 use crate::setup::grid;
 use crate::trial::Trial;
 
@@ -48,14 +49,7 @@ stories! {
         trial.kill_together(&MEMBERS);
         MEMBERS.iter().try_for_each(|member| trial.wipe(member))?;
         MEMBERS.iter().try_for_each(|member| trial.start(member))?;
-        trial.expect_service()?;
-        trial.kill("r1s0");
-        trial.expect_log("r0s0", "the arbiter has no record")?;
-        trial.expect_no_service("r0s0")?;
-        trial.start("r1s0")?;
-        trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-        trial.operate(&["recover", "rebuild-record"])?;
-        trial.prove_alone("r1s0")
+        outlive_a_lost_record(trial)
     }
 
     /// All of etcd is put back to an older state. A node that saw a newer record raises the alarm, and waits.

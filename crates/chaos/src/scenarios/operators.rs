@@ -27,14 +27,7 @@ stories! {
         trial.wipe("arbiter")?;
         trial.start("arbiter")?;
         trial.expect_log("arbiter", "has no record")?;
-        trial.expect_service()?;
-        trial.kill("r1s0");
-        trial.expect_log("r0s0", "the arbiter has no record")?;
-        trial.expect_no_service("r0s0")?;
-        trial.start("r1s0")?;
-        trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-        trial.operate(&["recover", "rebuild-record"])?;
-        trial.prove_alone("r1s0")
+        outlive_a_lost_record(trial)
     }
 
     /// The arbiter's record is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
@@ -107,4 +100,16 @@ fn expect_the_same_commands(trial: &mut Trial, nodes: [&str; 2]) -> Result<()> {
     ensure!(first.contains("authorize"), "slots {from} to {to} list no authorization");
     trial.note(format_args!("both list the same {} lines", first.lines().count()));
     Ok(())
+}
+
+/// For a 2x1 whose arbiter has no record: it serves until a tie needs breaking, and again once the record is rebuilt.
+pub(super) fn outlive_a_lost_record(trial: &mut Trial) -> Result<()> {
+    trial.expect_service()?;
+    trial.kill("r1s0");
+    trial.expect_log("r0s0", "the arbiter has no record")?;
+    trial.expect_no_service("r0s0")?;
+    trial.start("r1s0")?;
+    trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
+    trial.operate(&["recover", "rebuild-record"])?;
+    trial.prove_alone("r1s0")
 }

@@ -86,7 +86,7 @@ impl Args {
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let cores = host::usable_cores();
         let grid =
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;

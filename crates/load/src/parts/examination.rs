@@ -1,8 +1,6 @@
 //! Gathers this part's buckets from every part's history, one at a time, and has each judged.
 
-use std::num::NonZero;
 use std::sync::Mutex;
-use std::thread;
 
 use anyhow::{bail, ensure};
 use check::{Outline, Record, Report, Terms};
@@ -25,7 +23,7 @@ pub(super) fn examine(
     control: &Control,
 ) -> anyhow::Result<(Report, Outline)> {
     control.begin(Stage::Checking, Some(part.among(BUCKETS).len() as u64));
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let cores = host::usable_cores();
     let found = Mutex::new((Report::default(), Outline::default()));
     // Twice the cores, because a hand spends half of its time waiting for the network.
     Crew::of((2 * cores).min(MOST_LINES)).work(|hand| {

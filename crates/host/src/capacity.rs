@@ -1,6 +1,14 @@
-//! How much memory there is.
+//! How many cores and how much memory there are.
+
+use std::num::NonZero;
+use std::thread;
 
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// The cores that the calling thread may use.
+pub fn usable_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
 
 /// The bytes of memory that this process may use: the machine's, or its control group's if that is less.
 pub fn usable_memory() -> u64 {
