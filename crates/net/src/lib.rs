@@ -8,6 +8,7 @@
 mod connection;
 mod error;
 pub mod greeting;
+pub mod http;
 mod link;
 mod lobby;
 mod server;

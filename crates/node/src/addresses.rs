@@ -4,13 +4,12 @@
 //! with another address. A look-up can take seconds, so each peer has a thread that keeps asking.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
 use config::{Address, Cluster};
 use host::Priority;
-use rustix::net::sockopt;
 use trust::ENVELOPE_BYTES;
 use wire::NodeId;
 
@@ -20,10 +19,6 @@ use crate::{NodeError, threads};
 
 const RETRY_EVERY: Duration = Duration::from_millis(200);
 const REFRESH_EVERY: Duration = Duration::from_secs(5);
-
-/// The IP and UDP headers.
-const IPV4_OVERHEAD: usize = 28;
-const IPV6_OVERHEAD: usize = 48;
 
 /// How frames reach a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,9 +32,8 @@ impl Route {
     /// The size comes from `mtu` if the operator gave one, or else from the kernel.
     fn to(name: &Address, mtu: Option<usize>) -> io::Result<Self> {
         let address = name.resolve()?;
-        let mtu = mtu.map_or_else(|| route_mtu(address), Ok)?;
-        let overhead = if address.is_ipv4() { IPV4_OVERHEAD } else { IPV6_OVERHEAD };
-        let room = mtu.saturating_sub(overhead + ENVELOPE_BYTES);
+        let mtu = mtu.map_or_else(|| host::route_mtu(address), Ok)?;
+        let room = mtu.saturating_sub(host::header_bytes(address) + ENVELOPE_BYTES);
         Ok(Self { address, datagram_bytes: room.clamp(protocol::Config::MIN_DATAGRAM_BYTES, MAX_DATAGRAM) })
     }
 }
@@ -65,16 +59,6 @@ pub(crate) fn keep_fresh(cluster: &Cluster, me: NodeId, inbox: &Inbox) -> Result
         })?;
     }
     Ok(())
-}
-
-/// Connecting a UDP socket sends nothing, but makes the kernel choose a route.
-fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
-    let any: IpAddr =
-        if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let probe = UdpSocket::bind((any, 0))?;
-    probe.connect(peer)?;
-    let mtu = if peer.is_ipv4() { sockopt::ip_mtu(&probe) } else { sockopt::ipv6_mtu(&probe) };
-    Ok(mtu? as usize)
 }
 
 #[cfg(test)]

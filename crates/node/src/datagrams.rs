@@ -29,9 +29,6 @@ pub(crate) const MAX_DATAGRAM: usize = MAX_PAYLOAD - ENVELOPE_BYTES;
 /// The kernel joins datagrams into pieces of at most this size.
 const MAX_RECEIVED: usize = 1 << 16;
 
-/// Room for what the peers send at their peak while this node is paused.
-const WANTED_BUFFER_BYTES: usize = 32 << 20;
-
 /// The kernel charges the buffer for a packet's whole allocation: up to a page and a bit for 1,500 bytes.
 const KERNEL_BYTES_PER_PAYLOAD_BYTE: usize = 3;
 
@@ -97,11 +94,7 @@ impl Datagrams {
         let offload = UdpSocketState::new((&socket).into())?;
         // If the path's MTU turns out smaller than we were told, fragments are better than silence.
         _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::WANT);
-        // Only a privileged process may pass the system's limit. Any other gets as much as the limit allows.
-        sockopt::set_socket_recv_buffer_size_force(&socket, WANTED_BUFFER_BYTES)
-            .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, WANTED_BUFFER_BYTES))?;
-        sockopt::set_socket_send_buffer_size_force(&socket, WANTED_BUFFER_BYTES)
-            .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, WANTED_BUFFER_BYTES))?;
+        host::enlarge_buffers(&socket)?;
         Ok(Self {
             socket,
             offload,

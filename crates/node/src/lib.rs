@@ -22,7 +22,6 @@ mod doorbell;
 mod driver;
 mod error;
 mod histogram;
-mod http;
 mod inbox;
 mod keys;
 mod machine;

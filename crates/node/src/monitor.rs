@@ -3,11 +3,11 @@
 use std::net::TcpListener;
 
 use host::Priority;
+use net::http::{self, Response};
 use protocol::State;
 use trust::Credentials;
 
 use crate::admin::{CALL_TIMEOUT, NodeReport};
-use crate::http::{self, Response};
 use crate::inbox::{Inbox, Input};
 use crate::{NodeError, metrics, threads};
 

@@ -1,7 +1,7 @@
 //! Just enough HTTP for a monitoring system: one `GET` on each connection, answered by one thread.
 //!
 //! The thread waits on all its connections at once, and a newcomer pushes out the oldest. So callers that
-//! connect and say nothing cost a bounded amount, and cannot make a healthy node fail its health check.
+//! connect and say nothing cost a bounded amount, and cannot make a healthy process fail its health check.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -20,24 +20,31 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
 
 /// The answer to a `GET`.
-pub(crate) struct Response {
-    pub(crate) status: &'static str,
-    pub(crate) content_type: &'static str,
-    pub(crate) body: String,
+pub struct Response {
+    /// Such as `200 OK`.
+    pub status: &'static str,
+    /// The media type of the body.
+    pub content_type: &'static str,
+    /// The page.
+    pub body: String,
 }
 
 impl Response {
-    pub(crate) const OK: &str = "200 OK";
-    pub(crate) const NOT_FOUND: &str = "404 Not Found";
-    pub(crate) const UNAVAILABLE: &str = "503 Service Unavailable";
+    /// Here is the page, or the check passes.
+    pub const OK: &str = "200 OK";
+    /// There is no such page.
+    pub const NOT_FOUND: &str = "404 Not Found";
+    /// The check fails.
+    pub const UNAVAILABLE: &str = "503 Service Unavailable";
 
-    pub(crate) fn text(status: &'static str, line: &str) -> Self {
+    /// One line of plain text.
+    pub fn text(status: &'static str, line: &str) -> Self {
         Self { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
     }
 }
 
 /// Answers each request with what `get` gives for its path.
-pub(crate) fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
+pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
     listener.set_nonblocking(true).expect("an open socket can be made non-blocking");
     let mut visitors = VecDeque::<Visitor>::new();
     loop {
