@@ -1,0 +1,178 @@
+# Alert rules for Prometheus. Give each cluster's nodes a job of their own, whose name begins with "clockwork".
+# Critical means that payments are failing, or that one more failure stops them with no way to fail over.
+groups:
+  - name: clockwork
+    rules:
+      - alert: ClockworkNotServing
+        expr: count by (job) (up{job=~"clockwork.*"}) unless count by (job) (clockwork_ready == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node takes requests"
+          runbook: docs/runbook.md#clockworknotserving
+
+      - alert: ClockworkCopiesDisagree
+        expr: count by (job) (clockwork_state{state="diverged"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "Copies of a shard disagree, and it answers nothing more"
+          runbook: docs/runbook.md#clockworkcopiesdisagree
+
+      - alert: ClockworkEpochStuck
+        expr: count by (job) (clockwork_stuck == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No next epoch can begin"
+          runbook: docs/runbook.md#clockworkepochstuck
+
+      - alert: ClockworkRequestsFailing
+        expr: |
+          sum by (job) (rate(clockwork_answers_total{outcome=~"unavailable|overloaded|unknown"}[1m]))
+            > 0.01 * sum by (job) (rate(clockwork_answers_total[1m]))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 1% of requests are turned away or left unknown"
+          runbook: docs/runbook.md#clockworkrequestsfailing
+
+      - alert: ClockworkArbiterDown
+        expr: count by (job) (clockwork_arbiter_up == 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes cannot read the record, so the next failure stops payments"
+          runbook: docs/runbook.md#clockworkarbiterdown
+
+      - alert: ClockworkNodeDown
+        expr: up{job=~"clockwork.*"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#clockworknodedown
+
+      - alert: ClockworkShardShortOfCopies
+        expr: max by (job, shard) (clockwork_shard_copies) < on (job) group_left max by (job) (clockwork_replicas)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has fewer copies than there are replicas"
+          runbook: docs/runbook.md#clockworkshardshortofcopies
+
+      - alert: ClockworkRejoinSlow
+        expr: clockwork_state{state="joining"} == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been joining for 15 minutes"
+          runbook: docs/runbook.md#clockworkrejoinslow
+
+      - alert: ClockworkNodeUnfit
+        expr: clockwork_unfit == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is unfit: {{ $labels.reason }}"
+          runbook: docs/runbook.md#clockworknodeunfit
+
+      - alert: ClockworkEpochsFlapping
+        expr: max by (job) (increase(clockwork_seals_total[10m])) > 20
+        labels: { severity: warning }
+        annotations:
+          summary: "The members keep changing"
+          runbook: docs/runbook.md#clockworkepochsflapping
+
+      - alert: ClockworkAnswersSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(clockwork_answer_seconds_bucket[1m]))) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of answers is over 10 ms"
+          runbook: docs/runbook.md#clockworkanswersslow
+
+      - alert: ClockworkSyncsSlow
+        expr: histogram_quantile(0.99, rate(clockwork_sync_seconds_bucket[1m])) > 0.008
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of syncs on {{ $labels.instance }} is over 8 ms"
+          runbook: docs/runbook.md#clockworksyncsslow
+
+      - alert: ClockworkSlotsLate
+        expr: rate(clockwork_slots_late_total[1m]) > 0.05 * rate(clockwork_slots_closed_total[1m])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} closes over 5% of its slots late"
+          runbook: docs/runbook.md#clockworkslotslate
+
+      - alert: ClockworkClockSkewed
+        expr: abs(clockwork_skew_seconds) > clockwork_skew_bound_seconds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sees a slot clock outside the skew bound"
+          runbook: docs/runbook.md#clockworkclockskewed
+
+      - alert: ClockworkLossesBeyondBound
+        expr: rate(clockwork_losses_beyond_bound_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing runs of frames"
+          runbook: docs/runbook.md#clockworklossesbeyondbound
+
+      - alert: ClockworkIdMemoryShort
+        expr: clockwork_id_retention_seconds < 1.1 * clockwork_retry_window_seconds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has barely the memory for one retry window"
+          runbook: docs/runbook.md#clockworkidmemoryshort
+
+      - alert: ClockworkAccountMemoryShort
+        expr: clockwork_account_memory_bytes > 0.9 * clockwork_account_memory_limit_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has used over 90% of account_memory"
+          runbook: docs/runbook.md#clockworkaccountmemoryshort
+
+      - alert: ClockworkLogFilling
+        expr: clockwork_log_fullness_ratio > 0.7
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.instance }} is over 70% full"
+          runbook: docs/runbook.md#clockworklogfilling
+
+      - alert: ClockworkDiskFilling
+        expr: clockwork_disk_available_bytes < 0.1 * clockwork_disk_size_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full"
+          runbook: docs/runbook.md#clockworkdiskfilling
+
+      - alert: ClockworkRotFound
+        expr: increase(clockwork_rot_found_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found rot on its disk"
+          runbook: docs/runbook.md#clockworkrotfound
+
+      - alert: ClockworkCertificateExpiring
+        expr: clockwork_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has less than 30 days left"
+          runbook: docs/runbook.md#clockworkcertificateexpiring
+
+      - alert: ClockworkFaultsInjected
+        expr: clockwork_faults_injected == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is injecting faults"
+          runbook: docs/runbook.md#clockworkfaultsinjected
