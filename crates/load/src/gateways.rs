@@ -20,7 +20,7 @@ pub(crate) fn make_room_for(gateways: u32, replicas: u8) -> anyhow::Result<()> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     // Each connection has a socket for its stream and one for its datagrams.
-    let needed = 2 * u64::from(gateways) * u64::from(replicas.min(2)) + OTHER_FILES;
+    let needed = 2 * u64::from(gateways) * u64::from(replicas.max(2)) + OTHER_FILES;
     ensure!(
         needed <= limit,
         "{gateways} gateways need {needed} open files, but the limit is {limit}; raise it (`ulimit -Hn`) or use \

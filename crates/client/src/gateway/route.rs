@@ -4,9 +4,9 @@
 //! one of another replica is the standby. While it lacks either it scouts the others, but one at a time:
 //! thousands of gateways must not each dial a whole grid.
 //!
-//! It always keeps trying the first two in its order, its home and its proper standby, so that both even out again
-//! after a failure. A replica comes back a node at a time. If gateways kept the first standby that they found, most
-//! would have the same few, and swamp those at the next failure.
+//! It always keeps trying the first of each replica in its order, so that it need not search when all others fail
+//! at once, and so that homes and standbys even out again after a failure. A replica comes back a node at a time. If
+//! gateways kept the first standby that they found, most would have the same few, and swamp those at the next failure.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ impl Route {
 
     pub fn wanted(&self) -> NodeSet {
         let scouted = self.scout.map(|scout| self.order[scout.rank]);
-        let preferred = self.order.iter().copied().take(2);
+        let preferred = self.order.iter().copied().take(self.grid.replicas.max(2).into());
         preferred.chain([self.active, self.standby, scouted].into_iter().flatten()).collect()
     }
 

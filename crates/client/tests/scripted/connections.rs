@@ -12,7 +12,10 @@ fn the_standby_is_of_another_replica_if_there_is_one() {
         let mut world = World::new(replicas, shards);
         world.run(millis(5_000));
         assert_eq!(world.route(), [Some(0), standby]);
-        assert_eq!(world.nodes.iter().map(|node| node.dials).sum::<usize>(), 1 + standby.iter().len());
+        assert_eq!(
+            world.nodes.iter().map(|node| node.dials).sum::<usize>(),
+            usize::from(replicas).max(1 + standby.iter().len())
+        );
     }
 }
 
@@ -90,7 +93,7 @@ fn a_busy_gateway_dials_at_leisure_while_it_is_served_and_at_once_when_it_is_not
 }
 
 #[test]
-fn a_gateway_returns_home_once_that_serves_and_drops_what_it_no_longer_needs() {
+fn a_gateway_returns_home_once_that_serves_and_stays_in_touch_with_every_replica() {
     let mut world = World::new(3, 1);
     world.crash(0);
     world.run(millis(3_000));
@@ -102,7 +105,7 @@ fn a_gateway_returns_home_once_that_serves_and_drops_what_it_no_longer_needs() {
     world.set_serving(0, true);
     world.submit(2, millis(100));
     assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![2], vec![1]));
-    assert_eq!(world.connected(), [0, 1]);
+    assert_eq!(world.connected(), [0, 1, 2]);
 }
 
 #[test]
