@@ -19,6 +19,9 @@ pub struct Args {
     /// For `kill` and `freeze`: etcd's leader goes together with the replica
     #[arg(long, requires = "etcd")]
     pub(crate) with_etcd_leader: bool,
+    /// For `kill` and `freeze`: how many replicas go at once
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub(crate) replicas_lost: u8,
     /// For `loss`: the share of datagrams between nodes that is lost
     #[arg(long, value_name = "PERCENT", default_value = "1%", value_parser = percentage)]
     pub(crate) loss: f64,

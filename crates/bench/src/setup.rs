@@ -44,6 +44,7 @@ pub(crate) struct Setup {
     pub grid: Grid,
     pub etcd: bool,
     pub with_etcd_leader: bool,
+    pub replicas_lost: u8,
     pub accounts: u32,
     pub profile_bytes: u16,
     pub gateways: u32,
@@ -67,15 +68,18 @@ impl Setup {
     pub fn choose(args: &Args, machine: Machine) -> anyhow::Result<Self> {
         let Args { scenario, replicas, profile_bytes, hot_share, seconds, warm_seconds, threads, .. } = *args;
         let grid = config::grid(replicas, args.shards.unwrap_or(Layout::shards_for(machine.cores)))?;
-        ensure!(replicas > 1 || !scenario.takes_a_replica(), "`{scenario}` needs --replicas 2 or more");
+        ensure!(
+            replicas > args.replicas_lost || !scenario.takes_a_replica(),
+            "`{scenario}` needs --replicas {} or more",
+            u32::from(args.replicas_lost) + 1
+        );
         ensure!(
             args.rates.is_empty() || scenario == Scenario::Steady,
             "`{scenario}` takes --rate, not --rates"
         );
-        ensure!(
-            !args.with_etcd_leader || matches!(scenario, Scenario::Kill | Scenario::Freeze),
-            "--with-etcd-leader is for `kill` and `freeze`"
-        );
+        let takes_away = matches!(scenario, Scenario::Kill | Scenario::Freeze);
+        ensure!(!args.with_etcd_leader || takes_away, "--with-etcd-leader is for `kill` and `freeze`");
+        ensure!(args.replicas_lost == 1 || takes_away, "--replicas-lost is for `kill` and `freeze`");
 
         let [memory, disk] = [machine.memory, machine.disk].map(|bytes| bytes as f64 / f64::from(replicas));
         let scale = [machine.cores as f64 / PEAK_CORES, memory / PEAK_MEMORY, disk / PEAK_DISK];
@@ -88,6 +92,7 @@ impl Setup {
             grid,
             etcd: args.etcd,
             with_etcd_leader: args.with_etcd_leader,
+            replicas_lost: args.replicas_lost,
             accounts: args.accounts.unwrap_or(rounded(accounts)),
             profile_bytes,
             gateways: args.gateways.unwrap_or(rounded(PEAK_GATEWAYS * scale)),
@@ -112,9 +117,9 @@ impl Setup {
         }
     }
 
-    /// The replica that a fault comes to.
+    /// The replicas that a fault comes to.
     pub fn victims(&self) -> NodeSet {
-        self.grid.nodes().filter(|node| self.grid.replica_of(node) == self.grid.replicas - 1)
+        self.grid.nodes().filter(|node| self.grid.replica_of(node) >= self.grid.replicas - self.replicas_lost)
     }
 
     pub fn length(&self) -> Duration {
