@@ -19,6 +19,8 @@ use crate::Trouble;
 
 /// This many strikes make up the gateway's patience.
 const STRIKES: u32 = 4;
+/// With this many a node is in doubt: it has let a ping go unanswered.
+const STRIKES_OF_DOUBT: u32 = STRIKES / 2;
 /// How often a connection with nothing to wait for is tested.
 const IDLE_PING: Duration = Duration::from_secs(1);
 /// How long a connection is kept for a node that has not greeted, or is out of strikes.
@@ -158,11 +160,26 @@ impl Link {
             _ => return Err(Trouble::Silent),
         };
         session.strikes += u32::from(session.expects_news());
+        self.ping(now);
+        Ok(())
+    }
+
+    /// Pings a node that may have failed together with one that is in doubt, and gives it only as long as that has left.
+    pub fn share_doubt(&mut self, now: Moment) {
+        if let State::Ready(session) = &mut self.state
+            && session.strikes < STRIKES_OF_DOUBT
+        {
+            session.strikes = STRIKES_OF_DOUBT;
+            self.ping(now);
+        }
+    }
+
+    fn ping(&mut self, now: Moment) {
+        let State::Ready(session) = &mut self.state else { panic!("only a node that has greeted is pinged") };
         if !mem::replace(&mut session.pinged, true) {
             ToNode::Ping.encode(&mut self.outbox);
         }
         self.due = now + if session.strikes < STRIKES { self.strike } else { HANG_UP_AFTER };
-        Ok(())
     }
 
     pub fn send(&mut self, now: Moment, tag: Tag, request: &Request<'_>) {
@@ -207,6 +224,10 @@ impl Link {
 
     pub fn is_usable(&self) -> bool {
         self.session().is_some_and(|session| session.serving && session.strikes < STRIKES)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.session().is_some_and(|session| session.strikes >= STRIKES_OF_DOUBT)
     }
 
     pub fn has_room(&self) -> bool {

@@ -230,14 +230,25 @@ impl<T> Gateway<T> {
     }
 
     fn watch_links(&mut self, now: Moment) {
+        let trusted = self.route.active().filter(|node| !self.links[node.index()].is_in_doubt());
         for node in self.open.iter() {
             if let Err(trouble) = self.links[node.index()].watch(now) {
                 self.close(now, node, Some(trouble));
             }
         }
+        if let Some(doubted) = trusted.filter(|node| self.links[node.index()].is_in_doubt()) {
+            self.sound_out(now, self.usable.without(doubted));
+        }
         while self.requests.is_clogged() {
             let worst = self.open.iter().max_by_key(|node| self.links[node.index()].unanswered());
             self.close(now, worst.expect("only open links hold attempts"), Some(Trouble::Stuck));
+        }
+    }
+
+    /// Tests together all the nodes that could take over, or each dead one would cost a whole patience in its turn.
+    fn sound_out(&mut self, now: Moment, spares: NodeSet) {
+        if spares.len() > 1 {
+            spares.iter().for_each(|node| self.links[node.index()].share_doubt(now));
         }
     }
 

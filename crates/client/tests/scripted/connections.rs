@@ -31,6 +31,17 @@ fn a_silent_node_loses_its_requests_to_the_standby_after_sixty_milliseconds() {
 }
 
 #[test]
+fn two_replicas_that_fall_silent_together_cost_no_more_time_than_one() {
+    for (also_frozen, survivor) in [(1, 2), (2, 1)] {
+        let mut world = World::new(3, 1);
+        (world.nodes[0].is_frozen, world.nodes[also_frozen].is_frozen) = (true, true);
+        world.submit(1, millis(1_000));
+        world.run(millis(60));
+        assert_eq!(world.nodes[survivor].ids(), [1]);
+    }
+}
+
+#[test]
 fn a_node_that_wakes_up_is_used_again_on_the_same_connection_and_may_answer_first() {
     let mut world = World::new(2, 1);
     world.nodes[0].is_frozen = true;
