@@ -198,6 +198,12 @@ impl Lane {
         }
     }
 
+    /// The lanes that are left carry the gateways of those that are gone, so they get their part of a slot too.
+    /// An entry is then no larger than with every lane there.
+    pub fn share_frames_among(&mut self, cx: &Context, members: NodeSet) {
+        self.frame_bytes = cx.config.settings.frame_bytes as usize * cx.grid().size() / members.len();
+    }
+
     /// Ends every request for the shard: refused if it was never framed, or else unknown.
     pub fn give_up(&mut self, shard: ShardId) {
         let mut route = std::mem::take(&mut self.routes[shard.index()]);

@@ -18,6 +18,9 @@ use crate::{Event, Fatal, Now, Reason, Stuck};
 
 /// Ledger time that is further behind than this jumps instead of slewing.
 const MAX_TIME_LAG: Duration = Duration::from_secs(5);
+/// The head start that a majority gets. It has to cover a slow seal, which takes no longer if slots are long, and
+/// every request waits for it when the majority is really gone.
+const HEAD_START: Duration = Duration::from_millis(25);
 
 /// How far the next epoch has come.
 #[derive(Default)]
@@ -128,6 +131,7 @@ impl Node {
                     cx.tell(Event::Began { epoch, members: names });
                     *role = Role::Open(OpenEpoch::new(cx, &record));
                     self.lane.take_back_frames(cx);
+                    self.lane.share_frames_among(cx, members);
                     let has_copies = |shard| {
                         (members & cx.grid().copies_of(shard)).len() >= record.settings.min_copies.into()
                     };
@@ -278,6 +282,7 @@ impl Node {
     fn patience(cx: &Context, watch: &Watch, alive: NodeSet, old: &Record, plan: &Plan) -> Duration {
         let (limits, members) = (cx.limits, plan.record.member_set());
         let is_minority = 2 * (members & old.member_set()).len() < old.members.len();
+        let head_start = HEAD_START.clamp(limits.slot * 10, limits.settle / 2);
         let unless_empty = |nodes: NodeSet, wait| if nodes.is_empty() { Duration::ZERO } else { wait };
         [
             unless_empty(plan.sealing, limits.hung),
@@ -292,7 +297,7 @@ impl Node {
                 limits.slot * (cx.config.tuning.loss_bound + 2),
             ),
             // If there is a larger side, it should win the swap.
-            if is_minority { limits.settle / 2 } else { Duration::ZERO },
+            if is_minority { head_start } else { Duration::ZERO },
             // Those that are in it know best whether they can reach the arbiter.
             unless_empty(NodeSet::only(cx.me()) - members, limits.settle * 2),
         ]
