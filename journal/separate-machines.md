@@ -112,7 +112,7 @@ one call in flight: 19 of 2 MiB a second on the slowest link, with no core or di
 against 4.3 to 5.5). Not mended: it needs several calls in flight. Nor does the copy back off by itself; `init` sizes it.
 
 **With two of three replicas lost, gateways had to search.** Those that lost both home and standby waited 700 to 850 ms, and the
-survivor's own 350. A trial client that kept a connection to every replica gave 339 ms in one run.
+survivor's own 350. A trial client that kept a connection to every replica gave 339 ms in one run. [What followed](two-of-three.md).
 
 ## Tries at 10 ms
 
