@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Record};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {
@@ -60,8 +60,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_not_mistaken_for_damage() {
-        let json = r#"{"format": 2, "record": []}"#;
+        let json = r#"{"format": 3, "record": []}"#;
         let text = format!("{}\n{json}", checksum_line(json));
-        assert_eq!(decode(text.as_bytes()), Err(Unreadable::OtherFormat(2)));
+        assert_eq!(decode(text.as_bytes()), Err(Unreadable::OtherFormat(3)));
     }
 }

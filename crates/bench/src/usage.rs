@@ -5,7 +5,8 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Instant;
 
-use node::admin::{Histogram, NodeReport};
+use meter::Histogram;
+use node::admin::NodeReport;
 use serde::Serialize;
 
 use crate::sample::{NodeSample, Sample, Spent, Threads};

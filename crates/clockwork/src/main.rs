@@ -2,6 +2,7 @@
 
 mod cluster_file;
 mod commands;
+mod log;
 mod network;
 mod output;
 mod placement;
@@ -9,7 +10,6 @@ mod sizing;
 mod stop;
 mod survey;
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -17,13 +17,10 @@ use commands::{
     arbiter, bench, bench_edge, certificate, demo, dev, edge, fault, init, inspect, node, recover, request,
     status,
 };
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 /// A replicated ledger for card authorizations. Start with `clockwork demo`.
 #[derive(Debug, Parser)]
-#[command(name = "clockwork", version, max_term_width = 110)]
+#[command(name = "clockwork", version, max_term_width = 110, after_help = log::HELP)]
 enum Command {
     /// Start a cluster, pay, kill a replica under load, bring it back, and check every answer
     Demo,
@@ -66,12 +63,16 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let log = log_to_standard_error();
-    let outcome = run(command);
-    // The last lines of the log often explain the error, so they are written first.
-    drop(log);
+    let (format, outcome) = match log::Format::chosen() {
+        Ok(format) => {
+            // The last lines of the log often explain the error, so they are written first.
+            let _log = format.start();
+            (format, run(command))
+        }
+        Err(error) => (log::Format::Text, Err(error)),
+    };
     outcome.unwrap_or_else(|error| {
-        _ = writeln!(io::stderr(), "error: {}", output::one_sentence(&error));
+        format.last_words(&error);
         ExitCode::FAILURE
     })
 }
@@ -101,22 +102,4 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
     }
-}
-
-/// `CLOCKWORK_LOG` can name a level such as `debug`, or levels for crates.
-///
-/// Standard error may be a pipe that nobody reads, and no slot or swap may wait for it. So one thread writes
-/// the lines, and when too many wait for it the newest are dropped.
-fn log_to_standard_error() -> WorkerGuard {
-    const WAITING_LINES: usize = 4_096;
-    let (writer, guard) = NonBlockingBuilder::default()
-        .buffered_lines_limit(WAITING_LINES)
-        .thread_name("log")
-        .finish(io::stderr());
-    let chosen = std::env::var("CLOCKWORK_LOG").ok().and_then(|text| text.parse().ok());
-    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(LevelFilter::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(writer).with_target(false);
-    // A log that cannot be written must not stop a node.
-    tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).init();
-    guard
 }

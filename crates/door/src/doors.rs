@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use meter::Histogram;
 use mio::Waker;
 use net::Lobby;
 use trust::Credentials;
@@ -138,6 +139,11 @@ impl Doors {
     /// How the door is doing.
     pub fn stats(&self) -> DoorStats {
         self.lane.stats()
+    }
+
+    /// How long each admitted request was here: from when it was read until its whole batch was answered.
+    pub fn waits(&self) -> Histogram {
+        self.lane.waits.snapshot()
     }
 }
 

@@ -26,7 +26,15 @@ pub struct Gathering {
     held: usize,
     newest: Party,
     newest_came: Moment,
-    unanswered: [u32; Party::COUNT as usize],
+    parties: [Waiting; Party::COUNT as usize],
+}
+
+/// A party's requests, until the last of them is answered.
+#[derive(Clone, Copy, Debug, Default)]
+struct Waiting {
+    came: Moment,
+    requests: u32,
+    unanswered: u32,
 }
 
 /// What an answer means for those that have gathered.
@@ -35,7 +43,11 @@ pub enum Progress {
     /// It is the first, and they will leave at this time if not sooner.
     Begun(Moment),
     Waiting,
-    Complete,
+    /// It is the last of a party that came at this time, with this many requests.
+    Complete {
+        came: Moment,
+        requests: u32,
+    },
 }
 
 impl Gathering {
@@ -54,8 +66,12 @@ impl Gathering {
     #[inline]
     pub fn party(&mut self, now: Moment) -> Party {
         let next = Party((self.newest.0 + 1) % Party::COUNT);
-        if now != self.newest_came && self.unanswered[usize::from(next.0)] == 0 {
+        if now != self.newest_came && self.parties[usize::from(next.0)].unanswered == 0 {
             (self.newest, self.newest_came) = (next, now);
+        }
+        let waiting = &mut self.parties[usize::from(self.newest.0)];
+        if waiting.unanswered == 0 {
+            *waiting = Waiting { came: now, ..Waiting::default() };
         }
         self.newest
     }
@@ -63,7 +79,9 @@ impl Gathering {
     #[inline]
     pub fn expect(&mut self, party: Party) {
         self.held += 1;
-        self.unanswered[usize::from(party.0)] += 1;
+        let waiting = &mut self.parties[usize::from(party.0)];
+        waiting.requests = waiting.requests.saturating_add(1);
+        waiting.unanswered += 1;
     }
 
     /// Adds the door's own answer, which waits for no other.
@@ -81,13 +99,13 @@ impl Gathering {
         tag: Tag,
         answer: &Answer<'_>,
     ) -> Progress {
-        let unanswered = &mut self.unanswered[usize::from(party.0)];
+        let Waiting { came, requests, ref mut unanswered } = self.parties[usize::from(party.0)];
         *unanswered = unanswered.checked_sub(1).expect("a ticket is answered once");
         self.held -= 1;
         self.answers.push(tag, answer);
         if *unanswered == 0 {
             self.due = Some(now);
-            Progress::Complete
+            Progress::Complete { came, requests }
         } else if self.due.is_none() {
             Progress::Begun(*self.due.insert(now + patience))
         } else {
@@ -136,7 +154,7 @@ mod tests {
         assert_eq!(answer(&mut gathering, 10, first), Progress::Begun(Moment(110)));
         assert_eq!(answer(&mut gathering, 11, second), Progress::Waiting);
         assert!(!gathering.is_due(Moment(11)));
-        assert_eq!(answer(&mut gathering, 12, first), Progress::Complete);
+        assert_eq!(answer(&mut gathering, 12, first), Progress::Complete { came: Moment(1), requests: 2 });
         gathering.release(Moment(12), |answers| assert!(!answers.is_empty()));
         assert_eq!((gathering.bytes(), gathering.held()), (0, 1));
     }
@@ -154,6 +172,9 @@ mod tests {
     fn the_oldest_message_completes_however_many_have_come_since() {
         let mut gathering = Gathering::default();
         let parties: Vec<_> = (1..100).map(|now| come(&mut gathering, now, 1)).collect();
-        assert_eq!(answer(&mut gathering, 100, parties[0]), Progress::Complete);
+        assert_eq!(
+            answer(&mut gathering, 100, parties[0]),
+            Progress::Complete { came: Moment(1), requests: 1 }
+        );
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use meter::SharedHistogram;
 use serde::{Deserialize, Serialize};
 use wire::Moment;
 
@@ -116,6 +117,7 @@ pub struct Lane {
     pub limits: Limits,
     pub room: Room,
     pub counters: Counters,
+    pub waits: SharedHistogram,
     origin: Instant,
     heartbeat: AtomicU64,
     period_micros: AtomicU64,
@@ -130,6 +132,7 @@ impl Lane {
             limits,
             room: Room::new(config.room),
             counters: Counters::default(),
+            waits: SharedHistogram::default(),
             origin: Instant::now(),
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),

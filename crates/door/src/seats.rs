@@ -118,7 +118,10 @@ impl Seats {
             match connection.handle_answer(now, self.patience, origin, answer) {
                 Ok(Progress::Begun(due)) => self.gathering.push_back((due, number)),
                 Ok(Progress::Waiting) => {}
-                Ok(Progress::Complete) => _ = self.stir(number),
+                Ok(Progress::Complete { came, requests }) => {
+                    self.lane.waits.record(now - came, requests.into());
+                    self.stir(number);
+                }
                 Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
             }
         } else {

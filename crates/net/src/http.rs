@@ -16,6 +16,9 @@ const MAX_REQUEST_BYTES: usize = 8 << 10;
 const MAX_HEADERS: usize = 64;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The pages are public, and one node's status page reads the metrics of all the others.
+const HEADERS: &str = "Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\nConnection: close";
+
 /// Out of descriptors, a retry at once would only spin.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
 
@@ -97,8 +100,7 @@ impl Visitor {
     fn respond(&mut self, Response { status, content_type, body }: &Response) -> io::Result<()> {
         self.stream.set_nonblocking(false)?;
         self.stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
-        let headers =
-            format!("Content-Type: {content_type}\r\nContent-Length: {}\r\nConnection: close", body.len());
+        let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}\r\n{HEADERS}", body.len());
         self.stream.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes())
     }
 }

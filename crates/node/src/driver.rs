@@ -12,7 +12,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use door::Doors;
 use layers::{Faults, NetworkLayer};
-use protocol::{Action, CallId, Config, Node, Now, TransferReply, TransferRequest};
+use protocol::{Action, CallId, Config, Event, Node, Now, TransferReply, TransferRequest};
 use storage::Done;
 use wire::{ArbiterReply, Moment, NodeId};
 
@@ -24,6 +24,7 @@ use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::doorbell::Doorbell;
 use crate::inbox::{self, Input, Responder};
+use crate::monitor::Poster;
 
 /// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
 /// pause of twice the usual `crash_after`.
@@ -40,6 +41,7 @@ pub(crate) struct Surroundings {
     pub(crate) doors: Doors,
     pub(crate) disk: DiskThreads,
     pub(crate) callers: Callers,
+    pub(crate) bulletin: Poster,
 }
 
 pub(crate) struct Driver {
@@ -56,6 +58,7 @@ pub(crate) struct Driver {
     failed_calls: Vec<Input>,
     datagram: Vec<u8>,
     timings: Timings,
+    outcomes: Box<[u64; 256]>,
 }
 
 impl Driver {
@@ -73,6 +76,7 @@ impl Driver {
             failed_calls: Vec::new(),
             datagram: Vec::new(),
             timings: Timings::default(),
+            outcomes: Box::new([0; 256]),
         }
     }
 
@@ -109,8 +113,14 @@ impl Driver {
             self.perform(action)?;
         }
         self.send_datagrams();
-        self.node.poll_answers(|ticket, answer| self.outside.doors.answer(ticket, answer));
+        self.node.poll_answers(|ticket, answer| {
+            self.outcomes[usize::from(answer.outcome.0)] += 1;
+            self.outside.doors.answer(ticket, answer);
+        });
         self.outside.doors.flush(self.node.is_serving());
+        if self.outside.bulletin.is_due(now.monotonic, self.node.is_serving()) {
+            self.outside.bulletin.post(self.report(now));
+        }
         // The doors count on a turn in every slot, whatever the protocol is doing.
         let deadline = deadline.min(now.monotonic + self.slot);
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
@@ -237,8 +247,7 @@ impl Driver {
             Action::Reply { call, reply } => {
                 self.open_calls.remove(&call).expect("the protocol replies once to each call").respond(reply);
             }
-            Action::Tell(event) if event.is_alarm() => tracing::error!("{event}"),
-            Action::Tell(event) => tracing::info!("{event}"),
+            Action::Tell(event) => log(&event),
             Action::Stop(fatal) => return Err(fatal.into()),
         }
         Ok(())
@@ -257,10 +266,23 @@ impl Driver {
             is_serving: self.node.is_serving(),
             status: self.node.status(now),
             replayed_commands: self.outside.disk.replayed_commands(),
+            outcomes: self.outcomes.to_vec(),
             door: self.outside.doors.stats(),
             datagrams: self.outside.datagrams.stats(),
-            timings: self.timings.clone(),
+            timings: Timings { answer: self.outside.doors.waits(), ..self.timings.clone() },
             faults: self.faults.clone(),
         }
+    }
+}
+
+/// The field `event` is for programs, and stays the same when the words change.
+fn log(event: &Event) {
+    let name: &str = event.into();
+    match event {
+        Event::Adopted { epoch, members, reason } => {
+            tracing::info!(event = name, epoch = epoch.0, members = members.to_string(), reason, "{event}")
+        }
+        _ if event.is_alarm() => tracing::error!(event = name, "{event}"),
+        _ => tracing::info!(event = name, "{event}"),
     }
 }

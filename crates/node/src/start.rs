@@ -59,7 +59,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     addresses::keep_fresh(cluster, me, &inbox)?;
     calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
     admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, inbox.clone())?;
-    monitor::serve(ports.metrics, credentials.clone(), inbox.clone())?;
+    let bulletin = monitor::serve(ports.metrics, cluster, me, &credentials)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, me, &credentials, &inbox)?;
     for peer in cluster.grid.nodes().without(me).iter() {
@@ -76,7 +76,8 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     Priority::Urgent.adopt();
     host::avoid_disk_interrupts();
     let doors = open_doors(ports.gateways, cluster, me, credentials, machine, &inbox)?;
-    let outside = Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers };
+    let outside =
+        Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, bulletin };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
     driver.set_faults(node.faults.clone());
     Err(driver.run())

@@ -11,10 +11,10 @@ use wire::{
     ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, NodeId, NodeSet, Point, ShardSet, UnixTime,
 };
 
-use crate::Unfit;
 use crate::link::LinkState;
+use crate::{Cause, Unfit};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The most that a datagram without a head needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
@@ -64,6 +64,8 @@ pub struct Report {
     pub hears: NodeSet,
     /// Why it should be left out.
     pub unfit: Option<Unfit>,
+    /// What made it seal the epoch, if it has.
+    pub cause: Option<Cause>,
     /// The shards whose copies it knows to disagree.
     pub diverged: ShardSet,
     /// How many times the lanes should halve their frames to its shard.
@@ -166,17 +168,19 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use wire::Slot;
+    use wire::{Grid, Slot};
 
     use super::*;
-    use crate::Config;
+    use crate::{Config, Names, Reason};
 
     fn largest() -> Header {
         let (most, point) = (u64::MAX, Point { slot: Slot(u64::MAX), digest: Digest(u64::MAX) });
+        let everybody = Names::all(Grid { replicas: 8, shards: 8 }, NodeSet(most));
         let report = Report {
             standing: Standing::Joining { held: point, ready: true, believable: true },
             hears: NodeSet(most),
             unfit: Some(Unfit::Arbiter),
+            cause: Some(Cause { seen_by: NodeId(63), reason: Reason::Unfit(everybody, Unfit::Arbiter) }),
             diverged: ShardSet(most),
             throttle: u8::MAX,
             source: Some(NodeId(63)),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Digest, Epoch, Grid, NodeId, NodeSet, ShardId, Slot};
 
 /// One or more nodes, with the grid that gives them their names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Names {
     grid: Grid,
     /// The nodes.
@@ -25,14 +25,19 @@ impl Names {
 
 impl fmt::Display for Names {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let names: Vec<_> = self.nodes.iter().map(|node| self.grid.name(node)).collect();
+        // Names travel in datagrams, so the grid may be one that has no nodes.
+        let nodes = self.nodes.filter(|node| node.index() < self.grid.size());
+        let names: Vec<_> = nodes.iter().map(|node| self.grid.name(node)).collect();
         f.write_str(if names.is_empty() { "nobody" } else { "" })?;
         f.write_str(&names.join(", "))
     }
 }
 
 /// Why a node that is alive should be left out, if its shard can do without it. Each node judges itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::IntoStaticStr, thiserror::Error,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Unfit {
     /// Its log has stopped growing.
     #[error("its disk is hung")]
@@ -49,7 +54,7 @@ pub enum Unfit {
 }
 
 /// Why an epoch is sealed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Reason {
     /// Members missed `crash_after` frames.
     #[error("no frames from {0}")]
@@ -75,6 +80,16 @@ pub enum Reason {
     /// Ledger time needs a jump forward, which only a new epoch can record (Rule 5).
     #[error("ledger time has fallen behind the wall clocks")]
     TimeBehind,
+}
+
+/// What set off a change of epoch. A member that seals because another has takes over that one's cause, so whoever
+/// proposes the next record can put the first cause in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cause {
+    /// The member that sealed of its own accord.
+    pub seen_by: NodeId,
+    /// Why it did.
+    pub reason: Reason,
 }
 
 /// Why no next epoch can be proposed yet.
@@ -126,7 +141,8 @@ pub enum Disagreement {
 }
 
 /// Something worth a line in the log.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr, thiserror::Error)]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Event {
     #[error("recovered from disk: applied up to slot {applied}, with {undecided} later entries in the log")]
@@ -139,6 +155,8 @@ pub enum Event {
     Proposed { epoch: Epoch, members: Names, cold: bool },
     #[error("cannot change epoch yet: {0}")]
     Stuck(Stuck),
+    #[error("adopted epoch {epoch}")]
+    Adopted { epoch: Epoch, members: Names, reason: String },
     #[error("serving in epoch {epoch} with {members}")]
     Began { epoch: Epoch, members: Names },
     #[error("left out of epoch {epoch}, whose members are {members}; rejoining")]

@@ -35,7 +35,7 @@ pub mod trim;
 mod watch;
 mod withheld;
 
-pub use event::{Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};
+pub use event::{Cause, Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};
 pub use io::{Action, CallId, Config, Now, Stretch, TransferReply, TransferRequest};
 pub use node::Node;
 pub use peers::Heard;

@@ -197,7 +197,8 @@ impl View<'_> {
         }
         ended.push(Ended { epoch: old.epoch, cuts });
         let named = members.iter().filter_map(|node| Some((node, self.heard[node.index()]?.incarnation)));
-        Record { epoch: old.epoch.next(), members: named.collect(), first_slot, first_time, ended, ..*old }
+        let (epoch, reason) = (old.epoch.next(), String::new());
+        Record { epoch, members: named.collect(), first_slot, first_time, ended, reason, ..*old }
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Status {
     pub epoch: Epoch,
     /// That epoch's members.
     pub members: NodeSet,
+    /// Why that epoch began.
+    pub reason: String,
     /// The nodes whose frames arrive.
     pub hears: NodeSet,
     /// The last entry applied. Copies at the same slot have the same digest.

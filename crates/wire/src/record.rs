@@ -24,6 +24,8 @@ pub struct Record {
     pub first_time: UnixTime,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
+    /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
+    pub reason: String,
 }
 
 /// How an epoch ended.
@@ -50,6 +52,7 @@ impl Record {
             first_slot: Slot(0),
             first_time: UnixTime(0),
             ended: Vec::new(),
+            reason: String::new(),
         }
     }
 

@@ -37,14 +37,14 @@ fn metric(fixture: &Fixture, node: NodeId, name: &str) -> f64 {
 fn a_node_that_is_no_member_is_healthy_but_not_ready() {
     let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
     fixture.local.start(R0S0).unwrap();
-    wait_for_page(&fixture, "/health", 200, "joining");
-    wait_for_page(&fixture, "/ready", 503, "joining");
+    wait_for_page(&fixture, "/healthz", 200, "joining");
+    wait_for_page(&fixture, "/readyz", 503, "joining");
     assert_eq!(metric(&fixture, R0S0, r#"state{state="joining"}"#), 1.0);
 
     fixture.local.start(Process::Arbiter).unwrap();
     fixture.local.start(R1S0).unwrap();
-    wait_for_page(&fixture, "/ready", 200, "serving");
-    wait_for_page(&fixture, "/", 404, "try /metrics, /health or /ready");
+    wait_for_page(&fixture, "/readyz", 200, "serving");
+    wait_for_page(&fixture, "/health", 404, "try /, /metrics, /healthz or /readyz");
 }
 
 #[test]
@@ -59,10 +59,37 @@ fn the_metrics_follow_payments_and_a_failover() {
     assert_eq!(fixture.balance(), 995);
 
     assert_eq!(metric(&fixture, R1S0, "members"), 1.0);
+    assert_eq!(metric(&fixture, R1S0, r#"shard_copies{shard="0"}"#), 1.0);
+    assert_eq!(metric(&fixture, R1S0, r#"peer_heard{peer="r0s0"}"#), 0.0);
     assert_eq!(metric(&fixture, R1S0, "accounts"), 1.0);
-    for name in [r#"answers_total{class="decided"}"#, "remembered_ids", "seals_total", "sync_seconds_count"] {
-        assert!(metric(&fixture, R1S0, name) >= 1.0, "{name}");
+    fixture.decide("authorize --account 1 --amount 5000").exits(3);
+    for name in [
+        r#"answers_total{class="decided",outcome="ok"}"#,
+        r#"answers_total{class="decided",outcome="insufficient_funds"}"#,
+        "answer_seconds_count",
+        "remembered_ids",
+        "seals_total",
+        "sync_seconds_count",
+    ] {
+        eventually(name, || (metric(&fixture, R1S0, name) >= 1.0).then_some(()));
     }
+}
+
+#[test]
+fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
+    let mut fixture = Fixture::serving();
+    let wait_for = |fixture: &Fixture, line: &str| {
+        eventually(line, || get(fixture, R0S0, "/metrics").filter(|(_, page)| page.contains(line)));
+    };
+    wait_for(&fixture, "\nclockwork_arbiter_up 1");
+    fixture.local.kill(Process::Arbiter);
+    wait_for(&fixture, "\nclockwork_arbiter_up 0");
+    fixture.local.start(Process::Arbiter).unwrap();
+    wait_for(&fixture, "\nclockwork_arbiter_up 1");
+    fixture.local.kill(Process::Arbiter);
+    fixture.local.wipe(Process::Arbiter).unwrap();
+    fixture.local.start(Process::Arbiter).unwrap();
+    wait_for(&fixture, "\nclockwork_arbiter_up 0");
 }
 
 #[test]

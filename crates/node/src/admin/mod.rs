@@ -8,6 +8,7 @@ use std::time::Duration;
 use config::{Address, Cluster};
 use door::DoorStats;
 use layers::Faults;
+use meter::Histogram;
 use net::{Link, NetError, Service, Terms};
 use protocol::Status;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,6 @@ use trust::{Role, TrustError};
 use wire::{Epoch, NodeId, Record, ShardId};
 
 pub use crate::datagrams::DatagramStats;
-pub use crate::histogram::Histogram;
 
 /// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ pub struct NodeReport {
     pub status: Status,
     /// Commands that it has replayed from its own log since it started.
     pub replayed_commands: u64,
+    /// How many answers its lane has given, by the number of their outcome.
+    pub outcomes: Vec<u64>,
     /// Its gateways' traffic.
     pub door: DoorStats,
     /// Its peers' traffic.
@@ -49,6 +51,8 @@ pub struct NodeReport {
 /// The times that decide whether a node keeps its schedule.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timings {
+    /// From reading a request until its batch is answered.
+    pub answer: Histogram,
     /// Writing and syncing one batch of the log.
     pub sync: Histogram,
     /// How long after a deadline, such as the end of a slot, the core thread woke.

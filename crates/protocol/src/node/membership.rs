@@ -14,7 +14,7 @@ use crate::open::OpenEpoch;
 use crate::peers::Heard;
 use crate::plan::{Plan, View, plan};
 use crate::watch::{Scene, Watch};
-use crate::{Event, Fatal, Now, Reason, Stuck};
+use crate::{Cause, Event, Fatal, Now, Reason, Stuck};
 
 /// Ledger time that is further behind than this jumps instead of slewing.
 const MAX_TIME_LAG: Duration = Duration::from_secs(5);
@@ -25,6 +25,8 @@ const HEAD_START: Duration = Duration::from_millis(25);
 /// How far the next epoch has come.
 #[derive(Default)]
 pub struct Succession {
+    /// What made this node seal.
+    pub cause: Option<Cause>,
     /// Since when this node could have proposed it.
     possible_since: Option<Moment>,
     /// What stands in the way, and since when.
@@ -115,6 +117,10 @@ impl Node {
             self.watch.handle_new_epoch(cx, scene, members);
             self.succession = Succession::default();
         }
+        if record.epoch > self.record.as_ref().map_or(Epoch(0), |old| old.epoch) {
+            let reason = record.reason.clone();
+            cx.tell(Event::Adopted { epoch: record.epoch, members: cx.names(members), reason });
+        }
         self.clock.set(now, record.first_time);
         self.served_shards = ShardSet::EMPTY;
         let is_named = record.names(cx.me(), cx.incarnation);
@@ -154,13 +160,33 @@ impl Node {
     }
 
     fn seal(&mut self, reason: Reason) {
-        let epoch = self.epoch();
+        let (epoch, heard) = (self.epoch(), self.cause_heard());
         let Holding::Copy(copy, role @ Role::Open(_)) = &mut self.holding else { return };
         *role = Role::Sealed;
         copy.seal(epoch);
+        self.succession.cause = heard.or(Some(Cause { seen_by: self.cx.me(), reason }));
         self.cx.counters.seals += 1;
         self.cx.tell(Event::Sealed { epoch, reason });
         self.refresh_report();
+    }
+
+    fn cause_heard(&self) -> Option<Cause> {
+        self.cx.others().iter().find_map(|node| self.peers.report(node, self.epoch())?.cause)
+    }
+
+    /// The reason that goes in the record, from which even a node that slept through the change learns it.
+    fn explain(&self, plan: &Plan) -> String {
+        if self.epoch() == Epoch(0) {
+            return "the cluster started".to_owned();
+        }
+        let cause = self.succession.cause.or_else(|| self.cause_heard());
+        let sealed = |Cause { seen_by, reason }| format!("{reason} (seen by {})", self.cx.name(seen_by));
+        let parts = [
+            cause.map(sealed),
+            plan.cold.then(|| "a cold start, as a shard had no copy that kept running".to_owned()),
+            (!self.succession.loss_accepted.is_empty()).then(|| "the operator accepted a loss".to_owned()),
+        ];
+        parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
     }
 
     fn reason_to_seal(&mut self, now: Now) -> Option<Reason> {
@@ -251,7 +277,8 @@ impl Node {
                 {
                     let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
                     cx.tell(Event::Proposed { epoch, members, cold: plan.cold });
-                    return self.liaison.ask(cx, ArbiterRequest::Swap(plan.record));
+                    let proposal = Record { reason: self.explain(&plan), ..plan.record };
+                    return self.liaison.ask(&mut self.cx, ArbiterRequest::Swap(proposal));
                 }
             }
             Some(_) => return self.liaison.read(cx, Duration::ZERO),

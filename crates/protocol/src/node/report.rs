@@ -10,8 +10,8 @@ impl Node {
     pub(super) fn refresh_report(&mut self) {
         let (cx, old) = (&self.cx, self.report);
         let hears = self.peers.alive().with(cx.me());
-        let mut report =
-            Report { hears, unfit: self.unfitness(), diverged: self.diverged, ..Report::default() };
+        let (unfit, cause) = (self.unfitness(), self.succession.cause);
+        let mut report = Report { hears, unfit, cause, diverged: self.diverged, ..Report::default() };
         match &self.holding {
             Holding::Recovering => {}
             Holding::Bare(rebuild) => {
@@ -101,6 +101,7 @@ impl Node {
             state: if self.diverged.is_empty() { state } else { State::Diverged },
             epoch: self.epoch(),
             members: self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set),
+            reason: self.record.as_ref().map(|record| record.reason.clone()).unwrap_or_default(),
             hears: self.report.hears,
             applied: copy.map_or_else(Point::default, |copy| copy.ledger.applied()),
             held: copy.map_or_else(Point::default, |copy| copy.held()),

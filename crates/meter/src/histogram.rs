@@ -1,5 +1,7 @@
-//! Durations, counted in buckets. It is plain data, so the core thread records without taking a lock.
+//! Durations, counted in buckets. Recording takes no lock and allocates nothing.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -41,7 +43,8 @@ fn bound_of(bucket: usize) -> f64 {
 }
 
 impl Histogram {
-    pub(crate) fn record(&mut self, span: Duration) {
+    /// Notes one duration.
+    pub fn record(&mut self, span: Duration) {
         self.counts[bucket_of(span)] += 1;
         self.total += span;
     }
@@ -74,12 +77,52 @@ impl Histogram {
         self.counts.iter().position(holds_rank).map_or(0.0, bound_of)
     }
 
-    /// Coarse buckets whose bounds double: each one's upper bound in seconds, and its count. The last bound is
-    /// infinite.
-    pub(crate) fn doublings(&self) -> Vec<(f64, u64)> {
-        let (first, rest) = self.counts.split_at(1);
-        let counts = [first].into_iter().chain(rest.chunks(STEPS)).map(|counts| counts.iter().sum());
-        (0..BUCKETS).step_by(STEPS).chain([BUCKETS - 1]).map(bound_of).zip(counts).collect()
+    /// Upper bounds in seconds, each with the number of durations that did not pass it. The last is infinite.
+    pub(crate) fn cumulative(&self, resolution: Resolution) -> impl Iterator<Item = (f64, u64)> {
+        let step = match resolution {
+            Resolution::Coarse => STEPS,
+            Resolution::Fine => STEPS / 4,
+        };
+        let buckets = (0..BUCKETS - 1).step_by(step).chain([BUCKETS - 1]);
+        buckets.map(|bucket| (bound_of(bucket), self.counts[..=bucket].iter().sum()))
+    }
+}
+
+/// How many of a histogram's bounds are published. Each costs Prometheus a series.
+#[derive(Clone, Copy, Debug)]
+pub enum Resolution {
+    /// One for each doubling.
+    Coarse,
+    /// Four for each doubling.
+    Fine,
+}
+
+/// A histogram that several threads add to, and none waits for.
+#[derive(Debug)]
+pub struct SharedHistogram {
+    counts: [AtomicU64; BUCKETS],
+    total_micros: AtomicU64,
+}
+
+impl Default for SharedHistogram {
+    fn default() -> Self {
+        Self { counts: [const { AtomicU64::new(0) }; BUCKETS], total_micros: AtomicU64::new(0) }
+    }
+}
+
+impl SharedHistogram {
+    /// Notes that `count` things each took `span`.
+    pub fn record(&self, span: Duration, count: u64) {
+        self.counts[bucket_of(span)].fetch_add(count, Relaxed);
+        self.total_micros.fetch_add(span.as_micros() as u64 * count, Relaxed);
+    }
+
+    /// What it holds now.
+    pub fn snapshot(&self) -> Histogram {
+        Histogram {
+            counts: self.counts.iter().map(|count| count.load(Relaxed)).collect(),
+            total: Duration::from_micros(self.total_micros.load(Relaxed)),
+        }
     }
 }
 
@@ -96,8 +139,21 @@ mod tests {
     #[test]
     fn a_duration_falls_in_the_first_bucket_whose_bound_it_does_not_pass() {
         let histogram = of_micros([0, 16, 17, 1_024, 1_025, 60_000_000]);
-        let used: Vec<_> = histogram.doublings().into_iter().filter(|&(_, count)| count > 0).collect();
-        assert_eq!(used, [(16e-6, 2), (32e-6, 1), (1_024e-6, 1), (2_048e-6, 1), (f64::INFINITY, 1)]);
+        let used = |resolution| {
+            let mut bounds: Vec<_> = histogram.cumulative(resolution).collect();
+            bounds.dedup_by_key(|&mut (_, count)| count);
+            bounds
+        };
+        let rest = (f64::INFINITY, 6);
+        assert_eq!(used(Resolution::Coarse), [(16e-6, 2), (32e-6, 3), (1_024e-6, 4), (2_048e-6, 5), rest]);
+        assert_eq!(used(Resolution::Fine), [(16e-6, 2), (20e-6, 3), (1_024e-6, 4), (1_280e-6, 5), rest]);
+    }
+
+    #[test]
+    fn a_shared_histogram_weighs_a_duration_by_its_count() {
+        let shared = SharedHistogram::default();
+        shared.record(Duration::from_micros(700), 3);
+        assert_eq!(shared.snapshot(), of_micros([700; 3]));
     }
 
     #[test]
