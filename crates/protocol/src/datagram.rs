@@ -19,7 +19,7 @@ const VERSION: u8 = 2;
 /// The most that a datagram without a head needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
 /// The most that a datagram with a head needs besides its piece.
-pub const HEAD_OVERHEAD: usize = 432;
+pub const HEAD_OVERHEAD: usize = 448;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
