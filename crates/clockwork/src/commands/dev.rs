@@ -7,10 +7,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, EtcdUrl, Override};
+use config::{Address, Cluster, EtcdUrl, Override};
 use edge::http::Key;
 use local::{Keeper, Layout, LocalCluster, LocalEdge, Process};
-use wire::RequestId;
+use wire::{RequestId, ShardId};
 
 use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
@@ -69,6 +69,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         if !has_served && local.is_serving(local.cluster().grid.nodes()) && !is_edge_late() {
             has_served = true;
             suggest(&binary, &local.file());
+            suggest_page(local.cluster());
             suggest_curl(&http, &iso8583);
         }
         thread::sleep(BETWEEN_LOOKS);
@@ -131,6 +132,13 @@ fn suggest(binary: &Path, file: &Path) {
         file.display(),
         binary.parent().unwrap_or(binary).display()
     );
+}
+
+/// Every node serves the same page. One of each replica is named, as the first may be what gets killed.
+fn suggest_page(cluster: &Cluster) {
+    let url = |node| format!("http://{}/", cluster.node(node).metrics);
+    let urls: Vec<_> = cluster.grid.copies_of(ShardId(0)).iter().map(url).collect();
+    say!("The status page is at {}\n", urls.join(" and at "));
 }
 
 fn is_listening(address: &Address) -> bool {

@@ -5,6 +5,7 @@ mod bad_input;
 mod demo;
 mod dev;
 mod etcd;
+mod logs;
 mod monitoring;
 mod operating;
 mod parts;

@@ -131,18 +131,30 @@ impl Background {
 
     /// Standard error goes to `log`, or else joins the output.
     pub fn start_logging_to(folder: &Path, line: &str, log: Option<OwnedFd>) -> Self {
+        Self::spawn(folder, &mut command(folder, line), log)
+    }
+
+    pub fn start_with_variable(folder: &Path, line: &str, (name, value): (&str, &str)) -> Self {
+        Self::spawn(folder, command(folder, line).env(name, value), None)
+    }
+
+    fn spawn(folder: &Path, command: &mut Command, log: Option<OwnedFd>) -> Self {
         let output = folder.join(format!("output-{:x}", rand::random::<u32>()));
         let file = File::create(&output).unwrap();
         let log = log.unwrap_or_else(|| file.try_clone().unwrap().into());
-        let child = command(folder, line).stdout(file).stderr(log).spawn().unwrap();
+        let child = command.stdout(file).stderr(log).spawn().unwrap();
         Self { child, output }
+    }
+
+    pub fn output(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
     }
 
     #[track_caller]
     pub fn wait_for(&mut self, words: &str) {
         eventually(words, || {
             let has_ended = self.child.try_wait().unwrap().is_some();
-            let output = fs::read_to_string(&self.output).unwrap();
+            let output = self.output();
             assert!(output.contains(words) || !has_ended, "it ended without `{words}`:\n{output}");
             output.contains(words).then_some(())
         });

@@ -6,6 +6,7 @@
 mod bulletin;
 mod lookout;
 mod metrics;
+mod page;
 
 use std::net::TcpListener;
 
@@ -54,7 +55,9 @@ impl Monitor {
             ("/healthz", Some(report)) => check(true, &report),
             ("/readyz", Some(report)) => check(report.is_serving, &report),
             ("/metrics" | "/healthz" | "/readyz", None) => Response::text(Response::UNAVAILABLE, "stuck"),
-            _ => Response::text(Response::NOT_FOUND, "try /, /metrics, /healthz or /readyz"),
+            _ => page::get(path, &self.cluster).unwrap_or_else(|| {
+                Response::text(Response::NOT_FOUND, "try /, /metrics, /healthz or /readyz")
+            }),
         }
     }
 

@@ -1,0 +1,69 @@
+//! What the logs say of a change of epoch.
+
+use local::{Layout, Process};
+use serde_json::Value;
+use wire::{Grid, NodeId};
+
+use crate::support::{Background, Fixture, R1S0, eventually};
+
+const TRIO: Grid = Grid { replicas: 3, shards: 1 };
+const R2S0: NodeId = NodeId(2);
+const JSON: (&str, &str) = ("CLOCKWORK_LOG_FORMAT", "json");
+
+/// Every whole line must be JSON.
+fn lines(process: &Background) -> Vec<Value> {
+    let output = process.output();
+    let whole = output.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    whole.map(|line| serde_json::from_str(line).unwrap_or_else(|error| panic!("{error} in {line}"))).collect()
+}
+
+/// Waits until r0s0, which logs JSON, has adopted an epoch for this reason. Returns the line that another node
+/// logs as text for the same.
+#[track_caller]
+fn adoption(r0s0: &Background, members: &str, reason: &str) -> String {
+    let is_it =
+        |line: &Value| line["event"] == "adopted" && line["reason"].as_str().unwrap().starts_with(reason);
+    let line = eventually(reason, || lines(r0s0).into_iter().find(is_it));
+    assert_eq!(line["members"], members);
+    format!(r#"epoch={} members="{members}" reason={}"#, line["epoch"], line["reason"])
+}
+
+#[track_caller]
+fn wait_for_line(fixture: &Fixture, node: NodeId, line: &str) {
+    eventually(line, || fixture.local.log(node).contains(line).then_some(()));
+}
+
+#[test]
+fn every_node_logs_the_same_reason_for_an_epoch_even_one_that_slept_through_it() {
+    // Only the test's own faults may change the epoch, however busy the machine is.
+    let layout = Layout::small(TRIO).set("crash_after", 2_000).set("hung_after", 30_000);
+    let mut fixture = Fixture::laid_out(&layout.set("skew_bound_micros", 1_000_000));
+    let r0s0 = Background::start_with_variable(fixture.path(), "node --name r0s0", JSON);
+    for process in [Process::Arbiter, R1S0.into(), R2S0.into()] {
+        fixture.local.start(process).unwrap();
+    }
+    let began = adoption(&r0s0, "r0s0, r1s0, r2s0", "the cluster started");
+    [R1S0, R2S0].into_iter().for_each(|node| wait_for_line(&fixture, node, &began));
+
+    fixture.local.pause(R2S0);
+    let evicted = adoption(&r0s0, "r0s0, r1s0", "no frames from r2s0 (seen by r");
+    fixture.local.unpause(R2S0);
+    let admitted = adoption(&r0s0, "r0s0, r1s0, r2s0", "r2s0 caught up");
+    for node in [R1S0, R2S0] {
+        wait_for_line(&fixture, node, &evicted);
+        wait_for_line(&fixture, node, &admitted);
+    }
+
+    fixture.local.kill(R1S0);
+    wait_for_line(&fixture, R2S0, &adoption(&r0s0, "r0s0, r2s0", "no frames from r1s0"));
+}
+
+#[test]
+fn a_json_log_ends_with_the_error_and_an_unknown_format_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut node = Background::start_with_variable(folder.path(), "node --name r0s0", JSON);
+    node.wait_for("}\n");
+    assert_eq!(lines(&node)[0]["level"], "ERROR");
+    Background::start_with_variable(folder.path(), "status", (JSON.0, "xml"))
+        .wait_for("set it to text or json");
+}
