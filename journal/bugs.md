@@ -306,3 +306,10 @@ is now 2 ms for each node of the grid.
 
 It reached the old part 0, was refused as a second process for its part, and left the rest waiting. Found by running loads back to
 back on one port. If the first process has left, the second is now told to keep asking.
+
+## The simulator judged ledger time by the arbiter's clock as it is, not as it was heard
+
+Seed 91200626 failed `LedgerTime`. The arbiter's clock was an hour ahead when the proposer read it, and was stepped back
+0.2 ms before a node's clock was stepped 25 s ahead. The proposer so had two witnesses for 25 s, while the judge counted only
+clocks that were ahead at the same instant. No protocol can know a remote clock's present reading, so the judge was wrong. For a
+swap that wins, it now also counts the one reading that the arbiter last gave that proposer. `TrustOneClock` is still caught.

@@ -1,14 +1,15 @@
 //! The arbiter: its shipped rule, at the end of a path that may lose or delay anything.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::Now;
-use wire::{ArbiterReply, ArbiterRequest, Record, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, NodeId, Record, UnixTime};
 
 use super::host::{Input, Pid};
 use super::{CLUSTER, Happening, World};
 use crate::Trace;
-use crate::clock::Clock;
+use crate::clock::{Clock, lead};
 use crate::dice::Dice;
 use crate::failure::Step;
 use crate::fault::Fault;
@@ -18,12 +19,19 @@ use crate::scenario::Scenario;
 pub struct Arbiter {
     pub record: Record,
     pub clock: Clock,
+    /// How far ahead that clock was when each node last heard it.
+    leads_told: BTreeMap<NodeId, i64>,
     pub fault: Option<Fault>,
 }
 
 impl Arbiter {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
-        Self { record: Record::genesis(CLUSTER, scenario.settings), clock: Clock::draw(dice), fault: None }
+        Self {
+            record: Record::genesis(CLUSTER, scenario.settings),
+            clock: Clock::draw(dice),
+            leads_told: BTreeMap::new(),
+            fault: None,
+        }
     }
 }
 
@@ -53,7 +61,13 @@ impl World {
     pub(super) fn arbitrate(&mut self, asker: Option<(Pid, Duration)>, request: &ArbiterRequest) -> Step {
         let swapped = arbiter::decide(&self.arbiter.record, request);
         match swapped {
-            Some(new) => self.store_record(new.clone())?,
+            Some(new) => {
+                // The proposer goes by what it was last told, even if the arbiter's clock has been stepped since.
+                if let Some(&told) = asker.and_then(|(pid, _)| self.arbiter.leads_told.get(&pid.node)) {
+                    self.note_wall_clocks_with(told);
+                }
+                self.store_record(new.clone())?
+            }
             None if *request != ArbiterRequest::Read => self.tally.reach(Probe::SwapLost),
             None => {}
         }
@@ -66,6 +80,9 @@ impl World {
         let Some((pid, deadline)) = asker else { return Ok(()) };
         let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
         let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
+        if is_heard {
+            self.arbiter.leads_told.insert(pid.node, lead(clock, self.now));
+        }
         let (wait, reply) = match is_heard {
             true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
             false => (deadline - self.now, ArbiterReply::Unreachable),

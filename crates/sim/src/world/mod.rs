@@ -234,8 +234,12 @@ impl World {
     }
 
     fn note_wall_clocks(&mut self) {
-        let clocks = self.hosts.iter().map(|host| &host.clock).chain([&self.arbiter.clock]);
-        self.judge.time.note_wall_clocks(clocks.map(|clock| lead(clock.wall(self.now), self.now)).collect());
+        self.note_wall_clocks_with(lead(self.arbiter.clock.wall(self.now), self.now));
+    }
+
+    fn note_wall_clocks_with(&mut self, arbiters_lead: i64) {
+        let leads = self.hosts.iter().map(|host| lead(host.clock.wall(self.now), self.now));
+        self.judge.time.note_wall_clocks(leads.chain([arbiters_lead]).collect());
     }
 
     /// Where everything stands, for a failure's message.
