@@ -105,7 +105,7 @@ node, not to all. The survivor then carried the peak at a p99 of about 26. Beyon
 once, and did not measure either alone.
 
 **A slow link between a gateway and its home is not left.** Answers keep coming, so there is no silence. Three load machines of 16
-had waits of 0.8 to 1.2 s in the long run, and the others at most 0.3. Not mended: it would take timing the pings.
+had waits of 0.8 to 1.2 s in the long run, and the others at most 0.3. Since mended, [by timing the pings](slow-home.md).
 
 **The last of a blank replica is late.** The copies took 106 to 146 s, at up to 98 MiB/s. Catching up then took 18 to 89 s, because it has
 one call in flight: 19 of 2 MiB a second on the slowest link, with no core or disk busy. Calls of 8 MiB gained nothing on 2 × 4 (4.4 to 5.5 s

@@ -48,6 +48,9 @@ pub enum Trouble {
     /// The node did not greet the gateway, or stopped answering its pings.
     #[error("it does not answer")]
     Silent,
+    /// The node answers, but its pongs come late while another's come promptly.
+    #[error("it is slow to reach")]
+    Slow,
     /// The node is running, but is joining or has been left out.
     #[error("it is not serving")]
     NotServing,

@@ -15,6 +15,7 @@ use wire::{Answer, ClusterId, Malformed, Moment, NodeId, Request};
 
 use super::ConnectionId;
 use super::backoff::Backoff;
+use super::lag::{Lag, Shunning};
 use crate::Trouble;
 
 /// This many strikes make up the gateway's patience.
@@ -39,6 +40,7 @@ pub struct Link {
     inbox: Inbox,
     outbox: Outbox,
     backoff: Backoff,
+    shunning: Shunning,
     closed_for: Option<Trouble>,
 }
 
@@ -49,19 +51,24 @@ enum State {
     Ready(Session),
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Session {
     serving: bool,
     unanswered: usize,
-    pinged: bool,
+    lag: Lag,
     strikes: u32,
     period: Duration,
     first_turn: Moment,
 }
 
 impl Session {
+    fn new(patience: Duration) -> Self {
+        let (lag, period, first_turn) = (Lag::new(patience), Duration::ZERO, Moment::default());
+        Self { serving: false, unanswered: 0, lag, strikes: 0, period, first_turn }
+    }
+
     fn expects_news(&self) -> bool {
-        self.unanswered > 0 || self.pinged
+        self.unanswered > 0 || self.lag.awaits_pong()
     }
 }
 
@@ -75,6 +82,7 @@ impl Link {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             backoff: Backoff::default(),
+            shunning: Shunning::default(),
             closed_for: None,
         }
     }
@@ -112,9 +120,11 @@ impl Link {
             .receive(bytes, |message| self.handle_message(now, ToGateway::decode(message)?, &mut answered))?;
         self.inbox = inbox;
         if let State::Ready(session) = &mut self.state {
-            session.pinged = false;
             session.strikes = 0;
             self.due = now + if session.expects_news() { self.strike } else { IDLE_PING };
+            if session.lag.handle_news(now) && !self.shunning.is_on() {
+                self.ping(now);
+            }
         }
         Ok(())
     }
@@ -130,16 +140,24 @@ impl Link {
                 return Err(Trouble::Goodbye { reason, text: text.to_owned() });
             }
             (ToGateway::Welcome(node), _) if node != self.id.node => return Err(Trouble::WrongNode(node)),
-            (ToGateway::Welcome(_), State::Greeting) => self.state = State::Ready(Session::default()),
+            (ToGateway::Welcome(_), State::Greeting) => {
+                self.state = State::Ready(Session::new(self.strike * STRIKES))
+            }
             (ToGateway::Answers(answers), State::Ready(session)) => {
                 for (tag, answer) in answers {
                     answered(tag, answer)?;
                     session.unanswered -= 1;
+                    session.lag.handle_answer(now, tag);
                 }
                 // Only use proves a link: a node that greets and then fails must not be redialled at speed.
                 self.backoff = Backoff::default();
             }
-            (ToGateway::Pong, State::Ready(_)) => self.backoff = Backoff::default(),
+            (ToGateway::Pong, State::Ready(session)) => {
+                self.backoff = Backoff::default();
+                if session.lag.handle_pong(now) {
+                    self.shunning.handle_prompt_pong(now);
+                }
+            }
             (ToGateway::Serving(serving), State::Ready(session)) => session.serving = serving,
             (ToGateway::Turn { period, first_in }, State::Ready(session)) => {
                 session.period = period;
@@ -174,9 +192,33 @@ impl Link {
         }
     }
 
+    /// If the node lags and is not shunned yet, when its overdue ping was sent.
+    pub fn lagging_ping(&self, now: Moment) -> Option<Moment> {
+        self.session()?.lag.lagging_ping(now).filter(|_| !self.is_shunned())
+    }
+
+    /// Whether this node has promptly answered a ping sent after `moment`. It is pinged if it has had none.
+    pub fn overtakes(&mut self, now: Moment, moment: Moment) -> bool {
+        let Some(Session { lag, .. }) = self.session() else { return false };
+        let was_prompt = lag.was_prompt_after(moment);
+        if was_prompt.is_none() && !lag.awaits_pong() {
+            self.ping(now);
+        }
+        was_prompt == Some(true)
+    }
+
+    pub fn shun(&mut self, now: Moment, random: &mut impl Rng) {
+        self.shunning.begin(now, random);
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.shunning.is_on()
+    }
+
     fn ping(&mut self, now: Moment) {
         let State::Ready(session) = &mut self.state else { panic!("only a node that has greeted is pinged") };
-        if !mem::replace(&mut session.pinged, true) {
+        if !session.lag.awaits_pong() {
+            session.lag.handle_ping(now);
             ToNode::Ping.encode(&mut self.outbox);
         }
         self.due = now + if session.strikes < STRIKES { self.strike } else { HANG_UP_AFTER };
@@ -188,6 +230,7 @@ impl Link {
             self.due = now + self.strike;
         }
         session.unanswered += 1;
+        session.lag.handle_request(now, tag);
         self.outbox.push(tag, request);
     }
 
@@ -242,7 +285,8 @@ impl Link {
         match self.session() {
             None => self.closed_for.clone(),
             Some(session) if session.strikes >= STRIKES => Some(Trouble::Silent),
-            Some(session) => (!session.serving).then_some(Trouble::NotServing),
+            Some(session) if !session.serving => Some(Trouble::NotServing),
+            Some(_) => self.is_shunned().then_some(Trouble::Slow),
         }
     }
 

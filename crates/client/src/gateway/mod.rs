@@ -4,10 +4,11 @@
 //! be quick to doubt a node: it repeats what is unanswered on its standby, and takes whichever decided answer
 //! comes first. What it must never do is call a request refused while any attempt may have landed.
 //!
-//! The work has three parts: `link` judges one node, `route` chooses the nodes to be connected to, and
+//! The work has three parts: `link` judges one node (with `lag`), `route` chooses the nodes to be connected to, and
 //! `requests` follows each request through its attempts.
 
 mod backoff;
+mod lag;
 mod link;
 mod requests;
 mod route;
@@ -37,7 +38,7 @@ pub struct Options {
     pub number: u32,
     /// With this many requests unfinished, more are refused as `overloaded`.
     pub max_outstanding: usize,
-    /// How long a node may be silent, pings and all, before its requests are repeated elsewhere.
+    /// How long a node may be silent, or keep taking over each ping, before its requests are repeated elsewhere.
     pub patience: Duration,
 }
 
@@ -157,6 +158,7 @@ impl<T> Gateway<T> {
     pub fn advance(&mut self, now: Moment) {
         self.requests.advance(now);
         self.watch_links(now);
+        self.shun_laggards(now);
         self.choose_nodes(now);
         self.send_in_turn(now);
     }
@@ -252,8 +254,25 @@ impl<T> Gateway<T> {
         }
     }
 
-    fn choose_nodes(&mut self, now: Moment) {
+    fn shun_laggards(&mut self, now: Moment) {
+        for node in self.open.iter() {
+            let Some(sent) = self.links[node.index()].lagging_ping(now) else { continue };
+            let mut rivals = self.usable.without(node).iter();
+            if rivals.any(|rival| self.links[rival.index()].overtakes(now, sent)) {
+                self.links[node.index()].shun(now, &mut self.random);
+            }
+        }
+    }
+
+    /// The nodes to entrust requests to. A slow one is better than none.
+    fn usable_now(&self) -> NodeSet {
         let usable = self.open.filter(|node| self.links[node.index()].is_usable());
+        let prompt = usable.filter(|node| !self.links[node.index()].is_shunned());
+        if prompt.is_empty() { usable } else { prompt }
+    }
+
+    fn choose_nodes(&mut self, now: Moment) {
+        let usable = self.usable_now();
         if !(self.usable - usable).is_empty() {
             self.requests.repeat_unless_sent_to(usable);
             self.take_leisure(now);

@@ -1,6 +1,7 @@
 //! A gateway's decisions, against nodes that do what each test tells them. Time jumps; nothing sleeps.
 
 mod connections;
+mod lag;
 mod outcomes;
 mod random;
 mod world;

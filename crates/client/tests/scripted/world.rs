@@ -1,5 +1,6 @@
 //! One gateway and its scripted nodes.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use clockwork_client::{Action, Completion, ConnectionId, Gateway, Options};
@@ -25,6 +26,8 @@ pub struct Node {
     pub is_down: bool,
     pub is_frozen: bool,
     pub is_joining: bool,
+    /// What it says arrives at the gateway's first look after this long.
+    pub delay: Duration,
     pub attempts: Vec<Attempt>,
     pub dials: usize,
     pub pings: usize,
@@ -32,6 +35,7 @@ pub struct Node {
     pub outbox: Outbox,
     inbox: Inbox,
     unread: Vec<u8>,
+    on_the_way: VecDeque<(Moment, Outbox)>,
 }
 
 impl Node {
@@ -58,7 +62,7 @@ impl Node {
     }
 
     fn start_afresh(&mut self, connection: Option<ConnectionId>) {
-        (self.inbox, self.outbox, self.unread, self.attempts) = Default::default();
+        (self.inbox, self.outbox, self.unread, self.attempts, self.on_the_way) = Default::default();
         self.connection = connection;
     }
 
@@ -201,11 +205,10 @@ impl World {
             } else if !node.is_frozen {
                 node.read(self.now, connection);
                 if !node.outbox.unsent().is_empty() {
-                    self.gateway.handle_bytes(
-                        self.now,
-                        connection,
-                        std::mem::take(&mut node.outbox).unsent(),
-                    );
+                    node.on_the_way.push_back((self.now + node.delay, std::mem::take(&mut node.outbox)));
+                }
+                while let Some((_, said)) = node.on_the_way.pop_front_if(|(due, _)| *due <= self.now) {
+                    self.gateway.handle_bytes(self.now, connection, said.unsent());
                     has_news = true;
                 }
             }
