@@ -1,8 +1,9 @@
 # A home that is slow but not silent
 
 In ten minutes on separate machines, three load machines of 16 had waits of 0.8 to 1.2 s, and the others at most 0.3. A slow
-*node* delays everybody, as each slot waits for it, so these were slow *links*, which another home could have avoided.
-Answers kept coming, so the gateways saw no silence.
+*node* delays everybody, as each slot waits for it, so these were slow *links*. Answers kept coming, so the gateways saw no
+silence. The run does not show which end was at fault. If it was the load machine's own tunnel, no other home is quicker, and
+what follows makes the gateways stay.
 
 ## Options, only reasoned about
 
