@@ -94,7 +94,9 @@ pub enum TransferRequest {
     Entries {
         /// The joiner has trimmed its log by every cut before this epoch. So must the source have.
         epoch: Epoch,
-        /// The joiner's last entry.
+        /// The joiner's last entry. The source keeps its log from there.
+        has: Slot,
+        /// The same, or a later start that the source has named.
         after: Slot,
     },
 }
@@ -127,4 +129,6 @@ pub struct Stretch {
     pub lag_bytes: u64,
     /// How much of that these entries took up. Small entries take much more than their own size.
     pub covered_bytes: u64,
+    /// The `after` of the next few stretches, so that they can be asked for together.
+    pub next_starts: Vec<Slot>,
 }

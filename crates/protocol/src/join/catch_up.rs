@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Point, Slot};
 
+use super::pipeline::{Arrival, Pipeline};
 use super::{choose_source, time_left};
 use crate::context::Context;
 use crate::copy::{MAX_THROTTLE, ShardCopy};
-use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply, TransferRequest};
+use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply};
 
 /// How often the joiner checks that it is gaining on its source.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -45,10 +46,7 @@ impl Fetched {
 pub struct CatchUp {
     source: Option<NodeId>,
     last_source: NodeId,
-    /// The call in flight, and when it was made.
-    call: Option<(CallId, Moment)>,
-    /// Whether the epoch has changed since that call was made.
-    call_is_stale: bool,
+    pipeline: Pipeline,
     /// When the source was last in this node's epoch.
     source_seen: Moment,
     next_call: Moment,
@@ -68,8 +66,7 @@ impl CatchUp {
         Self {
             source,
             last_source: cx.me(),
-            call: None,
-            call_is_stale: false,
+            pipeline: Pipeline::default(),
             source_seen: cx.awake,
             next_call: cx.awake,
             fetched: Fetched::default(),
@@ -102,42 +99,55 @@ impl CatchUp {
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
     /// That much is kept, or a joiner would get nowhere while epochs change faster than its calls return.
     pub fn handle_new_epoch(&mut self, copy: &ShardCopy) {
-        self.call_is_stale = true;
         self.fetched.keep_committed(copy.end());
     }
 
     /// Moves fetched entries into the log, and asks one of the `sources` for more.
-    pub fn advance(&mut self, cx: &mut Context, copy: &mut ShardCopy, epoch: Epoch, sources: NodeSet) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        copy: &mut ShardCopy,
+        epoch: Epoch,
+        sources: NodeSet,
+    ) -> Result<(), Setback> {
+        self.append_fetched(cx, copy);
+        // One stretch is applied while the next goes into the log. The others wait in the pipeline.
+        let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
+        if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
+            && let Some(arrival) = self.pipeline.take(cx, epoch, copy.end().slot)
+        {
+            self.handle_arrival(cx, copy, source, arrival)?;
+            self.append_fetched(cx, copy);
+        }
+
+        // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
+        if self.pipeline.is_overdue(cx) || cx.since(self.source_seen) > cx.limits.settle {
+            self.leave_source(cx);
+        }
+        self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
+        if let Some(source) = self.source.filter(|&source| sources.contains(source)) {
+            self.source_seen = cx.awake;
+            if self.fetched.entries.is_empty() && self.next_call <= cx.awake {
+                self.pipeline.ask_next(cx, source, epoch, copy.end().slot);
+            }
+            self.pipeline.ask_ahead(cx, source, epoch, copy.end().slot);
+        }
+        self.review(cx);
+        Ok(())
+    }
+
+    fn append_fetched(&mut self, cx: &mut Context, copy: &mut ShardCopy) {
         while let Some(entry) = self.fetched.entries.pop_front_if(|entry| copy.admits(entry.body.len())) {
             copy.append(cx, entry);
         }
         copy.commit(self.fetched.committed);
-
-        // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
-        let is_overdue = self.call.is_some_and(|(_, made)| cx.since(made) > cx.limits.hung * 2);
-        if is_overdue || cx.since(self.source_seen) > cx.limits.settle {
-            self.leave_source(cx);
-        }
-        self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
-        let source = self.source.filter(|&source| sources.contains(source));
-        if source.is_some() {
-            self.source_seen = cx.awake;
-        }
-        // One stretch is applied while the next is on its way, and no more are held.
-        let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
-        let is_free = self.call.is_none() && self.fetched.entries.is_empty() && self.next_call <= cx.awake;
-        if let Some(source) = source.filter(|_| is_free && !is_behind) {
-            let call = cx.call(source, TransferRequest::Entries { epoch, after: copy.end().slot });
-            (self.call, self.call_is_stale) = (Some((call, cx.awake)), false);
-        }
-        self.review(cx);
     }
 
     fn leave_source(&mut self, cx: &Context) {
         if let Some(source) = self.source.take() {
             (self.last_source, self.next_call) = (source, cx.awake + cx.limits.slot * 5);
         }
-        self.call = None;
+        self.pipeline.clear();
     }
 
     /// Catching up must converge, so a joiner that works and still gains too little slows the lanes down.
@@ -160,20 +170,22 @@ impl CatchUp {
         self.review = (cx.awake, self.fetched.lag_bytes, self.fetched_bytes);
     }
 
-    pub fn handle_reply(
+    pub fn handle_reply(&mut self, cx: &Context, call: CallId, reply: Option<TransferReply>) {
+        self.pipeline.handle_reply(cx, call, reply);
+    }
+
+    fn handle_arrival(
         &mut self,
         cx: &mut Context,
         copy: &ShardCopy,
-        call: CallId,
-        reply: Option<TransferReply>,
+        source: NodeId,
+        Arrival { reply, at, is_stale }: Arrival,
     ) -> Result<(), Setback> {
-        let (Some(_), Some(source)) = (self.call.take_if(|(awaited, _)| *awaited == call), self.source)
-        else {
-            return Ok(());
-        };
         match reply {
-            Some(TransferReply::Entries(stretch)) => self.handle_stretch(cx, copy, source, stretch),
-            _ if self.call_is_stale => Ok(()),
+            Some(TransferReply::Entries(stretch)) => {
+                self.handle_stretch(cx, copy, source, stretch, (at, is_stale))
+            }
+            _ if is_stale => Ok(()),
             Some(TransferReply::Gone) => {
                 self.leave_source(cx);
                 Err(Setback::TooFarBehind(source))
@@ -190,10 +202,11 @@ impl CatchUp {
         cx: &mut Context,
         copy: &ShardCopy,
         source: NodeId,
-        Stretch { entries, committed, held, lag_bytes, covered_bytes }: Stretch,
+        Stretch { entries, committed, held, lag_bytes, covered_bytes, .. }: Stretch,
+        (arrived, is_stale): (Moment, bool),
     ) -> Result<(), Setback> {
         let mut fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
-        if self.call_is_stale {
+        if is_stale {
             fetched.keep_committed(copy.end());
         }
         let mut entries = fetched.entries.iter();
@@ -205,10 +218,10 @@ impl CatchUp {
         self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
         cx.counters.fetched_bytes += bytes;
         if end.slot >= held.slot {
-            if self.level_at.replace(cx.awake).is_none() {
+            if self.level_at.replace(arrived).is_none() {
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
-            self.next_call = cx.awake + cx.limits.slot / 2;
+            self.next_call = arrived + cx.limits.slot / 2;
         }
         self.fetched = fetched;
         Ok(())

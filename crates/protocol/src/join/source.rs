@@ -80,16 +80,26 @@ impl Source {
             }
             TransferRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
             TransferRequest::Entries { epoch: theirs, .. } if theirs != epoch => TransferReply::NotNow,
-            TransferRequest::Entries { after, .. } => {
+            TransferRequest::Entries { has, after, .. } => {
                 let read = copy.log.plan_read(after, cx.stretch_bytes());
                 let Some((read, position)) = read.zip(copy.log.position_after(after)) else {
                     return cx.act(Action::Reply { call, reply: TransferReply::Gone });
                 };
-                self.pins.insert(from, Pin { position, checkpoint: None, renewed: cx.awake });
+                // Calls overtake each other, so a later one may have let go of what this one says the joiner has.
+                let needed = copy.log.position_after(has).unwrap_or(position);
+                self.pins.insert(from, Pin { position: needed, checkpoint: None, renewed: cx.awake });
                 let (committed, held, lag_bytes) =
                     (copy.committed(), copy.held(), copy.log.bytes_after(position));
-                let stretch =
-                    Stretch { entries: Vec::new(), committed, held, lag_bytes, covered_bytes: read.bytes() };
+                let ends = copy.log.ends_of_reads(after, cx.stretch_bytes());
+                let next_starts = ends.take(cx.config.tuning.copy_streams.into()).collect();
+                let stretch = Stretch {
+                    entries: Vec::new(),
+                    committed,
+                    held,
+                    lag_bytes,
+                    covered_bytes: read.bytes(),
+                    next_starts,
+                };
                 if !read.is_empty() {
                     self.reading.insert(call, (after, stretch));
                     return cx.run(Job::ReadLog { reader: call.0, read });

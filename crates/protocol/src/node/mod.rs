@@ -184,13 +184,7 @@ impl Node {
         self.observe(now);
         match &mut self.holding {
             Holding::Bare(rebuild) => rebuild.handle_reply(&mut self.cx, call, reply),
-            Holding::Copy(copy, Role::Joiner(catch_up)) => {
-                match catch_up.handle_reply(&mut self.cx, copy, call, reply) {
-                    Ok(()) => {}
-                    Err(Setback::Fatal(why)) => self.cx.stop(why),
-                    Err(Setback::TooFarBehind(source)) => self.give_up_copy(source),
-                }
-            }
+            Holding::Copy(_, Role::Joiner(catch_up)) => catch_up.handle_reply(&self.cx, call, reply),
             _ => {}
         }
     }
@@ -283,7 +277,11 @@ impl Node {
             Holding::Bare(_) if !self.liaison.has_seen_record() => {}
             Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
             Holding::Copy(copy, Role::Joiner(catch_up)) => {
-                catch_up.advance(cx, copy, record.epoch, sources);
+                match catch_up.advance(cx, copy, record.epoch, sources) {
+                    Ok(()) => {}
+                    Err(Setback::Fatal(why)) => cx.stop(why),
+                    Err(Setback::TooFarBehind(source)) => self.give_up_copy(source),
+                }
             }
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);

@@ -248,6 +248,17 @@ impl Log {
         Some(LogRead { batches: start..last.place.end, after, through: last.last_slot, max_bytes })
     }
 
+    /// The last slot of each read in a row from `after`, for as long as no further append can change it.
+    pub fn ends_of_reads(&self, after: Slot, max_bytes: usize) -> impl Iterator<Item = Slot> {
+        let end_of_read = move |&after: &Slot| {
+            // A read stops somewhere inside a batch that is too large for it.
+            self.index.after(after)?.next().filter(|first| first.body_bytes <= max_bytes as u64)?;
+            let through = self.plan_read(after, max_bytes)?.through;
+            (after < through && through < self.synced.slot).then_some(through)
+        };
+        std::iter::successors(end_of_read(&after), end_of_read)
+    }
+
     /// Plans to check the next stretch of what is kept and synced, round and round. `None` if there is none.
     pub fn plan_scrub(&mut self, max_bytes: usize) -> Option<LogScrub> {
         let kept = self.kept_from..self.synced_head;
