@@ -18,6 +18,8 @@ const SKEWED_WINDOWS: u32 = 4;
 /// each think the other ahead, and leapfrog.
 const DELAY_MARGIN_NANOS: i64 = 20_000;
 const MAX_DELAY_NANOS: i64 = 100_000_000;
+/// The least delay of a path is forgotten by this much in each window, in case the path itself has grown longer.
+const DELAY_CREEP_NANOS: i64 = 10_000;
 
 /// A node's latest word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -28,6 +30,21 @@ pub struct Heard {
     pub epoch: Epoch,
     /// What it said.
     pub report: Report,
+}
+
+/// Half the round trip to a node with no queue on the way, in nanoseconds.
+///
+/// An overloaded link has a queue that outlasts a window, and often in one direction only. All of it may have held up
+/// a reading, or none. So clocks are steered without it, and blamed only for what it cannot explain.
+struct LeastDelay(i64);
+
+impl LeastDelay {
+    /// The smallest skew that fits a reading which `leads` this node's as it comes, while half the round trip is `delay`.
+    fn skew_of(&mut self, leads: i64, delay: i64) -> i64 {
+        self.0 = self.0.min(delay);
+        let (unqueued, queue) = (leads + self.0, 2 * (delay - self.0));
+        0.clamp(unqueued, unqueued + queue)
+    }
 }
 
 /// One incarnation of another node.
@@ -42,6 +59,7 @@ struct Peer {
     wall_error: u64,
     /// See [`Clocks::lag`]: in this window, and in the one before.
     lags: [Option<i64>; 2],
+    least_delay: LeastDelay,
     /// How far its slot clock is ahead of this node's: in this window, and in the one before.
     skews: [Option<i64>; 2],
 }
@@ -107,6 +125,7 @@ impl Peers {
             wall_offset: 0,
             wall_error: 0,
             lags: [None; 2],
+            least_delay: LeastDelay(MAX_DELAY_NANOS),
             skews: [None; 2],
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
@@ -147,9 +166,9 @@ impl Peers {
             return Some(theirs.steered);
         };
         let delay = (peer.lag()?.saturating_add(their_lag) / 2).clamp(0, MAX_DELAY_NANOS);
-        let skew = difference(theirs.reading.0, clock.reading(now).0) + delay;
+        let skew = peer.least_delay.skew_of(difference(theirs.reading.0, clock.reading(now).0), delay);
         peer.skews[0] = peer.skews[0].max(Some(skew));
-        let way = if clock.is_ahead() { 0 } else { (delay - DELAY_MARGIN_NANOS).max(0) };
+        let way = if clock.is_ahead() { 0 } else { (peer.least_delay.0 - DELAY_MARGIN_NANOS).max(0) };
         Some(shifted(theirs.steered, way))
     }
 
@@ -186,6 +205,7 @@ impl Peers {
         for peer in self.peers.iter_mut().flatten() {
             peer.lags = [None, peer.lags[0]];
             peer.skews = [None, peer.skews[0]];
+            peer.least_delay.0 += DELAY_CREEP_NANOS;
         }
         let odd = self.own_clock_is_odd(cx, clock.reading(now).0.abs_diff(now.wall.0));
         self.skewed_windows = if odd { self.skewed_windows + 1 } else { 0 };
@@ -213,5 +233,22 @@ impl Peers {
     pub fn worst_skew(&self) -> i64 {
         let skews = self.alive.iter().filter_map(|node| self.peer(node)?.skews[1]);
         skews.max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_in_either_direction_is_no_skew_but_hides_no_more_than_itself() {
+        let (way, queue) = (500, 20_000);
+        let mut least = LeastDelay(MAX_DELAY_NANOS);
+        assert_eq!(least.skew_of(-3_000 - way, way), -3_000);
+        let delay = way + queue / 2;
+        assert_eq!(least.skew_of(-way - queue, delay), 0);
+        assert_eq!(least.skew_of(-way, delay), 0);
+        assert_eq!(least.skew_of(-3_000 - way - queue, delay), -3_000);
+        assert_eq!(least.skew_of(3_000 - way, delay), 3_000);
     }
 }

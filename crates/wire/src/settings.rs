@@ -79,7 +79,7 @@ pub struct Tuning {
     pub checkpoint_bytes_per_s: u64,
     /// How fast a joiner copies a checkpoint.
     pub copy_bytes_per_s: u64,
-    /// How many parts a joiner asks for at once.
+    /// How many parts, or stretches of the log, a joiner asks for at once.
     pub copy_streams: u8,
     /// How fast the files are read again in search of rot.
     pub scrub_bytes_per_s: u64,

@@ -125,6 +125,20 @@ fn a_log_too_full_for_entries_still_takes_a_seal_and_then_waits_for_room() {
 }
 
 #[test]
+fn reads_in_a_row_end_where_the_log_said_that_they_would() {
+    let (_, mut rig) = Rig::new();
+    let last = [1, 9, 2, 2, 30, 1, 200, 1, 1].map(|commands| rig.write(commands))[8].point.slot;
+    for max_bytes in [1, 5_000, 9_000, 13_000] {
+        let ends: Vec<Slot> = rig.state.log.ends_of_reads(Slot(0), max_bytes).collect();
+        assert_eq!(ends.is_empty(), max_bytes == 1, "a batch that is too large for a read ends the row");
+        for (after, &end) in std::iter::once(Slot(0)).chain(ends.clone()).zip(&ends) {
+            assert_eq!(rig.read(after, max_bytes).unwrap().last().unwrap().point.slot, end);
+            assert!(end < last, "the next append may lengthen the last read");
+        }
+    }
+}
+
+#[test]
 fn a_read_that_the_ring_has_overtaken_returns_nothing() {
     let (_, mut rig) = Rig::new();
     rig.write(1);
