@@ -83,9 +83,9 @@ class Account:
             return False
         if request.kind == READ_PROFILE:
             return attempt.payload == self.profile
-        if request.kind in STATEMENTS and attempt.node and self.is_open:
+        if attempt.has_statement() and self.is_open:
             return self.has_statement(attempt.payload, request.kind == READ_STATEMENT)
-        return attempt.moved() == moved
+        return not attempt.tells_amount() or attempt.moved() == moved
 
     def held(self):
         return sum(hold.remaining for hold in self.holds.values())

@@ -88,7 +88,7 @@ class Background:
             id, account, amount, kind, detail, sent, answered, slot, place, balance, outcome, moved = fields
             id = int.from_bytes(id, "little")
             request = Request(kind, account, id, amount, payload_of(kind, id, detail))
-            yield Attempt(request, None, sent, answered, outcome, (slot, place), balance, moved)
+            yield Attempt(request, None, sent, answered, outcome, (slot, place), balance, moved, LOAD)
 
 
 if __name__ == "__main__":

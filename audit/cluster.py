@@ -16,6 +16,8 @@ import wire
 from record import SECOND, now
 
 PATIENCE = 30 * SECOND
+HTTP_PORT, ISO_PORT = 8443, 8583
+EDGES = ["edge0", "edge1"]
 ETCD = ["etcd0", "etcd1", "etcd2"]
 
 
@@ -44,7 +46,7 @@ class Cluster:
     def __init__(self, binary, folder):
         self.binary, self.folder = binary, folder
         self.environment = {**os.environ, "CLOCKWORK_CLUSTER": str(folder / "cluster.toml")}
-        self.children = []
+        self.children, self.edges = [], {}
         # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
         self.running = {}
 
@@ -98,6 +100,14 @@ class Cluster:
         await self.etcd_leader()
         await self.run("init --record")
         self.start(self.nodes)
+
+    async def add_edges(self):
+        """As docs/http.md says to, with TLS. Each has a loopback address of its own."""
+        network = "127.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256))
+        self.edges = {name: f"{network}.{200 + number}" for number, name in enumerate(EDGES)}
+        for name, host in self.edges.items():
+            await self.run(f"certificate issue {name} --role issuer --host {host}")
+        self.start(EDGES)
 
     async def etcd_leader(self):
         leaders = []
@@ -157,6 +167,10 @@ class Cluster:
             command = "arbiter" if name == "arbiter" else f"node --name {name}"
             if name in ETCD:
                 command = f"arbiter --member {ETCD.index(name)}"
+            elif name in EDGES:
+                host, holder = self.edges[name], self.folder / "certificates" / "holders" / f"{name}.pem"
+                command = (f"edge --tls --http {host}:{HTTP_PORT} --iso8583 {host}:{ISO_PORT}"
+                           f" --identity {holder} --number {EDGES.index(name)}")
             self.running[name] = os.pidfd_open(self.launch(name, command).pid)
 
     def check_running(self):

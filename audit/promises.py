@@ -5,12 +5,14 @@ from collections import defaultdict
 from itertools import accumulate
 
 from account import Account
+from door_promises import DOOR_CHECKS
 from record import *
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
 # How late an expiry may be, by docs/load.md, and how early, which is this audit's own demand.
 LEDGER_LAG, LEDGER_LEAD = 5 * SECOND, 250 * MILLISECOND
+GATEWAY_KINDS = {AUTHORIZE, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"
 
 
@@ -32,9 +34,11 @@ def positions_are_unique(record):
 
 
 def retries_get_the_first_answer(record):
-    firsts = {}
+    firsts, amounts = {}, {}
     for attempt in decided(record):
         first = firsts.setdefault(identity(attempt), attempt)
+        if attempt.tells_amount() and amounts.setdefault(identity(attempt), attempt.moved()) != attempt.moved():
+            yield f"{attempt} moved another amount than {first}"
         if first.answer() != attempt.answer() or first.request.kind != attempt.request.kind:
             yield f"{attempt} differs from {first}"
         elif attempt.request.kind != REVERSE and first.request != attempt.request:
@@ -51,20 +55,32 @@ def first_sendings(record):
     return first_sent
 
 
+def error_between(record, one, other):
+    """How far apart two times must be, for the clocks that gave them to show which came first."""
+    if one == other:
+        return 0
+    machines = record.clock_errors[one[0]] + record.clock_errors[other[0]] if one[0] != other[0] else 0
+    return machines + CLOCK_ERROR * (one[1] + other[1])
+
+
 def order_follows_real_time(record):
-    first_sent = first_sendings(record)
+    """Holds each clock's answers against the earliest moment at which a request can have been sent."""
     positions = {identity(attempt): attempt.position for attempt in decided(record)}
-    for by_load_tool in (False, True):
-        answers = [each for each in decided(record) if (each.node is None) == by_load_tool]
-        answers.sort(key=lambda each: each.answered)
-        times = [each.answered for each in answers]
-        highest = list(accumulate((each.position for each in answers), max))
+    sendings = [(identity(each), each.clock(), each.sent) for each in record.attempts if not each.is_refused()]
+    answers = defaultdict(list)
+    for attempt in decided(record):
+        answers[attempt.clock()].append((attempt.answered, attempt.position))
+    clocks = {clock for _, clock, _ in sendings}
+    for clock, answered in answers.items():
+        times, seen = zip(*sorted(answered))
+        highest, earliest = list(accumulate(seen, max)), {}
+        errors = {other: error_between(record, clock, other) for other in clocks}
+        for key, other, sent in sendings:
+            earliest[key] = min(earliest.get(key, sent), sent - errors[other])
         for key, position in positions.items():
-            first = first_sent[key]
-            error = 0 if (first.node is None) == by_load_tool else CLOCK_ERROR
-            earlier = bisect_left(times, first.sent - error)
+            earlier = bisect_left(times, earliest[key])
             if earlier and highest[earlier - 1] >= position:
-                yield f"{first} got {position}, but {highest[earlier - 1]} was answered before"
+                yield f"{key} got {position}, but {clock} had {highest[earlier - 1]} before {earliest[key]}"
 
 
 def one_order_explains_every_answer(record):
@@ -74,7 +90,7 @@ def one_order_explains_every_answer(record):
     ends no later must be gone in all later positions.
     """
     sent, firsts = first_sendings(record), {}
-    for attempt in sorted(decided(record), key=lambda each: each.answered):
+    for attempt in sorted(decided(record), key=lambda each: (not each.tells_amount(), each.answered)):
         contents = attempt.payload if attempt.request.is_read() else b""
         firsts.setdefault((attempt.position, attempt.request.account, contents), attempt)
     accounts, time = {}, 0
@@ -109,7 +125,10 @@ def refusals_have_their_reasons(record):
     winners = {attempt.request.name(): attempt.request for attempt in decided(record)}
     for attempt in record.attempts:
         request, outcome = attempt.request, attempt.outcome
-        if is_invalid(attempt) and attempt.is_decided():
+        is_forbidden = attempt.as_gateway and request.kind not in GATEWAY_KINDS
+        if attempt.is_decided() and is_forbidden or outcome == FORBIDDEN and attempt.door != WIRE and not is_forbidden:
+            yield f"{attempt} does not go by its role"
+        elif is_invalid(attempt) and attempt.is_decided():
             yield f"{attempt} is invalid"
         elif outcome == INVALID and not is_invalid(attempt):
             yield f"{attempt} is valid"
@@ -130,7 +149,7 @@ def every_doubt_is_settled(record):
 
 def lost_datagrams_cost_no_answer(record):
     for attempt in record.attempts if record.is_harmless else []:
-        if attempt.node is None and not attempt.is_decided():
+        if attempt.door == LOAD and not attempt.is_decided():
             yield f"{attempt}"
 
 
@@ -165,6 +184,7 @@ CHECKS = [
     every_doubt_is_settled,
     lost_datagrams_cost_no_answer,
     nodes_that_cannot_know_stay_silent,
+    *DOOR_CHECKS,
     copies_end_alike,
     nothing_else_went_wrong,
 ]

@@ -16,6 +16,14 @@ NOTHING_TO_REVERSE, OVERFLOW, ACCOUNT_EXISTS = 5, 6, 7
 FROZEN, OVER_PAYMENT_CAP, OVER_DAILY_CAP, UNKNOWN_HOLD, EXCEEDS_HOLD = 10, 11, 12, 13, 14
 TOO_MANY_HOLDS, ALREADY_EXPIRED, BALANCE_BELOW_LIMIT = 15, 16, 17
 UNAVAILABLE, OVERLOADED, TOO_OLD, ID_CONFLICT, INVALID, FORBIDDEN = 64, 65, 66, 67, 68, 69
+OUTCOMES = {name.lower(): globals()[name] for name in """
+    UNKNOWN OK INSUFFICIENT_FUNDS UNKNOWN_ACCOUNT ALREADY_REVERSED NOTHING_TO_REVERSE OVERFLOW ACCOUNT_EXISTS FROZEN
+    OVER_PAYMENT_CAP OVER_DAILY_CAP UNKNOWN_HOLD EXCEEDS_HOLD TOO_MANY_HOLDS ALREADY_EXPIRED BALANCE_BELOW_LIMIT
+    UNAVAILABLE OVERLOADED TOO_OLD ID_CONFLICT INVALID FORBIDDEN""".split()}
+
+# The ways in: the audit's own wire client, the load tool, and the three that a customer has.
+WIRE, LOAD = "wire", "load"
+DOORS = RUST, HTTP, ISO = "rust", "http", "iso8583"
 
 LARGEST, NO_CAP = 2**63 - 1, 2**64 - 1
 MILLISECOND = 10**6
@@ -63,7 +71,7 @@ class Request(NamedTuple):
 
 
 class Attempt(NamedTuple):
-    """One sending of a request. `node` is None for the load tool, which chooses its own."""
+    """One sending of a request. `node` is the node or edge that was asked, or None if a client chose."""
 
     request: Request
     node: str | None
@@ -72,7 +80,22 @@ class Attempt(NamedTuple):
     outcome: int = UNKNOWN
     position: tuple = (0, 0)
     balance: int = 0
-    payload: bytes = b""
+    # None if the door does not say what was moved.
+    payload: bytes | None = b""
+    door: str = WIRE
+    # The machine whose clock gave `sent` and `answered`.
+    machine: str = ""
+    # How the door put its answer, and whether the caller had only a gateway's certificate.
+    wording: tuple = ()
+    as_gateway: bool = False
+
+    def clock(self):
+        """The load tool ties a clock of its own to Unix time."""
+        return self.machine, self.door == LOAD
+
+    def has_statement(self):
+        """The load tool and ISO 8583 give only the sum of the holds."""
+        return self.request.kind in STATEMENTS and self.door not in (LOAD, ISO)
 
     def is_decided(self):
         return 1 <= self.outcome <= 63
@@ -80,15 +103,21 @@ class Attempt(NamedTuple):
     def is_refused(self):
         return 64 <= self.outcome <= 127
 
+    def kind_of_answer(self):
+        return "decided" if self.is_decided() else "refused" if self.is_refused() else "unknown"
+
     def moved(self):
         """The amount that the answer names. For a statement, that is all that is held."""
         if self.request.kind == READ_PROFILE or not self.payload:
             return 0
         amount = int.from_bytes(self.payload[:8], "little", signed=True)
-        return amount - self.balance if self.node and self.request.kind in STATEMENTS else amount
+        return amount - self.balance if self.has_statement() else amount
 
     def answer(self):
-        return self.outcome, self.position, self.balance, self.moved()
+        return self.outcome, self.position, self.balance
+
+    def tells_amount(self):
+        return self.payload is not None
 
 
 class Window(NamedTuple):
@@ -111,6 +140,15 @@ class Record:
     retry_window: int
     attempts: list = field(default_factory=list)
     silences: list = field(default_factory=list)
+    # Times in which new requests must be decided through each of `doors`.
+    services: list = field(default_factory=list)
+    doors: tuple = ()
+    # Times in which nothing may be decided through any.
+    outages: list = field(default_factory=list)
+    # The approvals that the gateways counted, and did not record.
+    ballast: int = 0
+    # For each machine, how far its times can be from the first one's.
+    clock_errors: dict = field(default_factory=dict)
     # Whether the story's faults are all of a kind that the Rust client promises to hide.
     is_harmless: bool = False
     # The nodes' entries in `clockwork status`, once the traffic has ended.

@@ -17,14 +17,21 @@ from itertools import islice
 from pathlib import Path
 
 import card_stories  # noqa: F401 (it adds to STORIES)
+import door_stories  # noqa: F401 (so does this)
+import door_tamper
 import tamper
 from cluster import Stuck
 from promises import CHECKS
+from record import Attempt
 from stories import STORIES
 from trial import Trial
 
 # The stories whose records are also forged, to show that each check can fail.
-FORGED = {"stale_replica_alone_2x1": tamper.unnoticed, "cards_everything_dies_2x1": tamper.unnoticed_in_cards}
+FORGED = {
+    "stale_replica_alone_2x1": tamper.unnoticed,
+    "cards_everything_dies_2x1": tamper.unnoticed_in_cards,
+    "doors_through_an_outage_2x1": door_tamper.unnoticed,
+}
 
 
 def judge(name, record):
@@ -43,10 +50,7 @@ def audit(options, name):
         broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
     except Stuck as stuck:
         broken = [str(stuck)]
-    counts = Counter(
-        "decided" if each.is_decided() else "refused" if each.is_refused() else "unknown"
-        for each in trial.record.attempts
-    )
+    counts = Counter(map(Attempt.kind_of_answer, trial.record.attempts))
     if broken:
         (folder / "record.pickle").write_bytes(pickle.dumps(trial.record))
         broken.append(f"The logs, disks and record are in {folder}")

@@ -15,7 +15,7 @@ JUMPY = {"crash_after": 20}
 
 
 def story(*grids, extras="", **settings):
-    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, and `etcd`."""
+    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `doors`, and `etcd`."""
 
     def add(function):
         for grid in grids:

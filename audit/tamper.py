@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import promises as check
 from cards import CARDS
+from door_promises import DOOR_CHECKS
 from record import *
 
 
@@ -50,7 +51,7 @@ def forgeries(record):
     yield "a doubt for ever", check.every_doubt_is_settled, adding(
         payment._replace(outcome=UNKNOWN), to=others)
     yield "a request lost with its datagram", check.lost_datagrams_cost_no_answer, replace(
-        adding(payment._replace(node=None, outcome=UNKNOWN)), is_harmless=True)
+        adding(payment._replace(node=None, door=LOAD, outcome=UNKNOWN)), is_harmless=True)
     yield "a stale node that answers", check.nodes_that_cannot_know_stay_silent, adding(
         read._replace(node=silence.nodes[0], sent=silence.start, answered=silence.end))
     yield "a silence that nobody tested", check.nodes_that_cannot_know_stay_silent, adding(to=[])
@@ -61,7 +62,7 @@ def forgeries(record):
 
 def unnoticed(record):
     """Yields a complaint for each forgery that passes, and for each check that has none."""
-    untried = set(check.CHECKS)
+    untried = set(check.CHECKS) - set(DOOR_CHECKS)
     for planted, objector, forged in forgeries(record):
         untried.discard(objector)
         if not any(objector(forged)):

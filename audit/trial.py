@@ -7,8 +7,10 @@ from random import Random
 from background import Background
 from cards import CardProbe
 from cluster import PATIENCE, Cluster, Stuck, until
+from door_promises import doors_that_served
 from probe import Probe
-from record import HOT_ACCOUNTS, MILLISECOND, Record, Window, now
+from record import DOORS, HOT_ACCOUNTS, MILLISECOND, Record, Window, now
+from shoppers import Shoppers
 
 # A small log wraps within seconds, so checkpoints and whole copies happen in every story.
 SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
@@ -33,9 +35,15 @@ class Trial:
             await background.start(self.seed, rate, "cards" in extras, file)
             probe = CardProbe if "cards" in extras else Probe
             self.probe = probe(cluster, self.record, Random(self.seed + 1))
+            if "doors" in extras:
+                await cluster.add_edges()
+                self.shoppers = await Shoppers.start(cluster, self.record, self.seed, ballast=rate * 5)
             await self.expect_service()
             await story(self)
             await self.expect_everybody()
+            if "doors" in extras:
+                await self.expect_doors()
+                await self.shoppers.finish()
             await background.finish(self.record)
             await self.probe.finish()
             await self.expect_everybody_in_status()
@@ -95,6 +103,23 @@ class Trial:
 
         self.step(f"expect service from {window.nodes}")
         await until(f"{window.nodes} serve", is_served)
+
+    async def expect_doors(self):
+        """New requests must be decided through each of the three doors."""
+        window = Window("the doors serve", [], now(), now() + PATIENCE)
+        first = len(self.record.attempts)
+
+        async def are_served():
+            return doors_that_served(self.record.attempts[first:], window) >= set(DOORS)
+
+        self.step("expect service through every door")
+        await until("every door serves", are_served)
+        self.record.services.append(window._replace(end=now()))
+
+    async def expect_outage(self, why):
+        """No node may decide anything, and so no door."""
+        await self.expect_silence(why, *(node for node in self.cluster.nodes if node in self.cluster.running))
+        self.record.outages.append(self.record.silences[-1])
 
     async def expect_everybody_in_status(self):
         async def all_serve():

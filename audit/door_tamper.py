@@ -1,0 +1,72 @@
+"""Forgeries of what came through each door, and from each machine, in a real record that passed."""
+
+from dataclasses import replace
+
+import door_promises as doors
+import promises as check
+from record import *
+
+LATE = (2**60, 0)
+
+
+def ledger_forgeries(record, door):
+    """Yields what was planted, the check that must object, and the attempts of the forged record."""
+    # One account is enough for these checks, and much faster.
+    attempts = [each for each in record.attempts if each.request.account == 1]
+    approved = [each for each in attempts if each.door == door and each.outcome == OK]
+    payment = next(each for each in approved if each.request.kind == AUTHORIZE)
+    read = next(each for each in reversed(approved) if each.request.is_read())
+    partial = next(each for each in approved if each.request.kind == AUTHORIZE_UP_TO)
+    others = [each for each in attempts if each.request.name() != payment.request.name()]
+    credit = next(each for each in approved if each.request.kind == CREDIT)
+    for planted, objector, forged in [
+        ("a shared position", check.positions_are_unique, read._replace(position=payment.position)),
+        ("a retry applied again", check.retries_get_the_first_answer, payment._replace(position=LATE)),
+        ("a retry of another amount", check.retries_get_the_first_answer, partial._replace(payload=b"\xff\xff")),
+        ("a read from the past", check.order_follows_real_time, read._replace(position=payment.position)),
+        ("a wrong balance", check.one_order_explains_every_answer, read._replace(position=LATE, balance=2**40)),
+        ("an overdraft", check.no_balance_is_below_its_limit, payment._replace(balance=LIMIT - 1)),
+        ("a gateway's credit", check.refusals_have_their_reasons, credit._replace(as_gateway=True)),
+        ("a payment forbidden", check.refusals_have_their_reasons, payment._replace(outcome=FORBIDDEN)),
+        ("a decline worded as an approval", doors.doors_word_their_answers_as_documented,
+         payment._replace(outcome=UNAVAILABLE)),
+    ]:
+        yield planted, objector, [*attempts, forged]
+    yield "a refusal that moved money", check.one_order_explains_every_answer, [
+        *others, payment._replace(outcome=UNAVAILABLE)]
+    yield "a doubt for ever", check.every_doubt_is_settled, [*others, payment._replace(outcome=UNKNOWN)]
+    without = [each for each in record.attempts if each.door in DOORS and each.door != door]
+    yield "a door that never served", doors.every_door_serves_when_it_must, without
+    yield "a door that met no other", doors.retries_crossed_every_pair_of_doors, without
+    outage = record.outages[0]
+    yield "an answer in an outage", doors.no_door_decides_in_an_outage, [
+        *doors.through_doors(record), payment._replace(sent=outage.start, answered=outage.end)]
+    if door == RUST:
+        yield "a call without end", doors.the_client_ends_calls_by_their_deadline, [
+            payment._replace(answered=payment.sent + 6 * SECOND)]
+
+
+def clock_forgeries(record):
+    """Yields a read that follows an answer on another machine, and whether the clocks can tell that it does."""
+    reads = {each.machine: each for each in doors.through_doors(record) if each.is_decided() and each.request.is_read()}
+    for machine, earlier in reads.items():
+        for other in reads.keys() - {machine}:
+            error = check.error_between(record, earlier.clock(), reads[other].clock())
+            for gap in (error, error + 1):
+                sent = earlier.answered + gap
+                stale = reads[other]._replace(sent=sent, answered=sent + SECOND, position=(1, 0))
+                yield [earlier, stale], gap > error
+
+
+def unnoticed(record):
+    untried = set(doors.DOOR_CHECKS)
+    for door in DOORS:
+        for planted, objector, attempts in ledger_forgeries(record, door):
+            untried.discard(objector)
+            if not any(objector(replace(record, attempts=attempts))):
+                yield f"{objector.__name__} did not notice {planted} through {door}"
+    for attempts, is_provable in clock_forgeries(record):
+        if any(check.order_follows_real_time(replace(record, attempts=attempts))) != is_provable:
+            yield f"two machines' clocks were not compared just beyond their error: {attempts}"
+    for objector in untried:
+        yield f"{objector.__name__} was never shown to fail"
