@@ -17,7 +17,8 @@ from itertools import islice
 from pathlib import Path
 
 import card_stories  # noqa: F401 (it adds to STORIES)
-import door_stories  # noqa: F401 (so does this)
+import door_rules  # noqa: F401 (so do these two)
+import door_stories  # noqa: F401
 import door_tamper
 import tamper
 from cluster import Stuck

@@ -196,6 +196,36 @@ async def arbiter_fails(trial):
     await trial.cluster.run("recover rebuild-record")
 
 
+@story("2x1", "2x2", **PATIENT)
+async def pause_without_the_arbiter(trial):
+    """A node that was only paused needs no arbiter to carry on."""
+    await trial.expect_everybody()
+    await trial.kill("arbiter")
+    for node in trial.cluster.nodes:
+        await trial.pause(1.5, node)
+        await trial.expect_service(node)
+    trial.start("arbiter")
+
+
+@story("2x1", **PATIENT)
+async def old_record_is_refused(trial):
+    """The survivor has seen a newer record than the arbiter's, and must not go back with it."""
+    cluster = trial.cluster
+    await trial.expect_everybody()
+    await trial.save_running_disk("arbiter", "old")
+    await trial.kill("r1s0")
+    await trial.expect_service()
+    await trial.kill("arbiter", "r0s0")
+    cluster.restore_disk("arbiter", "old")
+    trial.start("arbiter", "r0s0", "r1s0")
+    await trial.expect_silence("the record is rolled back", "r0s0", "r1s0")
+    await trial.kill("arbiter")
+    cluster.empty_disk("arbiter")
+    trial.start("arbiter")
+    await sleep(1)
+    await cluster.run("recover rebuild-record")
+
+
 @story("2x1", **PATIENT)
 async def one_copy_never_returns(trial):
     await trial.kill("r0s0", "r1s0")
