@@ -137,6 +137,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         ahead_bytes_per_s: Tuning::default().ahead_bytes_per_s,
         crash_after,
         hung_after,
+        redial_millis: Tuning::default().redial_millis,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,
         lane_bytes: size_within("lane_bytes", file.lane_bytes, 64 * KIB, 16 * GIB)?,
         log_bytes: log_bytes(file)?,

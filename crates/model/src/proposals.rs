@@ -4,7 +4,7 @@ use dashmap::DashMap;
 use protocol::datagram::Report;
 use protocol::plan::{Plan, View, plan};
 use protocol::{Heard, Unfit};
-use wire::{Record, UnixTime};
+use wire::{Grid, Record, UnixTime};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
@@ -30,14 +30,14 @@ impl Protocol {
             return *known;
         }
         let mut found = Vec::new();
-        for heard in self.views(&key.1) {
+        let views = self.views(&key.1);
+        for (grid, heard) in views.iter().flat_map(|heard| self.grids(heard).map(move |grid| (grid, heard))) {
             // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
-            let (grid, time) = (self.bounds.grid, UnixTime(0));
-            let Ok(plan) = plan(View { grid, record: &record, heard: &heard, loss_accepted: &[], time })
-            else {
+            let time = UnixTime(0);
+            let Ok(plan) = plan(View { grid, record: &record, heard, loss_accepted: &[], time }) else {
                 continue;
             };
-            let next = self.record_of(plan, &heard);
+            let next = self.record_of(plan, heard);
             if !found.contains(&next) {
                 found.push(next);
             }
@@ -46,11 +46,19 @@ impl Protocol {
         *self.proposals.by_words.entry(key).or_insert_with(|| found.leak())
     }
 
-    /// Each node is unheard, or was last heard saying any of its words. It is fit or unfit, which stands for
-    /// every reason to leave out a node that was heard.
+    /// A proposer may know of fewer replicas than there are. It then hears nothing of the others.
+    fn grids(&self, heard: &[Option<Heard>]) -> impl Iterator<Item = Grid> {
+        let whole = self.bounds.grid;
+        let grids = (1..=whole.replicas).map(move |replicas| Grid { replicas, ..whole });
+        grids.filter(|grid| heard[grid.size()..].iter().all(Option::is_none))
+    }
+
+    /// Each node is unheard, or was last heard saying any of its words. It is fit, draining, or unfit, which
+    /// stands for every other reason to leave out a node that was heard.
     fn views(&self, words: &[Word]) -> Vec<Vec<Option<Heard>>> {
         let hears = self.bounds.grid.nodes();
-        let healths = [None, Some(Unfit::Clock)].map(|unfit| Report { hears, unfit, ..Report::default() });
+        let fit = Report { hears, ..Report::default() };
+        let healths = [fit, Report { is_draining: true, ..fit }, Report { unfit: Some(Unfit::Clock), ..fit }];
         hears.iter().fold(vec![Vec::new()], |views, node| {
             let own = words.iter().filter(|word| word.from == node);
             let choices = own.flat_map(|word| healths.map(|health| Some(word.heard(health)))).chain([None]);

@@ -74,6 +74,7 @@ caught! {
     not_undoing_is_caught: bug = Bug::NoUndo, PAIR;
     returning_results_before_the_sync_is_caught: flaw = Flaw::ResultsBeforeSync, PAIR;
     a_cold_start_from_any_disk_is_caught: bug = Bug::ColdStartFromAnyDisk, PAIR;
+    overlooking_the_copies_of_a_removed_replica_is_caught: bug = Bug::OverlookRemovedCopies, PAIR;
     confirming_after_a_seal_is_caught: flaw = Flaw::ConfirmAfterSeal, PAIR;
     a_joiner_lowering_a_cut_is_caught: flaw = Flaw::JoinerLowersCut, PAIR;
     starting_after_the_lowest_cut_is_caught: flaw = Flaw::StartAfterLowestCut, "2x2,entries=2,epochs=2";

@@ -91,6 +91,13 @@ impl Context {
         self.config.grid
     }
 
+    /// Routes that have been found are kept, as their nodes may come back.
+    pub fn set_grid(&mut self, grid: Grid) {
+        let Config { datagram_bytes, .. } = &mut self.config;
+        datagram_bytes.resize(datagram_bytes.len().max(grid.size()), Config::MIN_DATAGRAM_BYTES);
+        self.config.grid = grid;
+    }
+
     pub fn shard(&self) -> ShardId {
         self.grid().shard_of(self.me())
     }

@@ -14,7 +14,7 @@ use wire::{
 use crate::link::LinkState;
 use crate::{Cause, Unfit};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// The most that a datagram without a head needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
@@ -66,6 +66,8 @@ pub struct Report {
     pub unfit: Option<Unfit>,
     /// What made it seal the epoch, if it has.
     pub cause: Option<Cause>,
+    /// Whether it has been asked to leave.
+    pub is_draining: bool,
     /// The shards whose copies it knows to disagree.
     pub diverged: ShardSet,
     /// How many times the lanes should halve their frames to its shard.
@@ -181,6 +183,7 @@ mod tests {
             hears: NodeSet(most),
             unfit: Some(Unfit::Arbiter),
             cause: Some(Cause { seen_by: NodeId(63), reason: Reason::Unfit(everybody, Unfit::Arbiter) }),
+            is_draining: true,
             diverged: ShardSet(most),
             throttle: u8::MAX,
             source: Some(NodeId(63)),

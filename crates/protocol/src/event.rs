@@ -74,6 +74,9 @@ pub enum Reason {
     /// A member is unfit, and its shard has a better copy.
     #[error("{0} is unfit: {1}")]
     Unfit(Names, Unfit),
+    /// Members have been asked to leave, and have sent their gateways elsewhere.
+    #[error("{0} drained")]
+    Drained(Names),
     /// Joiners have caught up.
     #[error("{0} caught up")]
     Joiner(Names),
@@ -90,6 +93,52 @@ pub struct Cause {
     pub seen_by: NodeId,
     /// Why it did.
     pub reason: Reason,
+}
+
+/// How far a node has come that was asked to leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Drain {
+    /// It has yet to look whether it can go.
+    #[error("it has been asked to leave")]
+    Asked,
+    /// It goes on as a member for now.
+    #[error("it stays for now, because {0}")]
+    Staying(Hindrance),
+    /// It is about to seal its epoch, or has.
+    #[error("it sends its gateways elsewhere")]
+    Leaving,
+    /// It is no member.
+    #[error("it is no member, and may stop")]
+    Out,
+}
+
+/// Why a member does not leave yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Hindrance {
+    /// No other copy is fit and means to stay.
+    #[error("it is the last copy of shard {}", .shard.0)]
+    LastCopy {
+        /// Its shard.
+        shard: ShardId,
+    },
+    /// Too few are.
+    #[error("shard {} would have fewer than min_copies without it", .shard.0)]
+    MinCopies {
+        /// Its shard.
+        shard: ShardId,
+    },
+    /// Rule 4.
+    #[error("no epoch changes while copies disagree")]
+    Diverged,
+    /// No epoch can change.
+    #[error("it cannot reach the arbiter")]
+    Arbiter,
+    /// Its epoch is sealed, and the next is long in coming.
+    #[error("it is needed for the next epoch")]
+    Sealed,
+    /// Its gateways might have nowhere to go.
+    #[error("gateways are still connecting to a new member")]
+    Gateways,
 }
 
 /// Why no next epoch can be proposed yet.
@@ -161,6 +210,12 @@ pub enum Event {
     Began { epoch: Epoch, members: Names },
     #[error("left out of epoch {epoch}, whose members are {members}; rejoining")]
     Evicted { epoch: Epoch, members: Names },
+    #[error("drained: epoch {epoch} goes on with {members}")]
+    Drained { epoch: Epoch, members: Names },
+    #[error("draining: {0}")]
+    Draining(Drain),
+    #[error("the cluster has {0} replicas from now on")]
+    Replicas(u8),
     #[error("dropped {entries} uncommitted entries after slot {keep}, and undid {undone} of them")]
     Trimmed { keep: Slot, entries: usize, undone: usize },
     #[error(

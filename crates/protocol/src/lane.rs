@@ -130,6 +130,11 @@ impl Lane {
         route.queue.batch.tickets.push(ticket);
     }
 
+    /// Whether every request that it took has its answer.
+    pub fn is_idle(&self) -> bool {
+        self.routes.iter().all(|route| route.bytes == 0)
+    }
+
     pub fn refuse(&mut self, ticket: Ticket, outcome: Outcome) {
         self.undecided.push((ticket, outcome));
     }

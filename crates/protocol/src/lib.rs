@@ -11,6 +11,7 @@
 //! | A request | `lane`, `open`, `link`, `merge`, `copy` |
 //! | A failover | `peers`, `watch`, `node/membership`, [`plan`], [`trim`] |
 //! | A node that comes back | `join`, `checkpoints` |
+//! | A node or a replica that leaves | `node/drain`, `node/replicas` |
 //! | Time | `clock`, `peers` |
 
 mod checkpoints;
@@ -35,7 +36,7 @@ pub mod trim;
 mod watch;
 mod withheld;
 
-pub use event::{Cause, Disagreement, Event, Fatal, Names, Reason, Stuck, Unfit};
+pub use event::{Cause, Disagreement, Drain, Event, Fatal, Hindrance, Names, Reason, Stuck, Unfit};
 pub use io::{Action, CallId, Config, Now, Stretch, TransferReply, TransferRequest};
 pub use node::Node;
 pub use peers::Heard;

@@ -65,7 +65,7 @@ impl OpenEpoch {
 
     /// The link to `node`, if that is a member.
     pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
-        self.links[node.index()].as_mut()
+        self.links.get_mut(node.index())?.as_mut()
     }
 
     /// The same, for handing it what has arrived.

@@ -5,7 +5,7 @@
 //! lost doubts all its paths: it pads every head to full size until the receiver says that it got one. A bad
 //! sender thus falls silent, a bad receiver becomes deaf, and both are cases that a change of epoch handles.
 
-use wire::{NodeId, NodeSet};
+use wire::{Grid, NodeId, NodeSet};
 
 #[derive(Clone, Copy, Default)]
 struct Path {
@@ -21,8 +21,8 @@ pub struct Paths {
 }
 
 impl Paths {
-    pub fn new(nodes: usize) -> Self {
-        Self { paths: vec![Path::default(); nodes], due: NodeSet::EMPTY }
+    pub fn new() -> Self {
+        Self { paths: vec![Path::default(); Grid::MAX_NODES], due: NodeSet::EMPTY }
     }
 
     /// Numbers the next datagram to `node`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{Epoch, Incarnation, Moment, NodeId, NodeSet, UnixTime};
+use wire::{Epoch, Grid, Incarnation, Moment, NodeId, NodeSet, UnixTime};
 
 use crate::Now;
 use crate::clock::{SlotClock, difference, shifted};
@@ -79,13 +79,18 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(nodes: usize) -> Self {
-        let peers = (0..nodes).map(|_| None).collect();
+    pub fn new() -> Self {
+        let peers = (0..Grid::MAX_NODES).map(|_| None).collect();
         Self { peers, alive: NodeSet::EMPTY, window_began: Moment(0), skewed_windows: 0 }
     }
 
     pub fn alive(&self) -> NodeSet {
         self.alive
+    }
+
+    /// Stops hearing all but `nodes`.
+    pub fn keep_only(&mut self, nodes: NodeSet) {
+        self.alive = self.alive & nodes;
     }
 
     fn peer(&self, node: NodeId) -> Option<&Peer> {

@@ -43,6 +43,8 @@ pub struct Plan {
     pub fetching: NodeSet,
     /// Sealed members that may just not have noticed that the arbiter is back.
     pub asking: NodeSet,
+    /// Nodes that asked to be left out, and are.
+    pub drained: NodeSet,
 }
 
 /// Works out the next epoch.
@@ -63,7 +65,9 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         }
         _ => false,
     });
-    let chosen = view.largest_healthy_set(anchors, joiners)?;
+    let healthy = view.largest_healthy_set(anchors, joiners)?;
+    let drained = view.let_go(healthy, anchors);
+    let chosen = healthy - drained;
     let cuts: Vec<Point> = view.grid.shard_ids().map(|shard| view.cut(chosen & anchors, shard)).collect();
 
     // A joiner never lowers a cut (Rule 9). One that holds more checks its digest at the cut as it trims.
@@ -81,8 +85,9 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         record: view.next_record(members, cuts),
         cold,
         sealing: view.nodes(|report| is_sealing(report) && hears_all(report) && only_lacks_arbiter(report)),
-        fetching: (if cold { (anchors - sealed) | joiners } else { chosen }) - members,
+        fetching: (if cold { (anchors - sealed) | joiners } else { chosen }) - members - drained,
         asking: (view.nodes(|report| report.unfit == Some(Unfit::Arbiter)) & sealed) - members,
+        drained,
     })
 }
 
@@ -97,8 +102,12 @@ impl View<'_> {
         self.grid.nodes().filter(|node| self.report(node).is_some_and(&test))
     }
 
+    /// The record may name copies in a replica that the proposer does not know of, and Rule 10 must wait for them.
     fn copies(&self, nodes: NodeSet, shard: ShardId) -> NodeSet {
-        nodes & self.grid.copies_of(shard)
+        if Bug::OverlookRemovedCopies.is_planted() {
+            return nodes & self.grid.copies_of(shard);
+        }
+        nodes.filter(|node| self.grid.shard_of(node) == shard)
     }
 
     fn held(&self, node: NodeId) -> Point {
@@ -170,6 +179,19 @@ impl View<'_> {
                 }
             }
         }
+    }
+
+    /// Those of `chosen` that drain and can be spared: each shard keeps `min_copies` anchors, the first in the grid.
+    fn let_go(&self, chosen: NodeSet, anchors: NodeSet) -> NodeSet {
+        let (mut draining, mut kept) = (chosen & self.nodes(|report| report.is_draining), chosen);
+        while let Some(node) = draining.iter().last() {
+            draining = draining.without(node);
+            let others = self.copies(kept.without(node) & anchors, self.grid.shard_of(node));
+            if others.len() >= self.record.settings.min_copies.into() {
+                kept = kept.without(node);
+            }
+        }
+        chosen - kept
     }
 
     fn cut(&self, anchors: NodeSet, shard: ShardId) -> Point {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Epoch, NodeId, NodeSet, Point, Slot, UnixTime};
 
-use crate::{Stuck, Unfit};
+use crate::{Drain, Stuck, Unfit};
 
 /// Everything that an operator may want to know about one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +20,10 @@ pub struct Status {
     pub reason: String,
     /// The nodes whose frames arrive.
     pub hears: NodeSet,
+    /// How many replicas it knows of.
+    pub replicas: u8,
+    /// How far it has come in leaving, if it has been asked to.
+    pub drain: Option<Drain>,
     /// The last entry applied. Copies at the same slot have the same digest.
     pub applied: Point,
     /// The last entry on its disk.

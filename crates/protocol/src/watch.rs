@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use wire::{Moment, NodeId, NodeSet, Record};
+use wire::{Grid, Moment, NodeId, NodeSet, Record};
 
 use crate::Reason;
 use crate::context::{Context, Limits};
@@ -50,8 +50,13 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(nodes: usize) -> Self {
-        Self { uneasy_since: None, strikes: vec![None; nodes], epoch_began: Moment(0), short_epochs: 0 }
+    pub fn new() -> Self {
+        Self {
+            uneasy_since: None,
+            strikes: vec![None; Grid::MAX_NODES],
+            epoch_began: Moment(0),
+            short_epochs: 0,
+        }
     }
 
     /// How long a silence marks a node as crashed just now.

@@ -71,6 +71,11 @@ pub enum Fault {
     GatewayStall,
     /// Many requests arrive at once.
     Surge,
+
+    /// The node, all copies of its shard, or its replica are asked to leave. Each restarts once it has.
+    Drain,
+    /// The cluster files of some or all hosts lose their last replica for a while, whatever that is doing.
+    FewerReplicas,
 }
 
 impl Fault {
@@ -83,7 +88,7 @@ impl Fault {
     pub fn weight(self) -> u32 {
         match self {
             Self::Kill | Self::PowerCut | Self::Pause => 4,
-            Self::Rollback | Self::Rot => 2,
+            Self::Rollback | Self::Rot | Self::Drain | Self::FewerReplicas => 2,
             Self::Isolation | Self::OneWay | Self::PartialCut | Self::CrashInJob | Self::Blackout => 2,
             _ => 1,
         }

@@ -12,6 +12,7 @@
 
 mod agenda;
 mod campaign;
+mod changes;
 mod clock;
 mod dice;
 mod failure;

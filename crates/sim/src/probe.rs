@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use protocol::{Counters, Event, Reason, Stuck, Unfit};
+use protocol::{Counters, Drain, Event, Hindrance, Reason, Stuck, Unfit};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use wire::Outcome;
 
@@ -20,10 +20,15 @@ pub enum Probe {
     SealedForUnfitness,
     SealedForJoiner,
     SealedForTime,
+    SealedForDrain,
     Proposed,
     ProposedCold,
     Began,
     Evicted,
+    Drained,
+    Leaving,
+    StayedAsLastCopy,
+    ReplicasChanged,
     Trimmed,
     Undone,
     Recovered,
@@ -97,6 +102,10 @@ impl Probe {
             Event::Proposed { cold: true, .. } => Self::ProposedCold,
             Event::Began { .. } => Self::Began,
             Event::Evicted { .. } => Self::Evicted,
+            Event::Drained { .. } => Self::Drained,
+            Event::Draining(Drain::Leaving) => Self::Leaving,
+            Event::Draining(Drain::Staying(Hindrance::LastCopy { .. })) => Self::StayedAsLastCopy,
+            Event::Replicas(_) => Self::ReplicasChanged,
             Event::Trimmed { undone: 0, .. } => Self::Trimmed,
             Event::Trimmed { .. } => Self::Undone,
             Event::Recovered { undecided: 0, .. } => Self::Recovered,
@@ -132,6 +141,7 @@ impl Probe {
             Reason::Deaf(_) => Self::SealedForDeafness,
             Reason::Absent(_) => Self::SealedForAbsence,
             Reason::Unfit(..) => Self::SealedForUnfitness,
+            Reason::Drained(_) => Self::SealedForDrain,
             Reason::Joiner(_) => Self::SealedForJoiner,
             Reason::TimeBehind => Self::SealedForTime,
         }

@@ -32,6 +32,8 @@ pub enum Profile {
     AcceptLoss,
     /// One copy computes other answers, and the alarm must be raised.
     Divergence,
+    /// An operator restarts every node in turn, removes a replica and adds it again.
+    Changes,
     /// A storm on 64 nodes with 2,000 gateways. It runs only when it is named.
     Large,
     /// A rolled-back disk meets a stale sibling before the arbiter. It runs only when it is named.
@@ -109,12 +111,13 @@ impl Scenario {
     /// Draws a scenario, of the given profile if there is one.
     pub fn draw(dice: &mut Dice, profile: Option<Profile>) -> Self {
         let drawn = dice.weighted(&[
-            (66, Profile::Storm),
+            (62, Profile::Storm),
             (8, Profile::Calm),
             (10, Profile::Failover),
             (8, Profile::Disaster),
             (6, Profile::AcceptLoss),
             (2, Profile::Divergence),
+            (4, Profile::Changes),
         ]);
         let profile = profile.unwrap_or(drawn);
         let grid = grid(dice, profile);
@@ -161,7 +164,12 @@ impl Profile {
     fn needs_room(self) -> bool {
         matches!(
             self,
-            Self::Calm | Self::Divergence | Self::Large | Self::StaleSibling | Self::LaterCheckpoint
+            Self::Calm
+                | Self::Changes
+                | Self::Divergence
+                | Self::Large
+                | Self::StaleSibling
+                | Self::LaterCheckpoint
         )
     }
 }
@@ -174,7 +182,8 @@ fn grid(dice: &mut Dice, profile: Profile) -> Grid {
         Profile::LaterCheckpoint => return Grid { replicas: 3, shards: 1 },
         _ => {}
     }
-    let needs_copies = matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Divergence);
+    let needs_copies =
+        matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Divergence | Profile::Changes);
     let replicas = dice.weighted(&[(u32::from(!needs_copies), 1), (11, 2), (8, 3)]);
     let shards = match dice.weighted(&[(110, 1), (66, 2), (14, 3), (7, 4), (3, 8)]) {
         8 => dice.pick(&[5, 6, 7, 8, 8]),
@@ -213,6 +222,7 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
         ahead_bytes_per_s: dice.pick(&[0, 100_000, u64::MAX, u64::MAX]),
         crash_after,
         hung_after: if is_roomy { 1_000 } else { dice.spread(u64::from(crash_after) + 10..=400) as u32 },
+        redial_millis: slot.as_micros() as u32 / 50,
         skew_bound_micros: slot.as_micros() as u32 * dice.pick(&[1, 2, 2, 5]),
         lane_bytes: if is_roomy { 64 * MIB } else { dice.spread(64 * KIB..=MIB) },
         log_bytes: dice.spread(least_log..=least_log.max(2 * MIB)).next_multiple_of(4 * KIB),
@@ -235,7 +245,8 @@ fn settings(
     let most_frame = tuning.log_bytes / 8 / grid.size() as u64 - 5;
     assert!(most_frame as usize >= Request::HEAD_BYTES + 8 + traffic.profile_bytes);
     let least_frame = if profile.needs_room() { most_frame.min(8 * KIB) } else { 64 };
-    let spare_copies = grid.replicas - u8::from(matches!(profile, Profile::Failover | Profile::AcceptLoss));
+    let spare_copies = grid.replicas
+        - u8::from(matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Changes));
     let is_tight = traffic.is_memory_tight;
     Settings {
         shards: grid.shards,

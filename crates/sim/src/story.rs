@@ -12,9 +12,9 @@ use crate::failure::{Step, demand};
 use crate::fault::Fault;
 use crate::judge::Expect;
 use crate::probe::Probe;
-use crate::races;
 use crate::scenario::Profile;
 use crate::world::{Death, Purpose, World};
+use crate::{changes, races};
 
 /// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
 const FAILOVER_SLOTS: u32 = 60;
@@ -26,6 +26,7 @@ pub fn tell(world: &mut World) -> Step {
         Profile::Calm => calm(world)?,
         Profile::Failover => failover(world)?,
         Profile::AcceptLoss => accept_loss(world)?,
+        Profile::Changes => changes::operate(world)?,
         Profile::Disaster => return disaster(world),
         Profile::Divergence => return divergence(world),
         Profile::StaleSibling => return races::stale_sibling(world),
@@ -248,7 +249,7 @@ fn demand_sound_disks(world: &mut World) -> Step {
     Ok(())
 }
 
-fn demand_all_serve(world: &mut World) -> Step {
+pub fn demand_all_serve(world: &mut World) -> Step {
     world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
 }
 

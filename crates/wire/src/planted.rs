@@ -28,6 +28,8 @@ pub enum Bug {
     NoUndo,
     /// Rule 10: a cold start does not wait for every copy of the last epoch.
     ColdStartFromAnyDisk,
+    /// Rule 10: a cold start does not wait for copies outside the proposer's own grid.
+    OverlookRemovedCopies,
     /// Rule 11: corruption in the log is taken for a torn tail.
     TruncateCorruption,
     /// Rule 12: IDs are forgotten without moving the horizon.

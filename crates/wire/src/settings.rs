@@ -67,6 +67,8 @@ pub struct Tuning {
     pub crash_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
     pub hung_after: u32,
+    /// How long gateways take to connect to a new member. No node drains until then.
+    pub redial_millis: u32,
     /// How far two slot clocks may differ.
     pub skew_bound_micros: u32,
     /// The most bytes of requests that a lane keeps unanswered, over all shards.
@@ -85,6 +87,13 @@ pub struct Tuning {
     pub scrub_bytes_per_s: u64,
 }
 
+impl Tuning {
+    /// How long gateways take to connect to a new member.
+    pub fn redial(&self) -> Duration {
+        Duration::from_millis(self.redial_millis.into())
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -92,6 +101,7 @@ impl Default for Tuning {
             ahead_bytes_per_s: 32 * MIB,
             crash_after: 50,
             hung_after: 1_000,
+            redial_millis: 1_500,
             skew_bound_micros: 2_000,
             lane_bytes: 64 * MIB,
             log_bytes: 256 * MIB,

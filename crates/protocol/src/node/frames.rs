@@ -20,8 +20,12 @@ impl Node {
         if header.cluster != self.cx.config.cluster {
             return Err(Malformed("a datagram is from another cluster"));
         }
-        if header.from != from || !self.cx.others().contains(from) {
+        if header.from != from || from == self.cx.me() {
             return Err(Malformed("a datagram came from another address than its sender's"));
+        }
+        // Its replica has been removed, or the news that it was added is still to come.
+        if !self.cx.others().contains(from) {
+            return Ok(());
         }
         let held = header.head.as_ref().and_then(|head| head.report.standing.held());
         if held.is_some_and(|held| held.slot >= Slot::NEVER) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{ArbiterReply, ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId, ShardSet, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, Epoch, Grid, Moment, NodeSet, Record, ShardId, ShardSet, UnixTime};
 
 use super::{Holding, Node, Role};
 use crate::clock::Walls;
@@ -14,7 +14,7 @@ use crate::open::OpenEpoch;
 use crate::peers::Heard;
 use crate::plan::{Plan, View, plan};
 use crate::watch::{Scene, Watch};
-use crate::{Cause, Event, Fatal, Now, Reason, Stuck};
+use crate::{Cause, Drain, Event, Fatal, Now, Reason, Stuck};
 
 /// Ledger time that is further behind than this jumps instead of slewing.
 const MAX_TIME_LAG: Duration = Duration::from_secs(5);
@@ -76,11 +76,14 @@ impl Node {
     fn check_record(&self, record: &Record) -> Result<(), Fatal> {
         let config = &self.cx.config;
         let shards = usize::from(config.grid.shards);
+        // Only a member must know all the others. A replica may have been added or removed while it was away.
+        let is_named = record.names(config.me, self.cx.incarnation);
+        let nodes = if is_named { config.grid.size() } else { Grid::MAX_NODES };
         let what = if record.cluster != config.cluster {
             format!("another cluster ID ({})", record.cluster)
         } else if record.settings != config.settings {
             format!("other settings ({:?})", record.settings)
-        } else if record.members.keys().any(|node| node.index() >= config.grid.size())
+        } else if record.members.keys().any(|node| node.index() >= nodes)
             || record.ended.iter().any(|ended| ended.cuts.len() != shards)
         {
             "other nodes".to_owned()
@@ -116,6 +119,9 @@ impl Node {
             let scene = Scene { record: old, peers: &self.peers, own: &self.report, time_is_behind: false };
             self.watch.handle_new_epoch(cx, scene, members);
             self.succession = Succession::default();
+            if record.members.iter().any(|(&node, &incarnation)| !old.names(node, incarnation)) {
+                self.last_admission = cx.awake;
+            }
         }
         if record.epoch > self.record.as_ref().map_or(Epoch(0), |old| old.epoch) {
             let reason = record.reason.clone();
@@ -143,11 +149,16 @@ impl Node {
                     };
                     self.served_shards = cx.grid().shards_where(has_copies) - self.diverged;
                     (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
+                    self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
                 }
                 (_, Role::Joiner(catch_up)) => catch_up.handle_new_epoch(copy),
                 _ => {
-                    cx.counters.evictions += 1;
-                    cx.tell(Event::Evicted { epoch, members: names });
+                    if let Some((Drain::Leaving, _)) = self.drain {
+                        cx.tell(Event::Drained { epoch, members: names });
+                    } else {
+                        cx.counters.evictions += 1;
+                        cx.tell(Event::Evicted { epoch, members: names });
+                    }
                     *role = Role::Joiner(CatchUp::new(cx, None));
                 }
             }
@@ -199,7 +210,8 @@ impl Node {
         if scene.failure(&self.cx).is_none() {
             self.whole_at = self.cx.awake;
         }
-        self.watch.reason_to_seal(&self.cx, scene)
+        let drained = self.has_handed_over().then(|| Reason::Drained(self.cx.name(self.cx.me())));
+        self.watch.reason_to_seal(&self.cx, scene).or(drained)
     }
 
     /// Decides whether to read the record, seal, or propose.
@@ -320,7 +332,7 @@ impl Node {
             unless_empty(plan.asking, limits.settle),
             // A node that goes deaf misses the others one by one. Its first report would blame a healthy one.
             unless_empty(
-                (alive & old.member_set()) - members,
+                (alive & old.member_set()) - members - plan.drained,
                 limits.slot * (cx.config.tuning.loss_bound + 2),
             ),
             // If there is a larger side, it should win the swap.

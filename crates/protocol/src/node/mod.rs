@@ -1,7 +1,9 @@
 //! One node: what it is given, and the order in which it works.
 
+mod drain;
 mod frames;
 mod membership;
+mod replicas;
 mod report;
 
 use std::time::Duration;
@@ -24,7 +26,7 @@ use crate::open::{Divergence, OpenEpoch};
 use crate::paths::Paths;
 use crate::peers::Peers;
 use crate::watch::Watch;
-use crate::{Action, CallId, Config, Event, Now, TransferReply, TransferRequest};
+use crate::{Action, CallId, Config, Drain, Event, Now, TransferReply, TransferRequest};
 use membership::Succession;
 
 /// What a node has of its shard.
@@ -70,6 +72,12 @@ pub struct Node {
     diverged: ShardSet,
     /// When it was last a member of an open epoch that missed nobody.
     whole_at: Moment,
+    /// When an epoch last brought a new member.
+    last_admission: Moment,
+    /// How far it has come in leaving, and since when.
+    drain: Option<(Drain, Moment)>,
+    /// What its grid is to have. Fewer than now may have to wait.
+    wanted_replicas: u8,
     last_seen: Moment,
     next_tick: Moment,
     /// Whether the last `advance` let its output leave instead of working.
@@ -88,10 +96,10 @@ impl Node {
             record: None,
             holding: Holding::Recovering,
             lane: Lane::new(&cx),
-            peers: Peers::new(nodes),
-            paths: Paths::new(nodes),
+            peers: Peers::new(),
+            paths: Paths::new(),
             clock: SlotClock::default(),
-            watch: Watch::new(nodes),
+            watch: Watch::new(),
             liaison: Liaison::default(),
             succession: Succession::default(),
             source: Source::default(),
@@ -99,6 +107,9 @@ impl Node {
             served_shards: ShardSet::EMPTY,
             diverged: ShardSet::EMPTY,
             whole_at: cx.awake,
+            last_admission: cx.awake,
+            drain: None,
+            wanted_replicas: cx.grid().replicas,
             last_seen: now.monotonic,
             next_tick: now.monotonic,
             has_put_off_work: false,
@@ -219,6 +230,10 @@ impl Node {
             self.tick(now);
         }
         self.refresh_report();
+        if is_tick {
+            self.mind_drain();
+            self.mind_replicas();
+        }
         self.mind_membership(now, is_tick);
         self.refresh_report();
         let Some(copy) = self.holding.copy_mut() else { return self.next_tick };

@@ -10,8 +10,9 @@ impl Node {
     pub(super) fn refresh_report(&mut self) {
         let (cx, old) = (&self.cx, self.report);
         let hears = self.peers.alive().with(cx.me());
-        let (unfit, cause) = (self.unfitness(), self.succession.cause);
-        let mut report = Report { hears, unfit, cause, diverged: self.diverged, ..Report::default() };
+        let (unfit, cause, is_draining) = (self.unfitness(), self.succession.cause, self.drain.is_some());
+        let mut report =
+            Report { hears, unfit, cause, is_draining, diverged: self.diverged, ..Report::default() };
         match &self.holding {
             Holding::Recovering => {}
             Holding::Bare(rebuild) => {
@@ -24,7 +25,7 @@ impl Node {
                     Role::Joiner(catch_up) => {
                         // A disk that was filled during this epoch was not there to confirm the epoch's slots.
                         let believable = copy.checkpoints.born_in() < self.epoch().max(Epoch(1));
-                        let ready = catch_up.is_ready(cx, copy);
+                        let ready = catch_up.is_ready(cx, copy) && !is_draining;
                         report.standing = Standing::Joining { held: copy.held(), ready, believable };
                         (report.source, report.throttle) = (catch_up.source(), catch_up.throttle());
                     }
@@ -77,10 +78,10 @@ impl Node {
     /// Whether gateways should send their requests here. A member holds on to them through a change of epoch,
     /// but not if that drags on: it may be cut off from a cluster that has gone on without it.
     pub fn is_serving(&self) -> bool {
-        !self.served_shards.is_empty() && !self.is_stalled()
+        !self.served_shards.is_empty() && !self.is_stalled() && !self.is_leaving()
     }
 
-    fn is_stalled(&self) -> bool {
+    pub(super) fn is_stalled(&self) -> bool {
         self.diverged.is_empty() && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
     }
 
@@ -103,6 +104,8 @@ impl Node {
             members: self.record.as_ref().map_or(NodeSet::EMPTY, Record::member_set),
             reason: self.record.as_ref().map(|record| record.reason.clone()).unwrap_or_default(),
             hears: self.report.hears,
+            replicas: cx.grid().replicas,
+            drain: self.drain.map(|(stage, _)| stage),
             applied: copy.map_or_else(Point::default, |copy| copy.ledger.applied()),
             held: copy.map_or_else(Point::default, |copy| copy.held()),
             ledger_time: self.clock.reading(now),

@@ -142,3 +142,27 @@ fn nobody_chooses_between_logs_that_disagree() {
     let scene = Scene::new(1, &[0, 1], &[sealed(110), other]);
     assert_eq!(scene.plan(), Err(Stuck::Diverged { shard: ShardId(0) }));
 }
+
+#[test]
+fn copies_that_drain_at_once_leave_their_shard_its_min_copies() {
+    for (min_copies, members) in [(1, vec![0]), (2, vec![0, 1]), (3, vec![0, 1, 2])] {
+        let mut scene = Scene::new(1, &[0, 1, 2], &[sealed(110), sealed(110), sealed(110)]);
+        scene.record.settings.min_copies = min_copies;
+        (0..3).for_each(|node| scene.heard(node).report.is_draining = true);
+        assert_eq!(scene.outcome().0, members);
+    }
+}
+
+#[test]
+fn a_draining_copy_stays_for_the_epoch_that_admits_its_successor() {
+    let mut scene = Scene::new(1, &[1], &[caught_up(110), sealed(110)]);
+    scene.heard(1).report.is_draining = true;
+    assert_eq!(scene.outcome().0, [0, 1]);
+}
+
+#[test]
+fn a_cold_start_waits_for_a_copy_in_a_replica_that_the_proposer_does_not_know() {
+    let scene = Scene::new(1, &[0, 1, 2], &[restarted(110), restarted(110)]);
+    let missing = Names::one(scene.grid, NodeId(2));
+    assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));
+}

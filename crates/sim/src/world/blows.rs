@@ -58,6 +58,12 @@ impl World {
             }
             Fault::WallStep => self.step_wall_clock(node),
             Fault::CrashInJob | Fault::FailedSync => self.trap_disk(fault, node),
+            Fault::Drain => {
+                let copies = self.grid().copies_of(self.grid().shard_of(node));
+                let nodes =
+                    self.dice.weighted(&[(3, NodeSet::only(node)), (1, copies), (1, self.replica_of(node))]);
+                nodes.iter().for_each(|node| self.drain(node));
+            }
             Fault::GatewayStall => self.stall_gateway(span),
             Fault::Surge => {
                 let count = self.dice.spread(20..=2_000);
@@ -85,6 +91,12 @@ impl World {
             Fault::Skew | Fault::Drift | Fault::Jitter => {
                 let clock = self.draw_clock_fault(fault);
                 self.change_layers(node, |faults| faults.clock = clock);
+            }
+            Fault::FewerReplicas => {
+                let (grid, least) = (self.grid(), self.scenario.settings.min_copies);
+                let odds = self.dice.pick(&[1, 2]);
+                victims = grid.nodes().filter(|_| self.dice.one_in(odds));
+                victims.iter().for_each(|node| self.set_replicas(node, (grid.replicas - 1).max(least)));
             }
             Fault::Split => {
                 victims = self.replica_of(node);

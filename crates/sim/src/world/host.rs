@@ -7,7 +7,7 @@ use layers::{ClockLayer, Faults, NetworkLayer};
 use protocol::{CallId, Config, Node, Now, TransferReply, TransferRequest};
 use rand::Rng;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
-use wire::{ArbiterReply, Epoch, NodeId, Point, Settings, ShardId};
+use wire::{ArbiterReply, Epoch, Grid, NodeId, Point, Settings, ShardId};
 
 use super::damage::Wear;
 use super::disk::DiskTrouble;
@@ -48,6 +48,8 @@ pub struct Host {
     /// Its datagrams are lost from this size on.
     pub black_hole: Option<usize>,
     pub has_power: bool,
+    /// How many replicas its cluster file has.
+    pub replicas: u8,
     /// What its ledger is built with. A sound machine has the cluster's.
     pub ledger_settings: Settings,
     pub process: Option<Process>,
@@ -103,6 +105,7 @@ impl Host {
             sends_stragglers: false,
             black_hole: None,
             has_power: true,
+            replicas: scenario.grid.replicas,
             ledger_settings: scenario.settings,
             process: None,
             lives: 0,
@@ -186,6 +189,18 @@ impl World {
         }
     }
 
+    /// Asks the node to leave, if it runs.
+    pub fn drain(&mut self, node: NodeId) {
+        self.hosts[node.index()].process.iter_mut().for_each(|process| process.core.drain());
+    }
+
+    /// Changes the node's cluster file, which a running process follows.
+    pub fn set_replicas(&mut self, node: NodeId, replicas: u8) {
+        let host = &mut self.hosts[node.index()];
+        host.replicas = replicas;
+        host.process.iter_mut().for_each(|process| process.core.set_replicas(replicas));
+    }
+
     /// Opens `disk` as the node's data folder.
     pub(super) fn open_store(&self, node: NodeId, disk: MemoryDisk) -> Result<Store<MemoryDisk>, StoreError> {
         let identity = Identity { cluster: CLUSTER, node, shard: self.grid().shard_of(node) };
@@ -195,6 +210,9 @@ impl World {
 
     fn config(&mut self, me: NodeId) -> Config {
         let Scenario { grid, settings, tuning, machines, .. } = self.scenario;
+        // A node that has been removed can only start from an old file.
+        let replicas = self.hosts[me.index()].replicas.max(grid.replica_of(me) + 1);
+        let grid = Grid { replicas, ..grid };
         Config {
             cluster: CLUSTER,
             grid,

@@ -82,6 +82,7 @@ impl World {
         self.set_wall_clocks_right();
         for node in self.grid().nodes().iter() {
             self.set_layers(node, |faults| *faults = Faults::default());
+            self.set_replicas(node, self.grid().replicas);
             self.clear_disk_traps(node);
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node.index()];
@@ -204,6 +205,7 @@ impl World {
             Fault::SlowDisk => host.trouble.slowness = Duration::ZERO,
             Fault::HungDisk => host.trouble.is_hung = false,
             Fault::FullDisk => host.disk.set_capacity(None),
+            Fault::FewerReplicas => self.set_replicas(node, self.grid().replicas),
             Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
                 self.arbiter.fault.take_if(|current| *current == fault);
             }

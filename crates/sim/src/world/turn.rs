@@ -33,6 +33,9 @@ impl World {
         let deadline = self.running(pid).core.advance(clocks);
         self.note_applied(pid)?;
         self.give_outputs(pid, clocks)?;
+        if self.process(pid).is_some_and(|process| process.core.has_drained()) {
+            return self.crash(pid.node, Death::Killed);
+        }
 
         let (clock, length) =
             (self.hosts[pid.node.index()].clock, self.dice.about(self.scenario.machines.turn));
@@ -147,7 +150,7 @@ impl World {
                     self.judge.time.note_beginning(self.now, status.ledger_time);
                 }
             }
-            Event::Evicted { .. } => process.is_member = false,
+            Event::Evicted { .. } | Event::Drained { .. } => process.is_member = false,
             Event::Damaged { .. } | Event::Rot { .. } => {
                 let has_cause = self.hosts[pid.node.index()].wear.was_ever_harmed;
                 demand!(has_cause, Alarms, "{:?} was never harmed, but: {event}", pid.node);

@@ -1,0 +1,86 @@
+//! Leaving on purpose: send the gateways elsewhere, seal, and be left out of the next epoch.
+//!
+//! It is an ordinary change of epoch, so no promise rests on anything here. The node says in its reports that it
+//! drains, and [`plan`](crate::plan) leaves it out if its shard can do without it. That is judged from the sealed
+//! reports and settled by one swap, so copies that drain at once cannot all go. This file only chooses the moment.
+
+use wire::{NodeId, NodeSet};
+
+use super::Node;
+use crate::datagram::{Report, Standing};
+use crate::{Drain, Event, Heard, Hindrance};
+
+/// Gateways get this many slots to repeat elsewhere what they had sent here, before the seal stalls everyone.
+const HANDOVER_SLOTS: u32 = 10;
+
+impl Node {
+    /// Begins to leave the cluster, as soon as its shard can spare it. There is no way back but a restart.
+    pub fn drain(&mut self) {
+        self.drain.get_or_insert((Drain::Asked, self.cx.awake));
+    }
+
+    /// Whether the process may end. It has been no member for long enough that no epoch is about to name it, and
+    /// that its last answers have left.
+    pub fn has_drained(&self) -> bool {
+        matches!(self.drain, Some((Drain::Out, since)) if self.cx.since(since) >= self.cx.limits.settle)
+    }
+
+    /// Why a drain that began now would not end without a person or another node, if it would not.
+    pub fn need_to_stay(&self) -> Option<Hindrance> {
+        self.need_among(|_, report| !report.is_draining)
+    }
+
+    /// Once a slot.
+    pub(super) fn mind_drain(&mut self) {
+        let Some((stage, _)) = self.drain else { return };
+        let next = match self.report.standing {
+            Standing::Open => self.hindrance().map_or(Drain::Leaving, Drain::Staying),
+            standing if !standing.is_member() => Drain::Out,
+            _ if stage == Drain::Leaving || !self.is_stalled() => stage,
+            _ => Drain::Staying(Hindrance::Sealed),
+        };
+        if next != stage {
+            self.drain = Some((next, self.cx.awake));
+            self.cx.tell(Event::Draining(next));
+        }
+        if next == Drain::Staying(Hindrance::Arbiter) {
+            let gap = self.cx.limits.settle;
+            self.liaison.read(&mut self.cx, gap);
+        }
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        matches!(self.drain, Some((Drain::Leaving, _)))
+    }
+
+    /// Whether its gateways have gone and have their answers, or have had time enough.
+    pub(super) fn has_handed_over(&self) -> bool {
+        let Some((Drain::Leaving, since)) = self.drain else { return false };
+        let (waited, limits) = (self.cx.since(since), self.cx.limits);
+        waited >= if self.lane.is_idle() { limits.slot * HANDOVER_SLOTS } else { limits.settle }
+    }
+
+    fn hindrance(&self) -> Option<Hindrance> {
+        // Of copies that drain at once, the last in the grid go first, here as in the plan.
+        let need = self.need_among(|node, report| !report.is_draining || node < self.cx.me());
+        let is_fresh = self.cx.since(self.last_admission) < self.cx.config.tuning.redial();
+        need.or((!self.liaison.is_in_touch()).then_some(Hindrance::Arbiter))
+            .or(is_fresh.then_some(Hindrance::Gateways))
+    }
+
+    /// Why a member cannot be spared, if only the fit copies that `will_stay` count.
+    fn need_among(&self, will_stay: impl Fn(NodeId, &Report) -> bool) -> Option<Hindrance> {
+        let record = self.record.as_ref().filter(|_| self.report.standing.is_member())?;
+        let others: NodeSet = self.cx.siblings().filter(|node| {
+            self.peers.heard(node).is_some_and(|Heard { incarnation, report, .. }| {
+                record.names(node, *incarnation) && report.unfit.is_none() && will_stay(node, report)
+            })
+        });
+        let (shard, min_copies) = (self.cx.shard(), record.settings.min_copies);
+        match others.len() {
+            _ if !self.diverged.is_empty() => Some(Hindrance::Diverged),
+            0 => Some(Hindrance::LastCopy { shard }),
+            copies => (copies < min_copies.into()).then_some(Hindrance::MinCopies { shard }),
+        }
+    }
+}
