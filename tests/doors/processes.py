@@ -49,10 +49,10 @@ class Background:
 class Cluster:
     """`clockwork dev`, and whatever else is started beside it."""
 
-    def __init__(self, folder, crash_after):
+    def __init__(self, folder, crash_after, options=""):
         self.folder, self.started = folder, []
         sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB"
-        self.dev = self.start(f"dev --dir . --crash-after {crash_after} --set hung_after=30000 {sizes}")
+        self.dev = self.start(f"dev --dir . --crash-after {crash_after} --set hung_after=30000 {sizes} {options}")
 
     def __enter__(self):
         try:

@@ -1,7 +1,7 @@
 //! The project's chores, run as `cargo xtask NAME`.
 
+mod debian;
 mod dependencies;
-mod etcd;
 mod fuzz;
 mod python;
 mod test;
@@ -18,7 +18,7 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
-    /// Runs every test, doc tests included. It fetches Debian's etcd if the machine has none, and clients from PyPI.
+    /// Runs every test, doc tests included. It fetches what the machine lacks of Debian's etcd, promtool and Chromium, and clients from PyPI.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]

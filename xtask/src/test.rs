@@ -4,7 +4,7 @@ use std::env;
 use std::num::NonZero;
 use std::process::Command;
 
-use crate::{cargo, etcd, finish, python, root};
+use crate::{cargo, debian, finish, python, root};
 
 /// A test of real processes keeps a whole cluster and its load on a 1 ms schedule.
 const CORES_PER_CLUSTER: usize = 4;
@@ -20,11 +20,11 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let etcd = etcd::obtain()?;
+    let etcd = [debian::ETCD.obtain()?];
     let test = |packages: &[&str], threads: usize| {
         let mut command = cargo();
         command.args(["test", "--no-fail-fast"]).args(packages).args(&args.filter);
-        finish(command.env(etcd::VARIABLE, &etcd).env("RUST_TEST_THREADS", threads.to_string()))
+        finish(command.envs(etcd.clone()).env("RUST_TEST_THREADS", threads.to_string()))
     };
     let libraries = test(&["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));
@@ -32,8 +32,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     libraries.and(processes).and(doors)
 }
 
-/// Drives the edge with curl, schemathesis and pyiso8583, and the cluster with the Python package. The binary's
-/// own tests have just built it.
+/// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
+/// metrics with promtool and Chromium. The binary's own tests have just built it.
 fn test_doors(filter: Option<&str>) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
     let python = python::obtain()?;
@@ -45,6 +45,7 @@ fn test_doors(filter: Option<&str>) -> anyhow::Result<()> {
         .args(["-m", "pytest", "-k", keyword.trim_end_matches(" and ")])
         .current_dir(root().join("tests/doors"));
     pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
+    pytest.envs([debian::PROMTOOL.obtain()?, debian::CHROMIUM.obtain()?]);
     let status = pytest.env("PYTHONDONTWRITEBYTECODE", "1").status()?;
     let is_excused = filter.is_some() && status.code() == Some(NO_TEST_MATCHED);
     anyhow::ensure!(status.success() || is_excused, "the tests of the doors ended with {status}");

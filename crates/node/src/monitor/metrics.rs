@@ -75,10 +75,8 @@ impl Subject<'_> {
         for peer in grid.nodes().without(self.me).iter() {
             page.sample(&[("peer", &grid.name(peer))], u8::from(status.hears.contains(peer)));
         }
-        page.gauges("unfit", "1, with the reason, while the others should do without this node");
-        if let Some(unfit) = status.unfit {
-            page.sample(&[("reason", unfit.into())], 1);
-        }
+        page.gauges("unfit", "1 if the others should do without this node")
+            .sample(&[("reason", status.unfit.map_or("", Into::into))], u8::from(status.unfit.is_some()));
         page.flag("stuck", "1 if no next epoch can be proposed", status.stuck.is_some());
         page.counter("seals", "Epochs sealed", status.counters.seals);
         page.counter("evictions", "Times left out of the next epoch", status.counters.evictions);

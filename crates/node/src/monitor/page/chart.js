@@ -7,7 +7,7 @@ const [LEFT, RIGHT, TOP, BOTTOM] = [46, 518, 8, 112];
 /** From zero to a round number that is not below `most`. */
 export function linear(most) {
   const power = 10 ** Math.floor(Math.log10(Math.max(most, 10)));
-  const top = [1, 2, 3, 4, 6, 8, 10].map((step) => step * power).find((top) => top >= most);
+  const top = [1, 1.6, 2, 3, 4, 6, 8, 10].map((step) => step * power).find((top) => top >= most);
   return { ticks: [0, top / 2, top], share: (value) => value / top };
 }
 

@@ -88,7 +88,7 @@ function showJoining(card, scrape, { stage, source }) {
 /** Returns what else there is to say of the member. */
 function showMember(card, scrape, interval) {
   find(".rate", card).textContent = count(interval?.rate("answers_total", isDecided));
-  find(".gateways", card).textContent = count(scrape.value("gateway_connections"));
+  find(".connections", card).textContent = count(scrape.value("gateway_connections"));
   find(".sync", card).textContent = wait(interval && quantile([interval], "sync_seconds", 0.99));
   find(".late", card).textContent = percent(interval?.rate("slots_late_total") / interval?.rate("slots_closed_total"));
   return [`${brief(scrape.value("accounts"))} accounts`, `log ${percent(scrape.value("log_fullness_ratio"))} full`];

@@ -1,0 +1,431 @@
+# promtool test rules deploy/alerts.test.yml
+#
+# Each alert is silent at first, and then fires for instance "a" alone. The other series are near misses.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: fires when every node is down or not ready, but not while one is ready
+    interval: 15s
+    input_series:
+      - series: up{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="a"}
+        values: 0x80
+      - series: up{job="clockwork", instance="b"}
+        values: 0x80
+      - series: up{job="clockwork-well", instance="c"}
+        values: 0x80
+      - series: up{job="clockwork-well", instance="d"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork-well", instance="d"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkNotServing, eval_time: 0s, exp_alerts: [] }
+      - alertname: ClockworkNotServing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "No node takes requests"
+              runbook: docs/runbook.md#clockworknotserving
+
+  - name: fires when a node has diverged
+    interval: 15s
+    input_series:
+      - series: clockwork_state{job="clockwork", instance="a", state="diverged"}
+        values: 0x3 1x10
+      - series: clockwork_state{job="clockwork", instance="b", state="serving"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkCopiesDisagree, eval_time: 30s, exp_alerts: [] }
+      - alertname: ClockworkCopiesDisagree
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "Copies of a shard disagree, and it answers nothing more"
+              runbook: docs/runbook.md#clockworkcopiesdisagree
+
+  - name: fires when a node is stuck for longer than a moment
+    interval: 15s
+    input_series:
+      - series: clockwork_stuck{job="clockwork", instance="a"}
+        values: 1 1 0 0 1x10
+    alert_rule_test:
+      - { alertname: ClockworkEpochStuck, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkEpochStuck
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "No next epoch can begin"
+              runbook: docs/runbook.md#clockworkepochstuck
+
+  - name: fires when 2% are overloaded, but not for declines or for 0.5%
+    interval: 15s
+    input_series:
+      - series: clockwork_answers_total{job="clockwork", instance="a", outcome="ok"}
+        values: 0+980x80
+      - series: clockwork_answers_total{job="clockwork", instance="a", outcome="overloaded"}
+        values: 0+20x80
+      - series: clockwork_answers_total{job="clockwork-well", instance="b", outcome="insufficient_funds"}
+        values: 0+995x80
+      - series: clockwork_answers_total{job="clockwork-well", instance="b", outcome="unknown"}
+        values: 0+5x80
+    alert_rule_test:
+      - { alertname: ClockworkRequestsFailing, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkRequestsFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "Over 1% of requests are turned away or left unknown"
+              runbook: docs/runbook.md#clockworkrequestsfailing
+
+  - name: fires when one node cannot read the record
+    interval: 15s
+    input_series:
+      - series: clockwork_arbiter_up{job="clockwork", instance="a"}
+        values: 0x80
+      - series: clockwork_arbiter_up{job="clockwork-well", instance="b"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkArbiterDown, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkArbiterDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "Nodes cannot read the record, so the next failure stops payments"
+              runbook: docs/runbook.md#clockworkarbiterdown
+
+  - name: fires when a node stays down, but not for a quick restart or another job
+    interval: 15s
+    input_series:
+      - series: up{job="clockwork", instance="a"}
+        values: 0x80
+      - series: up{job="clockwork", instance="b"}
+        values: 1 1 1 0 0 1x10
+      - series: up{job="other", instance="c"}
+        values: 0x80
+    alert_rule_test:
+      - { alertname: ClockworkNodeDown, eval_time: 15s, exp_alerts: [] }
+      - alertname: ClockworkNodeDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a does not answer"
+              runbook: docs/runbook.md#clockworknodedown
+
+  - name: fires when nobody hears all the copies of a shard
+    interval: 15s
+    input_series:
+      - series: clockwork_replicas{job="clockwork", instance="a"}
+        values: 2x80
+      - series: clockwork_shard_copies{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_shard_copies{job="clockwork", instance="a", shard="1"}
+        values: 1x80
+      - series: clockwork_shard_copies{job="clockwork", instance="b", shard="1"}
+        values: 2x80
+    alert_rule_test:
+      - { alertname: ClockworkShardShortOfCopies, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkShardShortOfCopies
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, shard: "0", severity: warning }
+            exp_annotations:
+              summary: "Shard 0 has fewer copies than there are replicas"
+              runbook: docs/runbook.md#clockworkshardshortofcopies
+
+  - name: fires when a node is still joining, but not one that has joined
+    interval: 15s
+    input_series:
+      - series: clockwork_state{job="clockwork", instance="a", state="joining"}
+        values: 1x80
+      - series: clockwork_state{job="clockwork", instance="b", state="joining"}
+        values: 1x40 0x40
+    alert_rule_test:
+      - { alertname: ClockworkRejoinSlow, eval_time: 14m, exp_alerts: [] }
+      - alertname: ClockworkRejoinSlow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, state: joining, severity: warning }
+            exp_annotations:
+              summary: "a has been joining for 15 minutes"
+              runbook: docs/runbook.md#clockworkrejoinslow
+
+  - name: fires when a node stays unfit
+    interval: 15s
+    input_series:
+      - series: clockwork_unfit{job="clockwork", instance="a", reason="disk"}
+        values: 1x80
+      - series: clockwork_unfit{job="clockwork", instance="b", reason="clock"}
+        values: 1 1 stale
+    alert_rule_test:
+      - { alertname: ClockworkNodeUnfit, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkNodeUnfit
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, reason: disk, severity: warning }
+            exp_annotations:
+              summary: "a is unfit: disk"
+              runbook: docs/runbook.md#clockworknodeunfit
+
+  - name: fires when epochs change four times a minute, but not for a few failovers
+    interval: 15s
+    input_series:
+      - series: clockwork_seals_total{job="clockwork", instance="a"}
+        values: 0+1x80
+      - series: clockwork_seals_total{job="clockwork-well", instance="b"}
+        values: 0+1x6 6x70
+    alert_rule_test:
+      - { alertname: ClockworkEpochsFlapping, eval_time: 2m, exp_alerts: [] }
+      - alertname: ClockworkEpochsFlapping
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations:
+              summary: "The members keep changing"
+              runbook: docs/runbook.md#clockworkepochsflapping
+
+  - name: fires when 2% of answers are slow, but not for 0.5%
+    interval: 15s
+    input_series:
+      - series: clockwork_answer_seconds_bucket{job="clockwork", instance="a", le="0.008192"}
+        values: 0+980x80
+      - series: clockwork_answer_seconds_bucket{job="clockwork", instance="a", le="0.02048"}
+        values: 0+1000x80
+      - series: clockwork_answer_seconds_bucket{job="clockwork", instance="a", le="+Inf"}
+        values: 0+1000x80
+      - series: clockwork_answer_seconds_bucket{job="clockwork-well", instance="b", le="0.008192"}
+        values: 0+995x80
+      - series: clockwork_answer_seconds_bucket{job="clockwork-well", instance="b", le="0.02048"}
+        values: 0+1000x80
+      - series: clockwork_answer_seconds_bucket{job="clockwork-well", instance="b", le="+Inf"}
+        values: 0+1000x80
+    alert_rule_test:
+      - { alertname: ClockworkAnswersSlow, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkAnswersSlow
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations:
+              summary: "The p99 of answers is over 10 ms"
+              runbook: docs/runbook.md#clockworkanswersslow
+
+  - name: fires when 2% of syncs are slow, but not for 0.5%
+    interval: 15s
+    input_series:
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="a", le="0.004096"}
+        values: 0+980x80
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="a", le="0.02048"}
+        values: 0+1000x80
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="a", le="+Inf"}
+        values: 0+1000x80
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="b", le="0.004096"}
+        values: 0+995x80
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="b", le="0.02048"}
+        values: 0+1000x80
+      - series: clockwork_sync_seconds_bucket{job="clockwork", instance="b", le="+Inf"}
+        values: 0+1000x80
+    alert_rule_test:
+      - { alertname: ClockworkSyncsSlow, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkSyncsSlow
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The p99 of syncs on a is over 8 ms"
+              runbook: docs/runbook.md#clockworksyncsslow
+
+  - name: fires when 6% of slots are late, but not for 4%
+    interval: 15s
+    input_series:
+      - series: clockwork_slots_closed_total{job="clockwork", instance="a"}
+        values: 0+15000x80
+      - series: clockwork_slots_late_total{job="clockwork", instance="a"}
+        values: 0+900x80
+      - series: clockwork_slots_closed_total{job="clockwork", instance="b"}
+        values: 0+15000x80
+      - series: clockwork_slots_late_total{job="clockwork", instance="b"}
+        values: 0+600x80
+    alert_rule_test:
+      - { alertname: ClockworkSlotsLate, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkSlotsLate
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a closes over 5% of its slots late"
+              runbook: docs/runbook.md#clockworkslotslate
+
+  - name: fires when a clock is behind by more than the bound, but not within it
+    interval: 15s
+    input_series:
+      - series: clockwork_skew_seconds{job="clockwork", instance="a"}
+        values: -0.003x80
+      - series: clockwork_skew_bound_seconds{job="clockwork", instance="a"}
+        values: 0.002x80
+      - series: clockwork_skew_seconds{job="clockwork", instance="b"}
+        values: 0.001x80
+      - series: clockwork_skew_bound_seconds{job="clockwork", instance="b"}
+        values: 0.002x80
+    alert_rule_test:
+      - { alertname: ClockworkClockSkewed, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkClockSkewed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a sees a slot clock outside the skew bound"
+              runbook: docs/runbook.md#clockworkclockskewed
+
+  - name: fires when losses go on, but not for one burst
+    interval: 15s
+    input_series:
+      - series: clockwork_losses_beyond_bound_total{job="clockwork", instance="a"}
+        values: 0+1x80
+      - series: clockwork_losses_beyond_bound_total{job="clockwork", instance="b"}
+        values: 0x20 50x60
+    alert_rule_test:
+      - { alertname: ClockworkLossesBeyondBound, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkLossesBeyondBound
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a keeps losing runs of frames"
+              runbook: docs/runbook.md#clockworklossesbeyondbound
+
+  - name: fires when IDs are forgotten just after the window, but not while none is
+    interval: 15s
+    input_series:
+      - series: clockwork_id_retention_seconds{job="clockwork", instance="a"}
+        values: 125x80
+      - series: clockwork_retry_window_seconds{job="clockwork", instance="a"}
+        values: 120x80
+      - series: clockwork_id_retention_seconds{job="clockwork", instance="b"}
+        values: Inf Inf Inf Inf Inf 140x80
+      - series: clockwork_retry_window_seconds{job="clockwork", instance="b"}
+        values: 120x80
+    alert_rule_test:
+      - { alertname: ClockworkIdMemoryShort, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkIdMemoryShort
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a has barely the memory for one retry window"
+              runbook: docs/runbook.md#clockworkidmemoryshort
+
+  - name: fires when 91% is used, but not for 89%
+    interval: 15s
+    input_series:
+      - series: clockwork_account_memory_bytes{job="clockwork", instance="a"}
+        values: 91x80
+      - series: clockwork_account_memory_limit_bytes{job="clockwork", instance="a"}
+        values: 100x80
+      - series: clockwork_account_memory_bytes{job="clockwork", instance="b"}
+        values: 89x80
+      - series: clockwork_account_memory_limit_bytes{job="clockwork", instance="b"}
+        values: 100x80
+    alert_rule_test:
+      - { alertname: ClockworkAccountMemoryShort, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkAccountMemoryShort
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a has used over 90% of account_memory"
+              runbook: docs/runbook.md#clockworkaccountmemoryshort
+
+  - name: fires when the log is 75% full, but not for 65%
+    interval: 15s
+    input_series:
+      - series: clockwork_log_fullness_ratio{job="clockwork", instance="a"}
+        values: 0.75x80
+      - series: clockwork_log_fullness_ratio{job="clockwork", instance="b"}
+        values: 0.65x80
+    alert_rule_test:
+      - { alertname: ClockworkLogFilling, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkLogFilling
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The log of a is over 70% full"
+              runbook: docs/runbook.md#clockworklogfilling
+
+  - name: fires when 9% is left, but not for 11%
+    interval: 15s
+    input_series:
+      - series: clockwork_disk_available_bytes{job="clockwork", instance="a"}
+        values: 9x80
+      - series: clockwork_disk_size_bytes{job="clockwork", instance="a"}
+        values: 100x80
+      - series: clockwork_disk_available_bytes{job="clockwork", instance="b"}
+        values: 11x80
+      - series: clockwork_disk_size_bytes{job="clockwork", instance="b"}
+        values: 100x80
+    alert_rule_test:
+      - { alertname: ClockworkDiskFilling, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkDiskFilling
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The disk of a is over 90% full"
+              runbook: docs/runbook.md#clockworkdiskfilling
+
+  - name: fires when rot is found, but not for rot of long ago
+    interval: 15s
+    input_series:
+      - series: clockwork_rot_found_total{job="clockwork", instance="a"}
+        values: 0x10 1x10
+      - series: clockwork_rot_found_total{job="clockwork", instance="b"}
+        values: 3x80
+    alert_rule_test:
+      - { alertname: ClockworkRotFound, eval_time: 2m, exp_alerts: [] }
+      - alertname: ClockworkRotFound
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a found rot on its disk"
+              runbook: docs/runbook.md#clockworkrotfound
+
+  - name: fires when 30 days are left, but not for a year
+    interval: 15s
+    input_series:
+      - series: clockwork_certificate_expiry_timestamp_seconds{job="clockwork", instance="a"}
+        values: 2592120x80
+      - series: clockwork_certificate_expiry_timestamp_seconds{job="clockwork", instance="b"}
+        values: 31536000x80
+    alert_rule_test:
+      - { alertname: ClockworkCertificateExpiring, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "The certificate of a has less than 30 days left"
+              runbook: docs/runbook.md#clockworkcertificateexpiring
+
+  - name: fires when faults stay, but not for a short drill
+    interval: 15s
+    input_series:
+      - series: clockwork_faults_injected{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_faults_injected{job="clockwork", instance="b"}
+        values: 1x10 0x70
+    alert_rule_test:
+      - { alertname: ClockworkFaultsInjected, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkFaultsInjected
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a is injecting faults"
+              runbook: docs/runbook.md#clockworkfaultsinjected

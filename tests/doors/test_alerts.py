@@ -1,0 +1,58 @@
+"""The metrics and the alert rules, as Prometheus's own tool sees them."""
+
+import os
+import re
+import subprocess
+from urllib.request import urlopen
+
+import pytest
+from processes import ROOT, eventually
+
+RULES = (ROOT / "deploy/alerts.yml").read_text()
+ALERTS = re.findall(r"- alert: (\w+)", RULES)
+
+
+def promtool(*words, given=None):
+    program = os.environ.get("CLOCKWORK_PROMTOOL", "promtool")
+    ran = subprocess.run([program, *words], cwd=ROOT / "deploy", input=given, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+@pytest.fixture
+def metrics(cluster, card):
+    """A node's, once it has answered a request and looked for the arbiter."""
+    url = cluster.nodes()[0]["metrics_url"]
+    return eventually("the arbiter", lambda: "arbiter_up" in (page := urlopen(url).read().decode()) and page)
+
+
+def test_the_metrics_follow_prometheus_conventions(metrics):
+    promtool("check", "metrics", given=metrics)
+
+
+def test_the_sample_configuration_and_its_rules_are_valid():
+    promtool("check", "config", "--lint-fatal", "prometheus.yml")
+
+
+def test_every_alert_is_seen_both_firing_and_silent():
+    promtool("test", "rules", "alerts.test.yml")
+    tests = (ROOT / "deploy/alerts.test.yml").read_text()
+    assert re.findall(r"alertname: (\w+), eval_time: \w+, exp_alerts: \[\]", tests) == ALERTS
+    assert re.findall(r"alertname: (\w+)\n.*\n +exp_alerts:\n +- ", tests) == ALERTS
+
+
+def test_every_metric_and_label_in_a_rule_is_exported(metrics):
+    for name, label, values in re.findall(r'\b(clockwork_\w+)(?:\{(\w+)=~?"(.*?)"\})?', RULES):
+        for value in values.split("|"):
+            labels = rf'\{{.*\b{label}="{value}"' if label else "[ {]"
+            assert re.search(rf"^{name}{labels}", metrics, re.MULTILINE), f"no {name} {label} {value}"
+
+
+def test_every_alert_has_its_entry_in_the_runbook():
+    entries = re.findall(r"^### (Clockwork\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
+    assert entries == ALERTS
+    assert re.findall(r"runbook: docs/runbook.md#(\w+)", RULES) == [alert.lower() for alert in ALERTS]
+
+
+def test_every_metric_is_documented(metrics):
+    documented = re.findall(r"`(\w+)[`{]", (ROOT / "docs/monitoring.md").read_text())
+    assert set(re.findall(r"^# TYPE clockwork_(\w+)", metrics, re.MULTILINE)) <= set(documented)

@@ -1,0 +1,90 @@
+"""The status page in a real browser, while a cluster under checked load loses a node and gets it back."""
+
+import os
+import re
+import shutil
+import signal
+from urllib.request import urlopen
+
+import pytest
+from browser import Browser
+from clients import Curl
+from processes import Cluster, eventually
+
+ACCOUNTS = "--accounts 20000 --opening-balance 1000000 --limit 0"
+RATE = 2000
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Its checkpoints come early and are copied slowly, so that a rejoin lasts long enough to be watched."""
+    options = "--shards 2 --set checkpoint_every=256KiB --set copy_bytes_per_s=512KiB --set part_bytes=64KiB"
+    with Cluster(tmp_path, crash_after=500, options=f"{options} --set skew_bound_micros=100000") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def browser(tmp_path):
+    with Browser(tmp_path / "browser") as browser:
+        yield browser
+
+
+def number(text):
+    return float(match[0].replace(",", "")) if (match := re.match(r"[\d,.]+", text)) else 0
+
+
+def wait_for_traffic(browser):
+    eventually("the rate", lambda: RATE / 2 < number(browser.text("#rate")) < RATE * 2)
+    eventually("the waits", lambda: number(browser.text("#p50")) and number(browser.text("#p99")))
+
+
+def test_the_page_follows_a_kill_and_a_rejoin_of_the_very_node_that_served_it(cluster, browser):
+    nodes = {node["name"]: node for node in cluster.nodes()}
+    page = cluster.dev.wait_for(r"status page is at (\S+)")[1]
+    assert nodes["r0s0"]["metrics_url"].startswith(page)
+    load = cluster.start(f"load {ACCOUNTS} --profile-bytes 256 --gateways 8 --rate {RATE} --seconds 20 --history history")
+    browser.visit(page)
+    load.wait_for("load started")
+    browser.wait_for("#verdict", "All 4 nodes serving")
+    browser.wait_for("#arbiter", "Arbiter up")
+    assert re.findall(r"r\ds\d", browser.text("#grid")) == list(nodes)
+    wait_for_traffic(browser)
+
+    os.kill(nodes["r0s0"]["pid"], signal.SIGKILL)
+    cluster.dev.wait_for("r0s0 .*(killed|signal)")
+    browser.wait_for("#r0s0 .state", "down")
+    browser.wait_for("#verdict", "3 of 4 nodes serving")
+    browser.wait_for("#epochs", "no frames from r0s0")
+    wait_for_traffic(browser)
+
+    shutil.rmtree(nodes["r0s0"]["data_dir"])
+    cluster.start("node --name r0s0")
+    browser.wait_for("#r0s0", "Copying a checkpoint from r1s0")
+    eventually("progress", lambda: 0 < browser.evaluate("document.querySelector('#r0s0 progress').value") < 1)
+    browser.wait_for("#epochs", "r0s0 caught up")
+    browser.wait_for("#verdict", "All 4 nodes serving")
+
+    assert load.process.wait() == 0, load.output.read_text()
+    cluster.run(f"check history {ACCOUNTS}")
+    homes = tuple(node["metrics_url"].removesuffix("metrics") for node in nodes.values())
+    assert all(url.startswith((*homes, "data:")) for url in browser.requests), browser.requests
+
+
+def test_a_frozen_node_does_not_freeze_the_page_and_a_dead_cluster_is_not_shown_alive(cluster, browser):
+    nodes = cluster.nodes()
+    browser.visit(nodes[-1]["metrics_url"].removesuffix("metrics"))
+    browser.wait_for("#verdict", "All 4 nodes serving")
+    os.kill(nodes[1]["pid"], signal.SIGSTOP)
+    browser.wait_for("#r0s1 .state", "down")
+    browser.wait_for("#epochs", "no frames from r0s1")
+    cluster.dev.kill()
+    browser.wait_for("#verdict", "No node answers")
+    assert browser.text("#rate") == "–"
+
+
+def test_the_open_port_tells_nothing_of_an_account(cluster):
+    card = Curl(cluster.http).open(73_519_846_207)
+    for node in cluster.nodes():
+        for path in ("", "grid.json", "metrics", "healthz", "readyz"):
+            page = urlopen(node["metrics_url"].removesuffix("metrics") + path).read().decode()
+            assert str(card) not in page and "73519846207" not in page
