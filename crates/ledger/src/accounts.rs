@@ -147,6 +147,10 @@ impl Accounts {
         self.rows.len() as u64
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Account> {
+        self.rows.iter()
+    }
+
     pub fn annexes(&self) -> &Annexes {
         &self.annexes
     }

@@ -112,7 +112,7 @@ impl<'a> Card<'a> {
 
     /// Gives back what an approved request still costs.
     pub fn reverse(&mut self, original: &Memo) -> Decided {
-        let Detail { amount, day, hold: increased } = original.detail.unwrap_or_default();
+        let Detail { amount, day, hold: increased, .. } = original.detail.unwrap_or_default();
         let open = |id| self.annexes.hold(self.account, id).ok_or(Outcome::NOTHING_TO_REVERSE);
         match original.kind {
             Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO | Kind::CAPTURE => {
@@ -185,7 +185,7 @@ impl<'a> Card<'a> {
     fn increase_hold(&mut self, id: RequestId, amount: u64) -> Decided {
         let hold = self.hold_with(id, 0)?;
         self.approvable(amount, amount, hold.remaining + hold.captured)?;
-        Ok(Detail { amount, day: self.set_aside(id, hold, amount), hold: id })
+        Ok(Detail { day: self.set_aside(id, hold, amount), hold: id, ..Detail::moved(amount) })
     }
 
     fn set_aside(&mut self, id: RequestId, hold: Hold, amount: u64) -> Day {

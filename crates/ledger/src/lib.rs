@@ -7,7 +7,8 @@
 //! It can also apply entries ahead of their commit, and undo them without a trace.
 //!
 //! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
-//! [`Image`] that lists them, from which a [`Loader`] builds the ledger again.
+//! [`Image`] that lists them, from which a [`Loader`] builds the ledger again. A [`Resharder`] deals the accounts
+//! of some ledgers out to others.
 
 mod accounts;
 mod annex;
@@ -22,6 +23,7 @@ mod packed;
 mod profiles;
 mod region;
 mod remembered;
+mod resharder;
 mod rules;
 mod undo;
 
@@ -31,3 +33,4 @@ pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};
 pub use memory::{Memory, OutOfMemory, Warmer};
 pub use profiles::LABEL_BYTES;
+pub use resharder::{Misfit, Resharder};

@@ -178,6 +178,18 @@ impl Profiles {
         size_of::<u64>() + self.size
     }
 
+    /// Shows each profile to `visit`, and gives their memory back on the way.
+    pub fn try_drain<E>(mut self, mut visit: impl FnMut(AccountId, &[u8]) -> Result<(), E>) -> Result<(), E> {
+        for (row, label) in self.labels.iter().enumerate() {
+            let span = self.span(row);
+            visit(AccountId(label.account), &self.bytes[span.clone()])?;
+            if row.is_multiple_of(STEP_ROWS) {
+                self.bytes.discard_before(span.end);
+            }
+        }
+        Ok(())
+    }
+
     /// The running digest.
     pub fn sum(&self) -> Sum {
         self.sum

@@ -107,6 +107,14 @@ impl<T: FromBytes + IntoBytes> Region<T> {
         }
     }
 
+    /// Gives back the memory of most items before `place`. Any of them may be zeros afterwards.
+    pub fn discard_before(&mut self, place: usize) {
+        let bytes = place.min(self.length) * size_of::<T>() / HUGE_PAGE * HUGE_PAGE;
+        // SAFETY: the range is inside the mapping, `&mut self` rules out any reference into it, and zeros are
+        // a valid `T`. If the kernel refuses, the memory is only given back later.
+        _ = unsafe { self.mapping.0.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, 0, bytes) };
+    }
+
     #[inline]
     pub fn push(&mut self, item: T) {
         let place = self.length;

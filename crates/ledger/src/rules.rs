@@ -89,7 +89,7 @@ impl<'a> Change<'a> {
 
 /// Everything that commands read and change.
 pub struct State {
-    shard: ShardId,
+    pub shard: ShardId,
     account_memory: u64,
     pub accounts: Accounts,
     pub profiles: Profiles,
@@ -124,7 +124,7 @@ impl State {
             + self.accounts.annexes().charged_bytes()
     }
 
-    fn has_room_for(&self, bytes: u64) -> bool {
+    pub fn has_room_for(&self, bytes: u64) -> bool {
         self.account_bytes() + bytes <= self.account_memory
     }
 
@@ -214,7 +214,9 @@ impl State {
                 if let Some(Detail { amount: amount @ 1.., .. }) = detail {
                     self.payload.extend(amount.to_le_bytes());
                 }
-                Answer { outcome, position: self.position(framed), balance, payload: &self.payload }
+                let shard = detail.and_then(|detail| detail.first_shard).unwrap_or(self.shard);
+                let position = Position::new(framed.slot, framed.lane, shard, framed.index);
+                Answer { outcome, position, balance, payload: &self.payload }
             }
             Err(refusal) => Answer::undecided(refusal),
         }

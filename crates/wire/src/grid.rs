@@ -103,6 +103,15 @@ impl Grid {
         ShardId((((mixed >> 32) * u64::from(self.shards)) >> 32) as u8)
     }
 
+    /// The shards of `other` that can have accounts of this grid's `shard`. Each holds one range of the hash.
+    pub fn overlap(self, shard: ShardId, other: Self) -> ShardSet {
+        let (ours, theirs) = (usize::from(self.shards), usize::from(other.shards));
+        other.shards_where(|it| {
+            it.index() * ours < (shard.index() + 1) * theirs
+                && shard.index() * theirs < (it.index() + 1) * ours
+        })
+    }
+
     /// The name that people use, such as `r1s0`.
     pub fn name(self, node: NodeId) -> String {
         format!("r{}s{}", self.replica_of(node), self.shard_of(node).0)

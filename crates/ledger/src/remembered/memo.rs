@@ -5,9 +5,9 @@
 //! are counted from those of the page's first memo.
 //!
 //! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
-//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128]`.
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8]`.
 
-use wire::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, Slot};
+use wire::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
 
 use crate::annex::Day;
 use crate::packed::{pack, unpack, unzigzag, zigzag};
@@ -17,7 +17,10 @@ const DETAILED: u32 = 7;
 const KIND_SHIFT: u32 = 17;
 const OUTCOME_SHIFT: u32 = 20;
 const FIXED_BYTES: usize = 3 + 10;
+/// A first shard takes the byte that the ID's time, which has 48 bits, never needs.
 const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
+/// Set in the widths of a detail that names its first shard.
+const HAS_FIRST_SHARD: u8 = 1 << 7;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,6 +54,8 @@ pub struct Detail {
     pub day: Day,
     /// For an increase, the hold that grew.
     pub hold: RequestId,
+    /// The shard that gave the first answer, if a restore has moved the account to another.
+    pub first_shard: Option<ShardId>,
 }
 
 impl Detail {
@@ -68,15 +73,20 @@ impl Detail {
         out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8]);
         let hold = if kind == Kind::INCREASE_HOLD { &self.hold.0.to_le_bytes()[..] } else { &[] };
         out[3 + length..][..hold.len()].copy_from_slice(hold);
-        3 + length + hold.len()
+        let length = 3 + length + hold.len();
+        let Some(shard) = self.first_shard else { return length };
+        (out[2], out[length]) = (widths as u8 | HAS_FIRST_SHARD, shard.0);
+        length + 1
     }
 
     #[cold]
     fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
         let (kind, outcome) = (Kind(reader.u8()?), Outcome(reader.u8()?));
-        let [amount, day] = unpack(reader.u8()?.into(), reader)?;
+        let widths = reader.u8()?;
+        let [amount, day] = unpack(widths.into(), reader)?;
         let hold = RequestId(if kind == Kind::INCREASE_HOLD { reader.u128()? } else { 0 });
-        Ok((kind, outcome, Some(Self { amount, day: Day(day), hold })))
+        let first_shard = if widths & HAS_FIRST_SHARD != 0 { Some(ShardId(reader.u8()?)) } else { None };
+        Ok((kind, outcome, Some(Self { amount, day: Day(day), hold, first_shard })))
     }
 }
 

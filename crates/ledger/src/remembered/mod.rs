@@ -182,6 +182,24 @@ impl Remembered {
         }
     }
 
+    /// Moves the horizon to `millis` at least, whatever the retry window.
+    pub fn forget_before(&mut self, millis: u64) {
+        if millis > *self.horizon_millis {
+            self.move_horizon(self.buckets.end_of(millis - 1));
+        }
+    }
+
+    /// Remembers another shard's memo, unless it is too old by then. The error is the refusal for lack of room.
+    pub fn adopt(&mut self, memo: &Memo, now_millis: u64) -> Result<(), Outcome> {
+        let key = RequestKey::new(memo.account, memo.id);
+        match self.recall(&key).and_then(|recalled| self.make_room(&key, &recalled, now_millis)) {
+            Ok(room) => self.remember(room, &key, memo),
+            Err(Outcome::TOO_OLD) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        Ok(())
+    }
+
     /// Prepares to load this many pages, taken at this horizon.
     pub fn expect(&mut self, pages: usize, horizon_millis: u64) {
         *self.horizon_millis = horizon_millis;

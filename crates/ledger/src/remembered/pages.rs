@@ -200,6 +200,17 @@ impl Pages {
         Memo::decode(origin, &mut Reader::new(&self.bytes[offset..])).expect("the index points at memos")
     }
 
+    /// Every memo in a live page, in the order of the pages. Some may be behind the horizon.
+    pub fn memos(&self) -> impl Iterator<Item = Memo> {
+        self.live.values().flat_map(|&place| {
+            let Page { origin, length, .. } = self.pages[place];
+            let mut reader = Reader::new(&self.bytes[place * self.page_bytes..][HEADER_BYTES..length]);
+            std::iter::from_fn(move || {
+                (!reader.is_empty()).then(|| Memo::decode(origin, &mut reader).expect("a page holds memos"))
+            })
+        })
+    }
+
     /// A full pass.
     pub fn sum(&self) -> Sum {
         let digest = |(&number, &place): (&u64, &usize)| {

@@ -6,6 +6,7 @@ mod loading;
 mod model;
 mod naive_account;
 mod outcomes;
+mod resharding;
 mod snapshots;
 mod support;
 mod undoing;

@@ -63,6 +63,7 @@ impl Reply {
 
 /// One copy of a shard.
 pub struct Shard {
+    pub id: ShardId,
     pub ledger: Ledger,
     pub settings: Settings,
     pub now_millis: u64,
@@ -77,6 +78,7 @@ pub struct Shard {
 impl Shard {
     pub fn new(settings: Settings) -> Self {
         Self {
+            id: SHARD,
             ledger: Ledger::new(SHARD, &settings, &Memory::default()).unwrap(),
             settings,
             now_millis: START_MILLIS,
@@ -127,7 +129,7 @@ impl Shard {
     ) -> Vec<Reply> {
         let (mut frames, mut replies) = (entry.frames(), Vec::new());
         apply(&mut self.ledger, &mut |lane, bytes| {
-            let mut results = Results::new(Position::new(entry.point.slot, lane, SHARD, 0), bytes);
+            let mut results = Results::new(Position::new(entry.point.slot, lane, self.id, 0), bytes);
             for _ in Requests::new(frames.next().unwrap().1) {
                 let wire::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 replies.push(Reply { outcome, position, balance, payload: payload.to_vec() });
@@ -197,7 +199,7 @@ impl Shard {
 
     /// A ledger built from the last finished snapshot.
     pub fn load(&self) -> Result<Ledger, LoadError> {
-        let mut loader = Loader::new(SHARD, &self.settings, &Memory::default(), &self.image)?;
+        let mut loader = Loader::new(self.id, &self.settings, &Memory::default(), &self.image)?;
         self.image.parts.iter().try_for_each(|key| loader.add(*key, &self.parts[key]))?;
         loader.finish()
     }

@@ -1,0 +1,102 @@
+//! Builds a shard of a new cluster out of the shards of an old one.
+//!
+//! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
+//! controls and profile, and every remembered request with its first answer.
+//!
+//! Only the horizon belongs to a shard. An ID that any of the old shards had forgotten may have been applied, so
+//! the new shard starts from the latest of their horizons.
+//!
+//! The result depends on nothing but the old shards, their order and the arguments, so the copies of a new shard
+//! can be built on separate machines and still have one digest.
+
+use wire::{AccountId, Epoch, Point, Reader, Settings, ShardId, UnixTime};
+
+use crate::accounts::{Account, AccountKey};
+use crate::remembered::{Detail, Memo};
+use crate::rules::State;
+use crate::{Image, Ledger, Memory, OutOfMemory};
+
+/// Why old shards do not make a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    /// The accounts, with their profiles, holds and controls, are over the budget.
+    #[error("its accounts do not fit in account_memory; raise that, or choose more shards")]
+    Accounts,
+    /// The requests of the last retry window are over the budget.
+    #[error("its remembered requests do not fit in id_memory; raise that, or choose more shards")]
+    Remembered,
+    /// A shard has one size of profile, and the old ones had several.
+    #[error("it would have profiles of two sizes; choose the old number of shards, or a multiple of it")]
+    ProfileSizes,
+}
+
+/// A new shard that is being filled. After an error it is of no further use.
+#[derive(Debug)]
+pub struct Resharder {
+    ledger: Ledger,
+    time: UnixTime,
+}
+
+impl Resharder {
+    /// An empty shard whose log, in epoch 0, ends at `start`. The old shards are at ledger time `time`.
+    pub fn new(
+        shard: ShardId,
+        settings: &Settings,
+        memory: &Memory,
+        (start, time): (Point, UnixTime),
+    ) -> Result<Self, OutOfMemory> {
+        let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
+        Ok(Self { ledger: Ledger::at(&image, shard, settings, memory)?, time })
+    }
+
+    /// Takes over the accounts of `old` that are `wanted`. No other old shard may have had them.
+    ///
+    /// Profiles are most of a shard, and the memory of the old ones is given back as the new ones grow.
+    pub fn take_from(&mut self, old: Ledger, wanted: impl Fn(AccountId) -> bool) -> Result<(), Misfit> {
+        let (new, old) = (&mut self.ledger.state, old.state);
+        let mut annex = Vec::new();
+        for account in old.accounts.iter().filter(|account| wanted(account.number())) {
+            annex.clear();
+            old.accounts.annexes().encode(account, &mut annex);
+            add_account(new, account, &annex).ok_or(Misfit::Accounts)?;
+        }
+
+        new.remembered.forget_before(old.remembered.horizon_millis());
+        for memo in old.remembered.pages.memos().filter(|memo| wanted(memo.account)) {
+            let memo = moved(memo, old.shard, new.shard);
+            new.remembered.adopt(&memo, self.time.millis()).or(Err(Misfit::Remembered))?;
+        }
+
+        old.profiles.try_drain(|account, profile| match wanted(account) {
+            true => add_profile(new, account, profile),
+            false => Ok(()),
+        })
+    }
+
+    /// The new shard. It has no snapshot yet.
+    pub fn finish(self) -> Ledger {
+        self.ledger
+    }
+}
+
+/// `None` if there is no room.
+fn add_account(new: &mut State, old: &Account, annex: &[u8]) -> Option<()> {
+    let account = Account::new(old.number(), old.balance, old.limit);
+    let row = new.accounts.open(AccountKey::new(old.number()), account)?;
+    let (account, annexes) = new.accounts.edit(row);
+    annexes.load(account, &mut Reader::new(annex)).ok()?;
+    new.has_room_for(0).then_some(())
+}
+
+fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<(), Misfit> {
+    let row = new.accounts.find(AccountKey::new(account), None).expect("a profile has an account");
+    let misfit = if new.profiles.accepts(profile) { Misfit::Accounts } else { Misfit::ProfileSizes };
+    new.write_profile(row, account, profile).map(drop).or(Err(misfit))
+}
+
+/// A position names its shard, which a memo leaves out for as long as it stays there.
+fn moved(memo: Memo, from: ShardId, to: ShardId) -> Memo {
+    let detail = memo.detail.unwrap_or_default();
+    let first_shard = Some(detail.first_shard.unwrap_or(from)).filter(|&first| first != to);
+    Memo { detail: Detail { first_shard, ..detail }.if_needed(memo.kind), ..memo }
+}
