@@ -18,7 +18,7 @@ const VERSION: u16 = 2;
 pub enum Service {
     /// The built-in arbiter.
     Arbiter = 1,
-    /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other.
+    /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other. Backups too.
     Transfer = 2,
     /// A node's status, faults and recovery.
     Admin = 3,
@@ -31,7 +31,7 @@ impl Service {
     pub(crate) fn is_for(self, role: Role) -> bool {
         match self {
             Self::Arbiter => matches!(role, Role::Node | Role::Operator),
-            Self::Transfer => role == Role::Node,
+            Self::Transfer => matches!(role, Role::Node | Role::Backup),
             Self::Admin => role == Role::Operator,
             Self::Load => role == Role::Issuer,
         }

@@ -11,9 +11,9 @@ use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use host::Priority;
 use net::{Link, Server, Service, Terms};
-use protocol::{CallId, TransferReply, TransferRequest};
+use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
-use trust::Credentials;
+use trust::{Credentials, Role};
 use wire::{ArbiterReply, ArbiterRequest, NodeId, NodeSet};
 
 use crate::inbox::{Inbox, Input};
@@ -36,13 +36,15 @@ const SEATS: usize = 256;
 pub const PEER_TERMS: Terms =
     Terms { service: Service::Transfer, message_bytes: MAX_MESSAGE_BYTES, timeout: CALL_TIMEOUT };
 
-/// What one node asks another on its transfer port.
+/// What a node is asked on its transfer port.
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
     /// To send and receive frames under this session's keys.
     FrameKeys,
     /// For state or slots, which only a copy of the same shard may have.
     Transfer(TransferRequest),
+    /// For state or committed slots, which only a backup may ask for in this way.
+    Loan(LoanRequest),
 }
 
 /// What it gets back.
@@ -139,7 +141,8 @@ fn call_source(source: NodeId, mut link: Link<config::Address>, calls: &Receiver
     }
 }
 
-/// Takes the other nodes' calls to the core thread, and its replies back. Only a copy may fetch a shard.
+/// Takes the other nodes' calls to the core thread, and its replies back. Only a copy of the shard, or
+/// a backup, may fetch it.
 pub(crate) fn serve(
     listener: TcpListener,
     cluster: &Cluster,
@@ -151,13 +154,17 @@ pub(crate) fn serve(
     let (grid, copies) = (cluster.grid, other_copies(cluster, me));
     threads::spawn("transfer-accept", Priority::Normal, move || {
         server.run(move |session, call| {
+            if let (PeerCall::Loan(request), Role::Backup) = (&call, session.peer().identity().role()) {
+                let reply = inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(*request, responder));
+                return reply.map(PeerReply::Transfer);
+            }
             let from = session.peer().identity().as_node(grid).filter(|&from| from != me)?;
             match call {
                 PeerCall::FrameKeys => keys::accept(from, session, &inbox).map(|()| PeerReply::Done),
                 PeerCall::Transfer(request) if copies.contains(from) => inbox
                     .ask(CALL_TIMEOUT, |responder| Input::Call(from, request, responder))
                     .map(PeerReply::Transfer),
-                PeerCall::Transfer(_) => None,
+                PeerCall::Transfer(_) | PeerCall::Loan(_) => None,
             }
         })
     })

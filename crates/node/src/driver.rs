@@ -186,6 +186,11 @@ impl Driver {
                 self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
             }
             Input::Call(from, request, responder) => self.take_call(now, from, request, responder),
+            Input::Loan(request, responder) => {
+                if let Some(call) = self.open_call(responder) {
+                    self.node.handle_loan(call, request);
+                }
+            }
             Input::Reply(from, call, reply) => {
                 let reply = reply.filter(|_| self.has_stream_to(from));
                 self.node.handle_reply(now, call, reply);
@@ -220,12 +225,20 @@ impl Driver {
         request: TransferRequest,
         responder: Responder<TransferReply>,
     ) {
-        if self.has_stream_to(from) && self.open_calls.len() < MAX_OPEN_CALLS {
-            self.calls_taken += 1;
-            let call = CallId(self.calls_taken);
-            self.open_calls.insert(call, responder);
+        if self.has_stream_to(from)
+            && let Some(call) = self.open_call(responder)
+        {
             self.node.handle_call(now, from, call, request);
         }
+    }
+
+    /// `None` if too many are open, and the caller is hung up on.
+    fn open_call(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
+        (self.open_calls.len() < MAX_OPEN_CALLS).then(|| {
+            self.calls_taken += 1;
+            self.open_calls.insert(CallId(self.calls_taken), responder);
+            CallId(self.calls_taken)
+        })
     }
 
     fn perform(&mut self, action: Action) -> Result<(), NodeError> {

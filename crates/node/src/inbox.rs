@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use layers::Faults;
-use protocol::{CallId, TransferReply, TransferRequest};
+use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
 use storage::{Done, StoreError};
 use trust::{Opener, Sealer};
 use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
@@ -25,6 +25,8 @@ pub(crate) enum Input {
     Arbiter(ArbiterReply),
     /// A peer's call. The caller is hung up on if the responder is dropped.
     Call(NodeId, TransferRequest, Responder<TransferReply>),
+    /// A backup's call, likewise.
+    Loan(LoanRequest, Responder<TransferReply>),
     /// How this node's call to a peer ended.
     Reply(NodeId, CallId, Option<TransferReply>),
     Route(NodeId, Route),

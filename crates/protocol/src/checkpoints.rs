@@ -142,7 +142,7 @@ impl Checkpoints {
         log.position_after(ledger.applied().slot).unwrap_or(self.replay_from).max(self.replay_from)
     }
 
-    /// Once a slot. `pinned` are the checkpoints that joiners are copying.
+    /// Once a slot. `pinned` are the checkpoints that joiners and backups are copying.
     pub fn tick<'a>(
         &mut self,
         cx: &mut Context,

@@ -101,6 +101,20 @@ pub enum TransferRequest {
     },
 }
 
+/// What a backup asks of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LoanRequest {
+    /// The latest checkpoint's list of parts. The member keeps the parts while its log reaches back to them.
+    Checkpoint,
+    /// One part of it.
+    Part(PartId),
+    /// The committed entries that follow a slot.
+    Committed {
+        /// The caller's last entry.
+        after: Slot,
+    },
+}
+
 /// What a source sends back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TransferReply {
@@ -114,6 +128,13 @@ pub enum TransferReply {
     Gone,
     /// The source is in another epoch, or has no log just now.
     NotNow,
+    /// The next stretch of the log, for a backup.
+    Committed {
+        /// The entries.
+        entries: Vec<Entry>,
+        /// Whether they are all that was committed.
+        is_level: bool,
+    },
 }
 
 /// A stretch of a source's log, and where that log stood when it was read.

@@ -12,6 +12,7 @@
 //! | A failover | `peers`, `watch`, `node/membership`, [`plan`], [`trim`] |
 //! | A node that comes back | `join`, `checkpoints` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
+//! | A backup | `lender` |
 //! | Time | `clock`, `peers` |
 
 mod checkpoints;
@@ -23,6 +24,7 @@ mod event;
 mod io;
 mod join;
 mod lane;
+mod lender;
 mod liaison;
 mod link;
 mod merge;
@@ -37,7 +39,7 @@ mod watch;
 mod withheld;
 
 pub use event::{Cause, Disagreement, Drain, Event, Fatal, Hindrance, Names, Reason, Stuck, Unfit};
-pub use io::{Action, CallId, Config, Now, Stretch, TransferReply, TransferRequest};
+pub use io::{Action, CallId, Config, LoanRequest, Now, Stretch, TransferReply, TransferRequest};
 pub use node::Node;
 pub use peers::Heard;
 pub use status::{CheckpointStatus, Counters, Progress, Stage, State, Status};

@@ -29,10 +29,13 @@ pub enum Role {
     Node,
     /// Keeps the record.
     Arbiter,
+    /// Copies every shard, and reads balances.
+    Backup,
 }
 
 impl Role {
-    const ALL: [Self; 5] = [Self::Gateway, Self::Issuer, Self::Operator, Self::Node, Self::Arbiter];
+    const ALL: [Self; 6] =
+        [Self::Gateway, Self::Issuer, Self::Operator, Self::Node, Self::Arbiter, Self::Backup];
 
     /// As certificates and commands spell it.
     pub fn name(self) -> &'static str {
@@ -42,6 +45,7 @@ impl Role {
             Self::Operator => "operator",
             Self::Node => "node",
             Self::Arbiter => "arbiter",
+            Self::Backup => "backup",
         }
     }
 
@@ -64,6 +68,7 @@ impl Role {
                     | Kind::READ_SUMMARY
             ),
             Self::Issuer => true,
+            Self::Backup => kind == Kind::READ,
             Self::Operator | Self::Node | Self::Arbiter => false,
         }
     }

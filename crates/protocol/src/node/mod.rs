@@ -21,12 +21,13 @@ use crate::copy::ShardCopy;
 use crate::datagram::{Report, Standing};
 use crate::join::{CatchUp, Rebuild, Setback, Source};
 use crate::lane::Lane;
+use crate::lender::Lender;
 use crate::liaison::Liaison;
 use crate::open::{Divergence, OpenEpoch};
 use crate::paths::Paths;
 use crate::peers::Peers;
 use crate::watch::Watch;
-use crate::{Action, CallId, Config, Drain, Event, Now, TransferReply, TransferRequest};
+use crate::{Action, CallId, Config, Drain, Event, LoanRequest, Now, TransferReply, TransferRequest};
 use membership::Succession;
 
 /// What a node has of its shard.
@@ -64,6 +65,7 @@ pub struct Node {
     liaison: Liaison,
     succession: Succession,
     source: Source,
+    lender: Lender,
     /// What it tells the others, as of the last `advance`.
     report: Report,
     /// The shards whose requests the lane takes.
@@ -103,6 +105,7 @@ impl Node {
             liaison: Liaison::default(),
             succession: Succession::default(),
             source: Source::default(),
+            lender: Lender::default(),
             report: Report::default(),
             served_shards: ShardSet::EMPTY,
             diverged: ShardSet::EMPTY,
@@ -141,6 +144,9 @@ impl Node {
         cx.jobs_in_flight -= 1;
         match (done, &mut self.holding) {
             (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
+            (Done::LogRead { reader, entries }, _) if self.lender.awaits(CallId(reader)) => {
+                self.lender.handle_log_read(cx, CallId(reader), entries);
+            }
             (Done::LogRead { reader, entries }, holding) => {
                 self.source.handle_log_read(cx, holding.copy_mut(), CallId(reader), entries);
             }
@@ -185,6 +191,16 @@ impl Node {
         match (&self.holding, &self.record) {
             (Holding::Copy(copy, _), Some(record)) if self.cx.siblings().contains(from) => {
                 self.source.handle_call(&mut self.cx, (copy, record.epoch), (from, call), request);
+            }
+            _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
+        }
+    }
+
+    /// Takes a backup's call. It gets exactly one [`Action::Reply`].
+    pub fn handle_loan(&mut self, call: CallId, request: LoanRequest) {
+        match &self.holding {
+            Holding::Copy(copy, Role::Open(_) | Role::Sealed) if self.diverged.is_empty() => {
+                self.lender.handle_call(&mut self.cx, copy, call, request);
             }
             _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
         }
@@ -366,11 +382,12 @@ impl Node {
             open.close_slots(&mut self.cx, &mut self.lane, record.slot_at(time), throttle);
         }
         self.source.tick(&mut self.cx, copy, &self.peers);
+        self.lender.tick(copy);
         copy.checkpoints.tick(
             &mut self.cx,
             &mut copy.ledger,
             &mut copy.log,
-            self.source.pinned_checkpoints(),
+            self.source.pinned_checkpoints().chain(self.lender.lent()),
         );
     }
 
