@@ -2,6 +2,7 @@
 
 use std::env;
 use std::num::NonZero;
+use std::path::Path;
 use std::process::Command;
 
 use crate::{cargo, debian, finish, python, root};
@@ -12,6 +13,9 @@ const CORES_PER_CLUSTER: usize = 4;
 /// The package whose tests start real processes.
 const BINARY: &str = "clockwork";
 
+/// Names the S3 server for the tests of backups. It comes with the Python packages.
+const RCLONE_VARIABLE: &str = "CLOCKWORK_RCLONE";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Run only the tests whose names contain this.
@@ -21,23 +25,24 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let etcd = [debian::ETCD.obtain()?];
+    let python = python::obtain()?;
     let test = |packages: &[&str], threads: usize| {
         let mut command = cargo();
         command.args(["test", "--no-fail-fast"]).args(packages).args(&args.filter);
+        command.env(RCLONE_VARIABLE, python.with_file_name("rclone"));
         finish(command.envs(etcd.clone()).env("RUST_TEST_THREADS", threads.to_string()))
     };
     let libraries = test(&["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));
-    let doors = test_doors(args.filter.as_deref());
+    let doors = test_doors(&python, args.filter.as_deref());
     libraries.and(processes).and(doors)
 }
 
 /// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
 /// metrics with promtool and Chromium. The binary's own tests have just built it.
-fn test_doors(filter: Option<&str>) -> anyhow::Result<()> {
+fn test_doors(python: &Path, filter: Option<&str>) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
-    let python = python::obtain()?;
-    python::install_package(&python)?;
+    python::install_package(python)?;
     let mut pytest = Command::new(python);
     // A filter may be a Rust path, which is no expression to pytest.
     let keyword = filter.unwrap_or_default().replace("::", " and ");

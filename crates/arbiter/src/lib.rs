@@ -81,11 +81,14 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> 
 
 /// Creates a new cluster's record: in etcd, or in the built-in arbiter's folder on this machine before that runs.
 pub fn initialize(cluster: &Cluster) -> Result<(), ArbiterError> {
+    initialize_with(cluster, Record::genesis(cluster.id, cluster.settings))
+}
+
+/// The same for a cluster that does not start empty.
+pub fn initialize_with(cluster: &Cluster, record: Record) -> Result<(), ArbiterError> {
     match &cluster.arbiter.backend {
-        Backend::BuiltIn(_) => built_in::initialize(cluster),
-        Backend::Etcd(config) => {
-            etcd::Etcd::new(cluster, config).create(&Record::genesis(cluster.id, cluster.settings))
-        }
+        Backend::BuiltIn(_) => built_in::initialize(cluster, record),
+        Backend::Etcd(config) => etcd::Etcd::new(cluster, config).create(&record),
     }
 }
 

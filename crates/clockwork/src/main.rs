@@ -14,8 +14,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{
-    arbiter, bench, bench_edge, certificate, demo, dev, edge, fault, init, inspect, node, recover, request,
-    status,
+    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, init, inspect, node, recover,
+    request, restore, status,
 };
 
 /// A replicated ledger for card authorizations. Start with `clockwork demo`.
@@ -54,6 +54,10 @@ enum Command {
     Bench(bench::Args),
     /// Measure one edge in front of a cluster of its own, and check the answers
     BenchEdge(bench_edge::Args),
+    /// Take an online backup, or verify one
+    Backup(backup::Args),
+    /// Make a new cluster out of a backup
+    Restore(restore::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),
     /// Go on after more has been lost than the cluster can repair by itself
@@ -99,6 +103,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Chaos(args) => chaos::command::run(args),
         Command::Bench(args) => bench::run(&args),
         Command::BenchEdge(args) => bench_edge::run(&args),
+        Command::Backup(args) => backup::run(&args),
+        Command::Restore(args) => restore::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
     }

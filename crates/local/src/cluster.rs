@@ -60,7 +60,7 @@ impl LocalCluster {
         }
         let mut ports = Ports::reserve(layout.grid)?;
         let draft = match &layout.keeper {
-            Keeper::BuiltIn => ports.draft(layout.grid),
+            Keeper::BuiltIn | Keeper::BuiltInWithoutRecord => ports.draft(layout.grid),
             Keeper::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
             Keeper::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
         };
@@ -70,7 +70,7 @@ impl LocalCluster {
         match layout.keeper {
             Keeper::BuiltIn => arbiter::initialize(&cluster)?,
             Keeper::Etcd(_) => etcd::create_record(&cluster)?,
-            Keeper::OwnEtcd => {}
+            Keeper::BuiltInWithoutRecord | Keeper::OwnEtcd => {}
         }
         etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
         let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);

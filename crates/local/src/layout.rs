@@ -17,6 +17,8 @@ pub enum Keeper {
     /// The built-in arbiter.
     #[default]
     BuiltIn,
+    /// The same, with no record yet: a restore gives it one.
+    BuiltInWithoutRecord,
     /// Three members of etcd that are among the cluster's processes.
     OwnEtcd,
     /// An etcd that somebody else runs.

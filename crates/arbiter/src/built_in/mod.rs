@@ -12,10 +12,10 @@ use wire::Record;
 
 use crate::ArbiterError;
 
-pub(crate) fn initialize(cluster: &Cluster) -> Result<(), ArbiterError> {
+pub(crate) fn initialize(cluster: &Cluster, record: Record) -> Result<(), ArbiterError> {
     let mut folder = folder::Folder::open(&cluster.arbiter.data_dir, cluster.id)?;
     match folder.record() {
-        None => folder.store(Record::genesis(cluster.id, cluster.settings)),
+        None => folder.store(record),
         Some(stored) => Err(ArbiterError::Exists(stored.epoch)),
     }
 }

@@ -196,15 +196,22 @@ fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
         say!("The arbiter already has a record, of epoch {}. Nothing was changed.", record.epoch);
         return Ok(());
     }
+    ensure_no_node_is_past(cluster, Epoch(0))?;
+    arbiter.create(&Record::genesis(cluster.id, cluster.settings))?;
+    say!("Created the record of cluster {}. Its nodes can now serve.", cluster.id);
+    Ok(())
+}
+
+/// Fails if a node that answers has seen a later epoch than the `first`.
+pub fn ensure_no_node_is_past(cluster: &Cluster, first: Epoch) -> anyhow::Result<()> {
     for (node, record) in survey(cluster.grid.nodes(), |node| node::admin::record(cluster, node)) {
-        if let Ok(Some(Record { epoch: epoch @ Epoch(1..), .. })) = record {
-            bail!(
+        if let Ok(Some(Record { epoch, .. })) = record {
+            ensure!(
+                epoch <= first,
                 "this cluster is not new, as {} has seen epoch {epoch}; run `clockwork recover rebuild-record`",
                 cluster.grid.name(node)
             );
         }
     }
-    arbiter.create(&Record::genesis(cluster.id, cluster.settings))?;
-    say!("Created the record of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod arbiter;
+pub mod backup;
 pub mod bench;
 pub mod bench_edge;
 pub mod certificate;
@@ -13,4 +14,5 @@ pub mod inspect;
 pub mod node;
 pub mod recover;
 pub mod request;
+pub mod restore;
 pub mod status;

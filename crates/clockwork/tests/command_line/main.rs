@@ -1,6 +1,8 @@
 //! The commands, run as an operator runs them, against real processes.
 
 mod arbiters;
+mod backup;
+mod backup_to_s3;
 mod bad_input;
 mod demo;
 mod dev;

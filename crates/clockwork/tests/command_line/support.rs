@@ -65,7 +65,12 @@ fn command(folder: &Path, line: &str) -> Command {
 
 /// Runs `clockwork` in `folder`, where it finds `cluster.toml`.
 pub fn clockwork(folder: &Path, line: &str) -> Ran {
-    let output = command(folder, line).output().unwrap();
+    clockwork_with(folder, line, &[])
+}
+
+/// The same, with more variables in its environment.
+pub fn clockwork_with(folder: &Path, line: &str, variables: &[(&str, &str)]) -> Ran {
+    let output = command(folder, line).envs(variables.iter().copied()).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }

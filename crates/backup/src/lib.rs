@@ -1,0 +1,22 @@
+//! Takes, verifies and restores online backups.
+//!
+//! A backup is what a data folder is: for each shard a checkpoint, and the committed log behind it. All the logs
+//! end at one slot, so together they are a beginning of the cluster's one order. The [`Manifest`] that lists the
+//! files is written last, and without it they are no backup.
+//!
+//! Verifying and restoring both rebuild every shard's ledger from the files, with the same code and the same
+//! checks. `docs/backup.md` is the operator's guide.
+
+mod error;
+mod files;
+mod manifest;
+mod place;
+mod replay;
+mod restore;
+mod take;
+
+pub use error::BackupError;
+pub use manifest::{Manifest, ShardFiles};
+pub use place::Place;
+pub use replay::{Backup, Rebuilt, decode_segment};
+pub use take::take;

@@ -1,0 +1,131 @@
+//! Making a new cluster out of a backup.
+//!
+//! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
+//! in epoch 1: the record names every node and has a cut for each shard, and each folder's log ends at that cut.
+//! Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never empty, and
+//! never from another backup. A node whose folder is empty copies from its sibling.
+//!
+//! The record and the folders are functions of the backup and the cluster file alone. So each machine can restore
+//! its own node, in any order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use config::Cluster;
+use ledger::{Ledger, Resharder, SnapshotStep};
+use storage::{Checkpoint, Done, FileDisk, Identity, Job, LogPosition, PartId, Recovery, Store};
+use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, ShardId, Slot};
+
+use crate::{Backup, BackupError, Rebuilt};
+
+/// The old cluster may have gone on after the backup. At 1 ms it takes 34 years to use this many slots.
+const SLOTS_SKIPPED: u64 = 1 << 40;
+
+/// The epoch that ended with the backup.
+const OLD_EPOCH: Epoch = Epoch(0);
+
+impl Backup {
+    /// The first record of `cluster`, if that is restored from this backup.
+    pub fn record_for(&self, cluster: &Cluster) -> Result<Record, BackupError> {
+        let manifest = self.manifest();
+        if cluster.id == manifest.cluster {
+            return Err(BackupError::SameCluster(cluster.id));
+        }
+        let origin = Digest(cluster.id.0).then(&manifest.encode());
+        let cut = |shard: ShardId| Point { slot: manifest.slot, digest: origin.then(&[shard.0]) };
+        Ok(Record {
+            epoch: OLD_EPOCH.next(),
+            members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
+            first_slot: Slot(manifest.slot.0 + SLOTS_SKIPPED),
+            first_time: manifest.time + manifest.settings.slot(),
+            ended: vec![Ended { epoch: OLD_EPOCH, cuts: cluster.grid.shard_ids().map(cut).collect() }],
+            ..Record::genesis(cluster.id, cluster.settings)
+        })
+    }
+
+    /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
+    pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
+        let record = self.record_for(cluster)?;
+        let mut restored = Vec::new();
+        for shard in cluster.grid.shard_ids() {
+            let copies = nodes & cluster.grid.copies_of(shard);
+            if copies.is_empty() {
+                continue;
+            }
+            let folders = copies.iter().map(|node| self.blank_folder(cluster, node));
+            let folders = folders.collect::<Result<Vec<_>, _>>()?;
+            let ledger = self.reshard(cluster, shard, record.last_cut(shard))?;
+            restored.push(Rebuilt { shard, stats: ledger.stats() });
+            tracing::info!("writing the new shard {}", shard.0);
+            let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
+            for (node, folder) in copies.iter().zip(folders) {
+                if !install(&folder, &checkpoint, &record)? {
+                    return Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone()));
+                }
+            }
+        }
+        Ok(restored)
+    }
+
+    fn blank_folder(&self, cluster: &Cluster, node: NodeId) -> Result<Store<FileDisk>, BackupError> {
+        let path = &cluster.node(node).data_dir;
+        let identity = Identity { cluster: cluster.id, node, shard: cluster.grid.shard_of(node) };
+        let memory = self.memory.clone();
+        let folder = Store::open(FileDisk::open(path)?, identity, cluster.settings, cluster.tuning, memory)?;
+        match folder.run(Job::Recover)? {
+            Done::Recovered(Recovery::Blank) => Ok(folder),
+            _ => Err(BackupError::Occupied(path.clone())),
+        }
+    }
+
+    fn reshard(&self, cluster: &Cluster, shard: ShardId, cut: Point) -> Result<Ledger, BackupError> {
+        let (grid, manifest) = (cluster.grid, self.manifest());
+        let mut resharder = Resharder::new(shard, &cluster.settings, &self.memory, (cut, manifest.time))?;
+        for old in grid.overlap(shard, manifest.grid()).iter() {
+            resharder
+                .take_from(self.replay(old)?, |account| grid.shard_for(account) == shard)
+                .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
+        }
+        Ok(resharder.finish())
+    }
+}
+
+fn write_parts(
+    mut ledger: Ledger,
+    part_bytes: usize,
+    folders: &[Store<FileDisk>],
+) -> Result<Checkpoint, BackupError> {
+    let mut written = BTreeMap::new();
+    ledger.begin_snapshot(part_bytes);
+    loop {
+        match ledger.poll_snapshot() {
+            SnapshotStep::Working => {}
+            SnapshotStep::Part(part) => {
+                written.insert(part.key, PartId::of(&part.bytes));
+                folders.iter().try_for_each(|folder| folder.run(Job::WritePart(part.clone())).map(drop))?;
+            }
+            SnapshotStep::Done(image) => return Ok(Checkpoint::empty().followed_by(image, &written).0),
+        }
+    }
+}
+
+/// Starts the folder's log, and loads the folder as its node will. False if that fails.
+fn install(
+    folder: &Store<FileDisk>,
+    checkpoint: &Arc<Checkpoint>,
+    record: &Record,
+) -> Result<bool, BackupError> {
+    let installed = folder.run(Job::Install { checkpoint: checkpoint.clone(), record: record.clone() })?;
+    if !matches!(installed, Done::Recovered(Recovery::Intact(_))) {
+        return Ok(false);
+    }
+    // A folder that was filled during the record's own epoch is never the truth.
+    let (checkpoint, record) = (checkpoint.clone(), record.clone());
+    folder.run(Job::Publish {
+        checkpoint,
+        replay_from: LogPosition::default(),
+        record,
+        born_in: OLD_EPOCH,
+    })?;
+    Ok(true)
+}

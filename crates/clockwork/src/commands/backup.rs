@@ -1,0 +1,74 @@
+//! `clockwork backup`.
+
+use std::process::ExitCode;
+
+use backup::{Backup, Manifest, Place, Rebuilt};
+use bytesize::ByteSize;
+use serde_json::json;
+
+use crate::cluster_file::ClusterFile;
+use crate::output::{count, say, size, table};
+
+const PLACES: &str = "\
+A PLACE is a folder, or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION from
+the environment, and for a server other than Amazon's AWS_ENDPOINT. A backup holds every account in the clear.";
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = PLACES, group = clap::ArgGroup::new("task").required(true))]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Back the running cluster up into this new or empty place
+    #[arg(long, value_name = "PLACE", group = "task")]
+    to: Option<String>,
+    /// Check every file of this backup, and rebuild each shard in memory as a restore would. Needs no cluster
+    #[arg(long, value_name = "PLACE", group = "task")]
+    verify: Option<String>,
+    /// The most to read from each shard in a second. A shard's log alone takes 35 bytes for each request
+    #[arg(long, value_name = "SIZE", default_value = "64MiB", conflicts_with = "verify")]
+    rate: ByteSize,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    if let Some(place) = &args.to {
+        anyhow::ensure!(args.rate >= ByteSize::kib(1), "--rate is in bytes a second; give one such as 64MiB");
+        let manifest = backup::take(&args.cluster.load()?, &Place::at(place)?, args.rate.0)?;
+        let advice = format!("To prove that it can be restored, run `clockwork backup --verify {place}`.");
+        report(&manifest, &[], &advice, args.json);
+    }
+    if let Some(place) = &args.verify {
+        let backup = Backup::open(Place::at(place)?)?;
+        report(backup.manifest(), &backup.verify()?, "It is whole, and can be restored.", args.json);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Says which backup it is, what was `rebuilt` from it, and the `conclusion`.
+pub fn report(manifest: &Manifest, rebuilt: &[Rebuilt], conclusion: &str, as_json: bool) {
+    let (Manifest { cluster, slot, time, .. }, bytes) = (manifest, manifest.bytes());
+    if as_json {
+        let (cluster, shards) = (cluster.to_string(), manifest.shards.len());
+        return say!(
+            "{}",
+            json!({
+                "cluster": cluster, "slot": slot, "time_millis": time.millis(), "shards": shards, "bytes": bytes,
+                "rebuilt": rebuilt,
+            })
+        );
+    }
+    let time = humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + (*time - wire::UnixTime(0)));
+    say!("The backup has cluster {cluster} up to slot {slot}, at {time}, in {}.", size(bytes));
+    if !rebuilt.is_empty() {
+        let row = |Rebuilt { shard, stats }: &Rebuilt| {
+            [shard.0.into(), stats.accounts, stats.profiles, stats.holds, stats.remembered].map(count)
+        };
+        say!(
+            "\n{}\n",
+            table(["SHARD", "ACCOUNTS", "PROFILES", "HOLDS", "REMEMBERED"], rebuilt.iter().map(row))
+        );
+    }
+    say!("{conclusion}");
+}

@@ -1,0 +1,118 @@
+//! `clockwork restore`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::{env, fs};
+
+use anyhow::{Context, bail, ensure};
+use arbiter::ArbiterError;
+use backup::{Backup, Place, Rebuilt};
+use config::{Cluster, Override};
+use local::{Keeper, Layout, LocalCluster};
+use trust::Role;
+use wire::Epoch;
+
+use super::backup::report;
+use crate::cluster_file::{ClusterFile, names, select};
+
+const WAYS: &str = "\
+On one machine:
+  clockwork restore --from PLACE --dir D [--shards P]
+  clockwork dev --dir D
+On several:
+  clockwork init --no-record --hosts ... --arbiter HOST
+  clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
+  clockwork restore --from PLACE --record       once, when the arbiter runs
+
+Whatever the old cluster did after the backup is not in the new one. Stop the old one first.";
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = WAYS, group = clap::ArgGroup::new("task").required(true))]
+pub struct Args {
+    /// The backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// Make a whole new cluster on this machine, in this new folder, for `clockwork dev` to run
+    #[arg(long, group = "task")]
+    dir: Option<PathBuf>,
+    /// With --dir: full copies of the ledger
+    #[arg(long, value_name = "R", default_value_t = 2, conflicts_with_all = ["name", "record"])]
+    replicas: u8,
+    /// With --dir: nodes in each replica [default: as many as the backup has]
+    #[arg(long, value_name = "P", conflicts_with_all = ["name", "record"])]
+    shards: Option<u8>,
+    /// With --dir: set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
+    #[arg(long = "set", value_name = "KEY=VALUE", conflicts_with_all = ["name", "record"])]
+    overrides: Vec<Override>,
+    /// Fill the data folders of these nodes of the new cluster in --cluster. They are on this machine
+    #[arg(long, value_name = "NODES", value_delimiter = ',', group = "task")]
+    name: Vec<String>,
+    /// Create the record of the new cluster in --cluster, on its running arbiter
+    #[arg(long, group = "task")]
+    record: bool,
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let backup = Backup::open(Place::at(&args.from)?)?;
+    let (rebuilt, conclusion) = if let Some(folder) = &args.dir {
+        let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder))?;
+        (
+            rebuilt,
+            format!("Restored it. To start the new cluster, run `clockwork dev --dir {}`.", folder.display()),
+        )
+    } else if args.record {
+        create_record(&backup, &args.cluster.load()?)?;
+        (Vec::new(), "Created the record. The nodes will serve once each shard has a restored folder.".into())
+    } else {
+        let cluster = args.cluster.load()?;
+        let nodes = select(&cluster, args.name.iter().map(String::as_str))?;
+        (
+            backup.restore(&cluster, nodes)?,
+            format!("Restored {}, which can now start.", names(&cluster, nodes)),
+        )
+    };
+    report(backup.manifest(), &rebuilt, &conclusion, args.json);
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A failure takes the folder away again, so that the command can be repeated with other sizes.
+fn in_new_folder<T>(folder: &Path, fill: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    ensure!(!folder.exists(), "{} exists; restore into a new folder", folder.display());
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    fill().inspect_err(|_| _ = fs::remove_dir_all(folder))
+}
+
+impl Args {
+    fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
+        let old = backup.manifest().settings;
+        let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
+        let layout = Layout::filling(grid, host::usable_memory(), folder)?
+            .set("retry_window_millis", old.retry_window_millis)
+            .with(&self.overrides)
+            .kept_by(Keeper::BuiltInWithoutRecord);
+        let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
+        let cluster = local.cluster();
+        let rebuilt = backup.restore(cluster, grid.nodes())?;
+        arbiter::initialize_with(cluster, backup.record_for(cluster)?)?;
+        Ok(rebuilt)
+    }
+}
+
+/// A first record, given to a cluster that has moved on, would let an epoch be decided twice.
+fn create_record(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
+    let record = backup.record_for(cluster)?;
+    super::init::ensure_no_node_is_past(cluster, record.epoch)?;
+    match arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).create(&record) {
+        Err(ArbiterError::Exists(Epoch(0))) => {
+            bail!(
+                "the arbiter has the record of an empty cluster; start again from `clockwork init --no-record`"
+            )
+        }
+        outcome => Ok(outcome?),
+    }
+}

@@ -1,0 +1,258 @@
+//! Backing a cluster up under load, and what a restore makes of it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use check::{Class, HistoryFile, Record};
+use client::{Client, Decision, Endpoints, Options, Reply, Role};
+use config::Cluster;
+use local::{Keeper, Layout, LocalCluster};
+use net::Link;
+use node::{PEER_TERMS, PeerCall, PeerReply};
+use protocol::LoanRequest;
+use wire::{AccountId, Grid, Kind, NodeId, Request, RequestId};
+use zerocopy::IntoBytes;
+
+use crate::support::{BINARY, Background, Fixture, PAIR, R0S0, R1S0, clockwork, decide, eventually};
+
+const ACCOUNTS: u64 = 4_000;
+const OPENING_BALANCE: i64 = 100_000;
+const LEDGER: &str = "--accounts 4000 --opening-balance 100000 --limit 0";
+const TRAFFIC: &str = "--profile-bytes 300 --gateways 4 --rate 4000";
+const SMALL: &str = "--set account_memory=64MiB --set id_memory=64MiB --set log_bytes=32MiB";
+/// It is outside the load's accounts.
+const CARD: &str = "--account 4111111111111111";
+
+/// A cluster that takes a checkpoint every few thousand requests, in many parts.
+fn restless(grid: Grid) -> Fixture {
+    let layout = Layout::small(grid).set("checkpoint_every", "64KiB").set("part_bytes", "16KiB");
+    let mut fixture = Fixture::laid_out(&layout);
+    fixture.local.start_all().unwrap();
+    fixture.wait_until_serving(grid.nodes());
+    fixture
+}
+
+fn start_restored(folder: &Path) -> LocalCluster {
+    let mut local = LocalCluster::resume(Path::new(BINARY), folder, &[]).unwrap();
+    local.start_all().unwrap();
+    local.wait_until_serving(local.cluster().grid.nodes(), Duration::from_secs(90)).unwrap();
+    local
+}
+
+/// Sends the requests some hundreds at a time, each until it is decided.
+fn decide_all(cluster: &Cluster, requests: &[Request]) -> Vec<Decision> {
+    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    let endpoints =
+        Endpoints::resolve(cluster.credentials_for(Role::Issuer).unwrap(), cluster.grid, addresses);
+    let client = Client::connect(endpoints.unwrap(), Options::default()).unwrap();
+    let decided = |reply| if let Reply::Decided(decision) = reply { Some(decision) } else { None };
+    let mut decisions = Vec::new();
+    for batch in requests.chunks(500) {
+        let pending: Vec<_> = batch.iter().map(|&request| client.send(request)).collect();
+        decisions.extend(pending.into_iter().zip(batch).map(|(pending, &request)| {
+            let again = || eventually("a decision", || decided(client.send(request).wait()));
+            decided(pending.wait()).unwrap_or_else(again)
+        }));
+    }
+    decisions
+}
+
+fn retry_of(record: &Record) -> Request<'static> {
+    let (kind, id, account) = (Kind(record.kind.0), RequestId(record.id()), AccountId(record.account));
+    Request { kind, id, account, amount: record.amount, payload: &[] }
+}
+
+/// Holds a restored cluster against the changes that it should have, which are in order.
+fn assert_remembers(within: &[&Record], cluster: &Cluster) {
+    let retries: Vec<_> = within.iter().map(|record| retry_of(record)).collect();
+    for (retry, first) in decide_all(cluster, &retries).into_iter().zip(within) {
+        assert_eq!(
+            (retry.outcome.0, retry.position.slot.0, retry.position.place, retry.balance),
+            (first.outcome.0, first.slot, first.place, first.balance)
+        );
+    }
+
+    let mut balances: BTreeMap<u64, i64> = (1..=ACCOUNTS).map(|account| (account, OPENING_BALANCE)).collect();
+    within.iter().for_each(|record| _ = balances.entry(record.account).and_modify(|it| *it = record.balance));
+    let read = |&account| retry_of(&Record { kind: check::Kind::READ, account, ..Record::default() });
+    let reads = decide_all(cluster, &balances.keys().map(read).collect::<Vec<_>>());
+    assert!(
+        reads.iter().map(|read| &read.balance).eq(balances.values()),
+        "the balances at the backup's slot"
+    );
+}
+
+/// Backs up into `saved` while replica 0, which it copies from, is killed. Loads follow each other from before it
+/// until after it, and it returns when it began and their checked history.
+fn back_up_through_a_kill(fixture: &mut Fixture) -> (u64, Vec<Record>) {
+    let folder = &fixture.path().to_owned();
+    let load = |round| {
+        clockwork(folder, &format!("load {LEDGER} {TRAFFIC} --seconds 2 --history h{round}")).exits(0);
+        format!("h{round}")
+    };
+    let mut histories = vec![load(0)];
+    let began_ns = UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    thread::scope(|scope| {
+        let backup = scope.spawn(|| {
+            let mut backup = Background::start(folder, "backup --to saved --rate 256KiB");
+            backup.wait_for("from r0s1");
+            eventually("some parts", || {
+                (fs::read_dir(folder.join("saved")).unwrap().count() > 20).then_some(())
+            });
+            fixture.local.kill_together([NodeId(0), NodeId(1)]);
+            assert!(!folder.join("saved/manifest").exists(), "the source dies during the backup");
+            backup.wait_for("backup --verify saved");
+        });
+        while !backup.is_finished() {
+            histories.push(load(histories.len()));
+        }
+    });
+    histories.push(load(histories.len()));
+    clockwork(folder, &format!("check {} {LEDGER}", histories.join(" "))).exits(0);
+    let records = |name| HistoryFile::open(&folder.join(name)).unwrap().records().to_vec();
+    (began_ns, histories.iter().flat_map(records).collect())
+}
+
+#[test]
+fn a_backup_under_load_outlives_its_source_and_restores_to_any_number_of_shards() {
+    let mut fixture = restless(Grid { replicas: 2, shards: 2 });
+    fixture.decide(&format!("open {CARD} --balance 1000")).exits(0);
+    fixture.decide(&format!("hold place {CARD} --amount 300")).exits(0);
+    fixture.decide(&format!("control freeze {CARD}")).exits(0);
+    let statement = fixture.decide(&format!("statement {CARD}")).exits(0).json();
+    let (began_ns, mut history) = back_up_through_a_kill(&mut fixture);
+    fixture.local.kill_all();
+
+    let slot = fixture.run("backup --verify saved --json").exits(0).json()["slot"].as_u64().unwrap();
+    history.retain(|record| record.class() == Class::Decided);
+    history.sort_by_key(Record::position);
+    let (within, after) = history.split_at(history.partition_point(|record| record.slot <= slot));
+    assert!(after.iter().all(|record| record.answered_ns > began_ns), "what was answered before is in it");
+    fs::write(fixture.path().join("within"), within.as_bytes()).unwrap();
+    let is_change = |record: &&Record| record.kind != check::Kind::READ;
+    let lost = after.iter().rfind(is_change).expect("the load goes on after the backup");
+
+    for shards in 1..=3 {
+        let options = format!("--shards {shards} {SMALL} --set checkpoint_every=64KiB");
+        fixture.run(&format!("restore --from saved --dir new{shards} {options}")).exits(0);
+        let folder = &fixture.path().join(format!("new{shards}"));
+        let restored = start_restored(folder);
+        assert_remembers(&within.iter().filter(is_change).collect::<Vec<_>>(), restored.cluster());
+        let now = decide(folder, &format!("statement {CARD}")).exits(0).json();
+        assert_eq!(now["statement"], statement["statement"]);
+
+        // The old history up to the slot, and the new one, are the history of one ledger.
+        clockwork(folder, &format!("load {LEDGER} {TRAFFIC} --seconds 1 --verify-profiles all --history h"))
+            .exits(0);
+        clockwork(folder, &format!("check ../within h {LEDGER}")).exits(0);
+        let twice = decide_all(restored.cluster(), &[retry_of(lost); 2]);
+        assert!(twice[0].position == twice[1].position && twice[0].position.slot.0 > lost.slot);
+    }
+}
+
+#[test]
+fn verifying_finds_every_file_that_is_altered_missing_or_swapped() {
+    let fixture = restless(PAIR);
+    fixture.run(&format!("load {LEDGER} --profile-bytes 20 --gateways 2 --rate 2000 --seconds 1")).exits(0);
+    fixture.run("backup --to saved").exits(0);
+    fixture.run("backup --to saved").fails_with("not empty");
+    fixture.run("backup --verify saved").exits(0).says("4,000");
+
+    let saved = fixture.path().join("saved");
+    let files: Vec<_> = fs::read_dir(&saved).unwrap().map(|file| file.unwrap().path()).collect();
+    let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert!(files.len() > 4 && mode(&saved) == 0o700 && files.iter().all(|file| mode(file) == 0o600));
+    for (file, other) in files.iter().zip(files.iter().cycle().skip(1)) {
+        let whole = fs::read(file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 4;
+        for altered in [flipped, fs::read(other).unwrap()] {
+            fs::write(file, altered).unwrap();
+            fixture.run("backup --verify saved").fails_with("damaged");
+        }
+        fs::remove_file(file).unwrap();
+        let words = if file.ends_with("manifest") { "never finished" } else { "is missing" };
+        fixture.run("backup --verify saved").fails_with(words);
+        fixture.run(&format!("restore --from saved --dir new {SMALL}")).fails_with(words);
+        fs::write(file, whole).unwrap();
+    }
+    fixture.run("backup --verify saved").exits(0);
+}
+
+#[test]
+fn a_manifest_that_is_whole_but_untrue_does_not_verify() {
+    let fixture = restless(PAIR);
+    fixture.run(&format!("load {LEDGER} --gateways 2 --rate 2000 --seconds 1")).exits(0);
+    fixture.run("backup --to saved").exits(0);
+    let path = fixture.path().join("saved/manifest");
+    let honest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
+    let verify = |edit: fn(&mut backup::ShardFiles)| {
+        let mut manifest = honest.clone();
+        edit(&mut manifest.shards[0]);
+        fs::write(&path, manifest.encode()).unwrap();
+        fixture.run("backup --verify saved")
+    };
+    verify(|shard| shard.segments.clear()).fails_with("does not end where it did");
+    verify(|shard| shard.segments.extend_from_within(..)).fails_with("has a gap");
+    verify(|shard| shard.witness = Some(shard.end)).fails_with("the state that the cluster had");
+}
+
+#[test]
+fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
+    let old = Fixture::serving();
+    old.run("backup --to first").exits(0);
+    old.decide("credit --account 1 --amount 5").exits(0);
+    old.run("backup --to second").exits(0);
+    old.run("restore --from first --name r0s0").fails_with("this very cluster");
+
+    let mut new = Fixture::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
+    let restore = |new: &Fixture, backup: &str, task: &str| {
+        new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
+    };
+    restore(&new, "first", "--name r0s0").exits(0);
+    restore(&new, "second", "--name r0s0").fails_with("already holds a shard");
+    restore(&new, "second", "--name r1s0").exits(0);
+    new.local.start_all().unwrap();
+    eventually("the record", || (restore(&new, "first", "--record").code == Some(0)).then_some(()));
+    eventually("the other backup's node to stop", || new.local.exit_status(R1S0));
+
+    new.local.wipe(R1S0).unwrap();
+    new.local.start(R1S0).unwrap();
+    new.wait_until_serving(PAIR.nodes());
+    new.local.kill(R0S0);
+    assert_eq!(new.balance(), 1_000);
+    restore(&new, "first", "--record").fails_with("this cluster is not new");
+}
+
+#[test]
+fn a_restore_that_does_not_fit_says_so_and_leaves_nothing() {
+    let fixture = restless(PAIR);
+    fixture.run(&format!("load {LEDGER} --profile-bytes 300 --gateways 2 --rate 100 --seconds 1")).exits(0);
+    fixture.run("backup --to saved").exits(0);
+    let restore = format!("restore --from saved --dir new {SMALL} --set account_memory=1MiB");
+    fixture.run(&restore).fails_with("do not fit in account_memory");
+    fixture.run(&format!("{restore} --shards 2")).exits(0);
+}
+
+#[test]
+fn only_a_backups_certificate_borrows_a_shard_and_it_changes_nothing() {
+    let fixture = Fixture::serving();
+    let cluster = fixture.local.cluster();
+    for holder in ["backup", "operator", "issuer", "gateway", "r1s0"] {
+        let path = cluster.certificates.folder.holder(holder);
+        let credentials = cluster.clone().speaking_as(Some(path)).credentials_for(Role::Backup).unwrap();
+        let address = cluster.node(R0S0).transfer.clone();
+        let mut link = Link::new(address, cluster.identity_of(R0S0), PEER_TERMS, credentials);
+        let reply = link.call::<PeerReply>(&PeerCall::Loan(LoanRequest::Checkpoint));
+        assert_eq!(reply.is_ok(), holder == "backup", "{holder}");
+        assert!(holder == "r1s0" || link.call::<PeerReply>(&PeerCall::FrameKeys).is_err(), "{holder}");
+    }
+    fixture.run("backup --to saved --identity certificates/holders/operator.pem").fails_with("may not copy");
+    fixture
+        .run("authorize --account 1 --amount 1 --identity certificates/holders/backup.pem")
+        .says("forbidden");
+}
