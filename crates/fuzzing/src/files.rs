@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::cluster::START;
 use crate::edit::{Edge, Edit, edited};
 
-const CLUSTER_FILE: &str = include_str!("cluster.toml");
+pub const CLUSTER_FILE: &str = include_str!("cluster.toml");
 /// The second opinion takes exponential time.
 const MOST_RECORDS: usize = 12;
 

@@ -8,6 +8,7 @@
 //! A target fails by panicking, hanging or taking too much memory. A refusal, an alarm or a `Fatal` is a pass:
 //! whoever can forge a member's frames can stop a shard.
 
+mod backups;
 mod calls;
 mod cluster;
 mod doors;
@@ -29,7 +30,7 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 14] = [
+pub const TARGETS: [(&str, Target); 15] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
     ("shortcut", |input| run(input, shortcut::exchange)),
@@ -42,6 +43,7 @@ pub const TARGETS: [(&str, Target); 14] = [
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("files", |input| run(input, files::read)),
+    ("backup", |input| run(input, backups::read)),
     ("http", doors::http),
     ("iso8583", doors::iso8583),
 ];
