@@ -1,9 +1,12 @@
 //! Making a new cluster out of a backup.
 //!
 //! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
-//! in epoch 1: the record names every node and has a cut for each shard, and each folder's log ends at that cut.
+//! as epoch 2 began: the record names every node and has a cut for each shard, and each folder's log ends at that cut.
 //! Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never empty, and
 //! never from another backup. A node whose folder is empty copies from its sibling.
+//!
+//! The folders have the record of epoch 1. That is newer than an empty cluster's, so they refuse such an arbiter. And
+//! it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
 //!
 //! The record and the folders are functions of the backup and the cluster file alone. So each machine can restore
 //! its own node, in any order.
@@ -13,39 +16,45 @@ use std::sync::Arc;
 
 use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
-use storage::{Checkpoint, Done, FileDisk, Identity, Job, LogPosition, PartId, Recovery, Store};
+use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
 use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, ShardId, Slot};
 
-use crate::{Backup, BackupError, Rebuilt};
+use crate::{Backup, BackupError, Manifest, Rebuilt};
 
 /// The old cluster may have gone on after the backup. At 1 ms it takes 34 years to use this many slots.
 const SLOTS_SKIPPED: u64 = 1 << 40;
 
-/// The epoch that ended with the backup.
-const OLD_EPOCH: Epoch = Epoch(0);
+const FOLDERS_EPOCH: Epoch = Epoch(1);
 
-impl Backup {
-    /// The first record of `cluster`, if that is restored from this backup.
+impl Manifest {
+    /// The first record for the arbiter of `cluster`, if that is restored from this backup.
     pub fn record_for(&self, cluster: &Cluster) -> Result<Record, BackupError> {
-        let manifest = self.manifest();
-        if cluster.id == manifest.cluster {
+        self.record_of(FOLDERS_EPOCH.next(), cluster)
+    }
+
+    fn record_of(&self, epoch: Epoch, cluster: &Cluster) -> Result<Record, BackupError> {
+        if cluster.id == self.cluster {
             return Err(BackupError::SameCluster(cluster.id));
         }
-        let origin = Digest(cluster.id.0).then(&manifest.encode());
-        let cut = |shard: ShardId| Point { slot: manifest.slot, digest: origin.then(&[shard.0]) };
+        let origin = Digest(cluster.id.0).then(&self.encode());
+        let cut = |shard: ShardId| Point { slot: self.slot, digest: origin.then(&[shard.0]) };
+        let ended = |epoch| Ended { epoch: Epoch(epoch), cuts: cluster.grid.shard_ids().map(cut).collect() };
         Ok(Record {
-            epoch: OLD_EPOCH.next(),
+            epoch,
             members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
-            first_slot: Slot(manifest.slot.0 + SLOTS_SKIPPED),
-            first_time: manifest.time + manifest.settings.slot(),
-            ended: vec![Ended { epoch: OLD_EPOCH, cuts: cluster.grid.shard_ids().map(cut).collect() }],
+            first_slot: Slot(self.slot.0 + SLOTS_SKIPPED),
+            first_time: self.time + self.settings.slot(),
+            ended: (0..epoch.0).map(ended).collect(),
+            reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
             ..Record::genesis(cluster.id, cluster.settings)
         })
     }
+}
 
+impl Backup {
     /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
     pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
-        let record = self.record_for(cluster)?;
+        let record = self.manifest().record_of(FOLDERS_EPOCH, cluster)?;
         let mut restored = Vec::new();
         for shard in cluster.grid.shard_ids() {
             let copies = nodes & cluster.grid.copies_of(shard);
@@ -59,7 +68,9 @@ impl Backup {
             tracing::info!("writing the new shard {}", shard.0);
             let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
             for (node, folder) in copies.iter().zip(folders) {
-                if !install(&folder, &checkpoint, &record)? {
+                // This loads the folder again, as its node will.
+                let install = Job::Install { checkpoint: checkpoint.clone(), record: record.clone() };
+                if !matches!(folder.run(install)?, Done::Recovered(Recovery::Intact(_))) {
                     return Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone()));
                 }
             }
@@ -107,25 +118,4 @@ fn write_parts(
             SnapshotStep::Done(image) => return Ok(Checkpoint::empty().followed_by(image, &written).0),
         }
     }
-}
-
-/// Starts the folder's log, and loads the folder as its node will. False if that fails.
-fn install(
-    folder: &Store<FileDisk>,
-    checkpoint: &Arc<Checkpoint>,
-    record: &Record,
-) -> Result<bool, BackupError> {
-    let installed = folder.run(Job::Install { checkpoint: checkpoint.clone(), record: record.clone() })?;
-    if !matches!(installed, Done::Recovered(Recovery::Intact(_))) {
-        return Ok(false);
-    }
-    // A folder that was filled during the record's own epoch is never the truth.
-    let (checkpoint, record) = (checkpoint.clone(), record.clone());
-    folder.run(Job::Publish {
-        checkpoint,
-        replay_from: LogPosition::default(),
-        record,
-        born_in: OLD_EPOCH,
-    })?;
-    Ok(true)
 }

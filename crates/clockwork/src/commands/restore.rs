@@ -98,14 +98,14 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
-        arbiter::initialize_with(cluster, backup.record_for(cluster)?)?;
+        arbiter::initialize_with(cluster, backup.manifest().record_for(cluster)?)?;
         Ok(rebuilt)
     }
 }
 
 /// A first record, given to a cluster that has moved on, would let an epoch be decided twice.
 fn create_record(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
-    let record = backup.record_for(cluster)?;
+    let record = backup.manifest().record_for(cluster)?;
     super::init::ensure_no_node_is_past(cluster, record.epoch)?;
     match arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).create(&record) {
         Err(ArbiterError::Exists(Epoch(0))) => {

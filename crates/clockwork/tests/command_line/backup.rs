@@ -209,23 +209,27 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
     old.run("backup --to second").exits(0);
     old.run("restore --from first --name r0s0").fails_with("this very cluster");
 
-    let mut new = Fixture::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
-    let restore = |new: &Fixture, backup: &str, task: &str| {
-        new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
-    };
-    restore(&new, "first", "--name r0s0").exits(0);
-    restore(&new, "second", "--name r0s0").fails_with("already holds a shard");
-    restore(&new, "second", "--name r1s0").exits(0);
-    new.local.start_all().unwrap();
-    eventually("the record", || (restore(&new, "first", "--record").code == Some(0)).then_some(()));
-    eventually("the other backup's node to stop", || new.local.exit_status(R1S0));
-
-    new.local.wipe(R1S0).unwrap();
-    new.local.start(R1S0).unwrap();
-    new.wait_until_serving(PAIR.nodes());
-    new.local.kill(R0S0);
-    assert_eq!(new.balance(), 1_000);
-    restore(&new, "first", "--record").fails_with("this cluster is not new");
+    for (chosen, other, balance) in [("first", "second", 1_000), ("second", "first", 1_005)] {
+        let mut new = Fixture::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
+        let restore = |new: &Fixture, backup: &str, task: &str| {
+            new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
+        };
+        restore(&new, chosen, "--name r0s0").exits(0);
+        restore(&new, other, "--name r0s0").fails_with("already holds a shard");
+        restore(&new, other, "--name r1s0").exits(0);
+        new.local.start_all().unwrap();
+        eventually("the record", || (restore(&new, chosen, "--record").code == Some(0)).then_some(()));
+        // A folder from an earlier backup is copied over. One from a later backup is kept for the operator.
+        if other == "second" {
+            eventually("the other backup's node to stop", || new.local.exit_status(R1S0));
+            new.local.wipe(R1S0).unwrap();
+            new.local.start(R1S0).unwrap();
+        }
+        new.wait_until_serving(PAIR.nodes());
+        new.local.kill(R0S0);
+        assert_eq!(new.balance(), balance);
+        restore(&new, chosen, "--record").fails_with("this cluster is not new");
+    }
 }
 
 #[test]
