@@ -32,18 +32,28 @@ pub struct Heard {
     pub report: Report,
 }
 
-/// Half the round trip to a node with no queue on the way, in nanoseconds.
+/// How long a node's readings take to come, in nanoseconds.
 ///
 /// An overloaded link has a queue that outlasts a window, and often in one direction only. All of it may have held up
 /// a reading, or none. So clocks are steered without it, and blamed only for what it cannot explain.
-struct LeastDelay(i64);
+struct Delay {
+    /// Half the round trip with no queue on the way.
+    least: i64,
+    /// What the round trip of the last reading took beyond that.
+    queue: i64,
+}
 
-impl LeastDelay {
-    /// The smallest skew that fits a reading which `leads` this node's as it comes, while half the round trip is `delay`.
-    fn skew_of(&mut self, leads: i64, delay: i64) -> i64 {
-        self.0 = self.0.min(delay);
-        let (unqueued, queue) = (leads + self.0, 2 * (delay - self.0));
-        0.clamp(unqueued, unqueued + queue)
+impl Delay {
+    const UNKNOWN: Self = Self { least: MAX_DELAY_NANOS, queue: 0 };
+
+    fn note(&mut self, half_round_trip: i64) {
+        self.least = self.least.min(half_round_trip);
+        self.queue = 2 * (half_round_trip - self.least);
+    }
+
+    /// The smallest skew that fits the last reading, which `leads` this node's clock as it comes.
+    fn skew_of(&self, leads: i64) -> i64 {
+        0.clamp(leads + self.least, leads + self.least + self.queue)
     }
 }
 
@@ -59,8 +69,8 @@ struct Peer {
     wall_error: u64,
     /// See [`Clocks::lag`]: in this window, and in the one before.
     lags: [Option<i64>; 2],
-    least_delay: LeastDelay,
-    /// How far its slot clock is ahead of this node's: in this window, and in the one before.
+    delay: Delay,
+    /// How far its slot clock is ahead of this node's, by the least delayed reading of this window, and of the last.
     skews: [Option<i64>; 2],
 }
 
@@ -130,7 +140,7 @@ impl Peers {
             wall_offset: 0,
             wall_error: 0,
             lags: [None; 2],
-            least_delay: LeastDelay(MAX_DELAY_NANOS),
+            delay: Delay::UNKNOWN,
             skews: [None; 2],
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
@@ -170,10 +180,11 @@ impl Peers {
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == cx.incarnation) else {
             return Some(theirs.steered);
         };
-        let delay = (peer.lag()?.saturating_add(their_lag) / 2).clamp(0, MAX_DELAY_NANOS);
-        let skew = peer.least_delay.skew_of(difference(theirs.reading.0, clock.reading(now).0), delay);
-        peer.skews[0] = peer.skews[0].max(Some(skew));
-        let way = if clock.is_ahead() { 0 } else { (peer.least_delay.0 - DELAY_MARGIN_NANOS).max(0) };
+        peer.delay.note((lag.saturating_add(their_lag) / 2).clamp(0, MAX_DELAY_NANOS));
+        if peer.lags[0] == Some(lag) || peer.skews[0].is_none() {
+            peer.skews[0] = Some(peer.delay.skew_of(difference(theirs.reading.0, clock.reading(now).0)));
+        }
+        let way = if clock.is_ahead() { 0 } else { (peer.delay.least - DELAY_MARGIN_NANOS).max(0) };
         Some(shifted(theirs.steered, way))
     }
 
@@ -193,6 +204,12 @@ impl Peers {
         self.peer(node).map(|peer| shifted(UnixTime(now.monotonic.0), peer.wall_offset))
     }
 
+    /// The most by which a queue may have made another node's wall clock look slow.
+    pub fn longest_queue(&self) -> Duration {
+        let queues = self.alive.iter().filter_map(|node| Some(self.peer(node)?.delay.queue));
+        Duration::from_nanos(queues.max().unwrap_or(0).unsigned_abs())
+    }
+
     /// After this node's own pause: gives each of the others a whole `crash_after` again.
     pub fn listen_afresh(&mut self, awake: Moment) {
         self.peers.iter_mut().flatten().for_each(|peer| peer.heard_at = awake);
@@ -210,7 +227,7 @@ impl Peers {
         for peer in self.peers.iter_mut().flatten() {
             peer.lags = [None, peer.lags[0]];
             peer.skews = [None, peer.skews[0]];
-            peer.least_delay.0 += DELAY_CREEP_NANOS;
+            peer.delay.least += DELAY_CREEP_NANOS;
         }
         let odd = self.own_clock_is_odd(cx, clock.reading(now).0.abs_diff(now.wall.0));
         self.skewed_windows = if odd { self.skewed_windows + 1 } else { 0 };
@@ -248,12 +265,13 @@ mod tests {
     #[test]
     fn a_queue_in_either_direction_is_no_skew_but_hides_no_more_than_itself() {
         let (way, queue) = (500, 20_000);
-        let mut least = LeastDelay(MAX_DELAY_NANOS);
-        assert_eq!(least.skew_of(-3_000 - way, way), -3_000);
-        let delay = way + queue / 2;
-        assert_eq!(least.skew_of(-way - queue, delay), 0);
-        assert_eq!(least.skew_of(-way, delay), 0);
-        assert_eq!(least.skew_of(-3_000 - way - queue, delay), -3_000);
-        assert_eq!(least.skew_of(3_000 - way, delay), 3_000);
+        let mut delay = Delay::UNKNOWN;
+        delay.note(way);
+        assert_eq!(delay.skew_of(-3_000 - way), -3_000);
+        delay.note(way + queue / 2);
+        assert_eq!(delay.skew_of(-way - queue), 0);
+        assert_eq!(delay.skew_of(-way), 0);
+        assert_eq!(delay.skew_of(-3_000 - way - queue), -3_000);
+        assert_eq!(delay.skew_of(3_000 - way), 3_000);
     }
 }

@@ -363,7 +363,10 @@ impl Node {
     fn tick(&mut self, now: Now) {
         let slot = self.cx.limits.slot;
         self.peers.tick(&self.cx, now, &self.clock, self.watch.silence_limit(&self.cx));
-        self.clock.slew(now, slot, self.walls(now), self.report.standing.is_member());
+        let mut walls = self.walls(now);
+        // Otherwise a node behind a queue would slew back alone, just when it cannot follow the others.
+        walls.latest = walls.latest + self.peers.longest_queue();
+        self.clock.slew(now, slot, walls, self.report.standing.is_member());
         self.paths.due = self.cx.others();
         let time = self.clock.schedule_time(now);
         let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
