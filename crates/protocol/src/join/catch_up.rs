@@ -55,6 +55,8 @@ pub struct CatchUp {
     fetched_bytes: u64,
     /// When a stretch last brought everything that the source held.
     level_at: Option<Moment>,
+    /// The latest such moment whose stretch has nearly all been applied.
+    applied_level_at: Option<Moment>,
     /// When the lag was last reviewed, what it was then, and how much had been fetched.
     review: (Moment, u64, u64),
     time_left: Option<Duration>,
@@ -72,6 +74,7 @@ impl CatchUp {
             fetched: Fetched::default(),
             fetched_bytes: 0,
             level_at: None,
+            applied_level_at: None,
             review: (cx.awake, u64::MAX, 0),
             time_left: None,
             throttle: 0,
@@ -87,9 +90,11 @@ impl CatchUp {
     }
 
     /// Whether the members would wait only a moment for this node if they sealed now.
-    pub fn is_ready(&self, cx: &Context, copy: &ShardCopy) -> bool {
-        let is_level = self.level_at.is_some_and(|at| cx.since(at) < cx.limits.settle);
-        is_level && self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy)
+    ///
+    /// Under load each stretch briefly leaves much to apply. That does not count, as sealed members stop waiting for
+    /// a joiner the moment that it says no.
+    pub fn is_ready(&self, cx: &Context) -> bool {
+        self.applied_level_at.is_some_and(|at| cx.since(at) < cx.limits.settle)
     }
 
     fn has_little_to_apply(cx: &Context, copy: &ShardCopy) -> bool {
@@ -118,6 +123,9 @@ impl CatchUp {
         {
             self.handle_arrival(cx, copy, source, arrival)?;
             self.append_fetched(cx, copy);
+        }
+        if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy) {
+            self.applied_level_at = self.level_at;
         }
 
         // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
@@ -230,7 +238,7 @@ impl CatchUp {
     pub fn progress(&self, cx: &Context, copy: &ShardCopy) -> Progress {
         let stage = match self.source {
             None => Stage::Waiting,
-            Some(_) if self.is_ready(cx, copy) => Stage::Ready,
+            Some(_) if self.is_ready(cx) => Stage::Ready,
             Some(_) => Stage::CatchingUp,
         };
         Progress {

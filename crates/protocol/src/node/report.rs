@@ -25,7 +25,7 @@ impl Node {
                     Role::Joiner(catch_up) => {
                         // A disk that was filled during this epoch was not there to confirm the epoch's slots.
                         let believable = copy.checkpoints.born_in() < self.epoch().max(Epoch(1));
-                        let ready = catch_up.is_ready(cx, copy) && !is_draining;
+                        let ready = catch_up.is_ready(cx) && !is_draining;
                         report.standing = Standing::Joining { held: copy.held(), ready, believable };
                         (report.source, report.throttle) = (catch_up.source(), catch_up.throttle());
                     }
