@@ -3,7 +3,7 @@
 use std::io;
 
 use wire::gateway::Reason;
-use wire::{Malformed, NodeId};
+use wire::{Grid, Malformed, NodeId};
 
 /// Why a client could not start.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +34,13 @@ pub enum Error {
     /// The operating system has no thread or descriptor to spare.
     #[error("cannot start the client: {0}")]
     System(#[from] io::Error),
+}
+
+impl Error {
+    pub(crate) fn check_address_count(grid: Grid, addresses: usize) -> Result<(), Self> {
+        let fits = addresses == grid.size() && (1..=Grid::MAX_NODES).contains(&addresses);
+        if fits { Ok(()) } else { Err(Self::WrongAddressCount { nodes: grid.size(), addresses }) }
+    }
 }
 
 /// Why a node is of no use to a gateway just now.

@@ -6,6 +6,8 @@
 //! - [`Driver`] gives sockets and a clock to any number of gateways on one thread.
 //! - [`Client`] is a handle to one gateway on a thread of its own. Most programs want this one.
 //!
+//! Settlement uses none of them, but the [`feed`].
+//!
 //! ```no_run
 //! use clockwork_client::{AccountId, Client, Credentials, Endpoints, Folder, Grid, Options, Reply};
 //!
@@ -29,6 +31,7 @@
 
 mod driver;
 mod error;
+pub mod feed;
 mod gateway;
 mod handle;
 mod reply;

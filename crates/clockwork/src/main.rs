@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{
-    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, init, inspect, node, recover,
+    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, feed, init, inspect, node, recover,
     request, restore, status,
 };
 
@@ -40,6 +40,8 @@ enum Command {
     Status(status::Args),
     #[command(flatten)]
     Request(request::Command),
+    /// Stream every decided change in the one total order, for settlement
+    Feed(feed::Args),
     /// Send a trace or generated traffic, and report the waits
     Load(load::command::Args),
     /// Merge the reports of a load that ran in parts
@@ -96,6 +98,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Edge(args) => edge::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Request(command) => request::run(&command),
+        Command::Feed(args) => feed::run(&args),
         Command::Load(args) => load::command::run(args),
         Command::Merge(args) => load::merge::run(&args),
         Command::Check(args) => check::command::run(args),

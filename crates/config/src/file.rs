@@ -93,6 +93,9 @@ keys! {
         copy_streams: u8 = Tuning::default().copy_streams,
         /// How fast files are read again in search of rot.
         scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
+        /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
+        /// for as long as a reader may be away. With 0 there is no feed.
+        feed_bytes: Size = Size(0),
         /// The folder with the certificates. Its files are read again whenever they change.
         certificates: PathBuf = "certificates".into(),
         /// The key for one node's frames to another is replaced after this much, or after an hour.

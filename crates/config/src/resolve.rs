@@ -146,6 +146,10 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         copy_bytes_per_s: rate("copy_bytes_per_s", file.copy_bytes_per_s)?,
         copy_streams: within("copy_streams", file.copy_streams, 1..=32)?,
         scrub_bytes_per_s: rate("scrub_bytes_per_s", file.scrub_bytes_per_s)?,
+        feed_bytes: match file.feed_bytes {
+            Size(0) => 0,
+            size => size_within("feed_bytes", size, MIB, TIB)?,
+        },
     })
 }
 

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::num::Wrapping;
 
+use wire::packed::{pack, unpack, unzigzag, zigzag};
 use wire::{AccountId, Malformed, Reader};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
@@ -14,7 +15,6 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::annex::Annexes;
 use crate::image::{Sum, part_buffer};
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
-use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::profiles::ProfileRow;
 use crate::region::{Address, BATCH, Region, prefetch_batch};
 use crate::undo::{Array, Turn, Value};

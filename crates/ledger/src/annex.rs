@@ -3,11 +3,11 @@
 //! An annex is part of its account. It changes only while the account's row is being edited, and a snapshot writes
 //! it right after the row. So it needs no cursor, part or digest of its own.
 
+use wire::packed::{pack, unpack};
 use wire::{AccountId, Malformed, NO_CAP, Reader, RequestId, Statement};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
-use crate::packed::{pack, unpack};
 use crate::region::Region;
 use crate::undo::{Array, Map, Turn};
 use crate::{Memory, OutOfMemory};

@@ -12,6 +12,7 @@ use wire::{Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A
 use crate::accounts::Account;
 use crate::annex::{Annexes, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
 use crate::remembered::{Detail, Memo};
+use crate::trail::Expiry;
 
 /// What was done, or the decline.
 type Decided = Result<Detail, Outcome>;
@@ -26,7 +27,14 @@ pub struct Card<'a> {
 }
 
 impl<'a> Card<'a> {
-    pub fn new(account: &'a mut Account, annexes: &'a mut Annexes, now_millis: u64, free_bytes: u64) -> Self {
+    /// Tells `expired` of each hold that it gives back.
+    pub fn new(
+        account: &'a mut Account,
+        annexes: &'a mut Annexes,
+        now_millis: u64,
+        free_bytes: u64,
+        expired: impl FnMut(Expiry),
+    ) -> Self {
         let mut card = Self { account, annexes, now_millis, free_bytes };
         let controls = card.controls();
         if controls.day_ends_millis <= now_millis {
@@ -34,16 +42,23 @@ impl<'a> Card<'a> {
             card.annexes.set_controls(card.account, Controls { day_ends_millis, ..counting_anew(controls) });
         }
         if card.account.next_expiry_millis <= now_millis {
-            card.expire_holds();
+            card.expire_holds(expired);
         }
         card
     }
 
-    fn expire_holds(&mut self) {
+    /// The available balance and the posted one.
+    pub fn balances(&self) -> [i64; 2] {
+        [self.account.balance, self.account.posted()]
+    }
+
+    fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
         let (expired, open): (Vec<_>, Vec<_>) =
             self.annexes.holds(self.account).partition(|(_, hold)| hold.expires_millis <= self.now_millis);
         for (id, hold) in expired {
             self.give_back(id, hold, hold.remaining, hold.day);
+            let (account, balance) = (self.account.number(), self.account.balance);
+            tell(Expiry { account, hold: id, given_back: hold.remaining, balance });
         }
         self.account.next_expiry_millis =
             open.iter().map(|(_, hold)| hold.expires_millis).min().unwrap_or(u64::MAX);

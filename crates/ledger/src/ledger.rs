@@ -12,6 +12,7 @@ use crate::index::SEARCH_LINES;
 use crate::region::{BATCH, prefetch_batch};
 use crate::remembered::{Framed, Remembered};
 use crate::rules::{Command, State};
+use crate::trail::{Notes, Trail};
 use crate::undo::Turn;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
@@ -61,6 +62,9 @@ pub struct Ledger {
     /// Stored parts that the next snapshot must do without.
     rotten: BTreeSet<PartKey>,
     results: Vec<u8>,
+    /// Oldest first. The last are those of the entries applied ahead. The caller bounds them.
+    trails: VecDeque<Trail>,
+    trail_bytes: usize,
 }
 
 impl Ledger {
@@ -89,6 +93,8 @@ impl Ledger {
             snapshot: None,
             rotten: BTreeSet::new(),
             results: Vec::new(),
+            trails: VecDeque::new(),
+            trail_bytes: 0,
         })
     }
 
@@ -124,7 +130,39 @@ impl Ledger {
             self.ahead.pop_back();
             self.state.turn(if Bug::NoUndo.is_planted() { Turn::Keep } else { Turn::Undo });
         }
+        self.drop_undone_trails();
         undone
+    }
+
+    /// From now on each entry leaves a [`Trail`].
+    pub fn leave_trails(&mut self) {
+        self.state.notes = Some(Notes::default());
+    }
+
+    /// How much memory the trails take that nobody has taken.
+    pub fn trail_bytes(&self) -> usize {
+        self.trail_bytes
+    }
+
+    /// Takes the oldest trails of committed entries, up to about `most_bytes`.
+    pub fn take_trails(&mut self, most_bytes: usize) -> Vec<Trail> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        let committed = self.applied().slot;
+        while bytes < most_bytes
+            && let Some(trail) = self.trails.pop_front_if(|trail| trail.slot() <= committed)
+        {
+            bytes += trail.bytes();
+            taken.push(trail);
+        }
+        self.trail_bytes -= bytes;
+        taken
+    }
+
+    fn drop_undone_trails(&mut self) {
+        let newest = self.newest().point.slot;
+        while let Some(undone) = self.trails.pop_back_if(|trail| trail.slot() > newest) {
+            self.trail_bytes -= undone.bytes();
+        }
     }
 
     fn newest(&self) -> Reached {
@@ -135,6 +173,7 @@ impl Ledger {
         let last = self.newest();
         assert!(entry.point.slot > last.point.slot, "entries are applied in order, and once");
         self.state.begin_entry(entry.time.millis());
+        let mut all_results = Vec::new();
         for (lane, commands) in entry.frames() {
             self.apply_frame(
                 Framed { slot: entry.point.slot, lane, index: 0 },
@@ -142,6 +181,15 @@ impl Ledger {
                 entry.time.millis(),
             );
             results(lane, &self.results);
+            if self.state.notes.is_some() {
+                all_results.extend_from_slice(&self.results);
+            }
+        }
+        if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
+            let (shard, after, entry) = (self.state.shard, last.point, entry.clone());
+            let trail = Trail { shard, after, entry, results: all_results, notes };
+            self.trail_bytes += trail.bytes();
+            self.trails.push_back(trail);
         }
 
         let accounts = &self.state.accounts;
@@ -206,6 +254,7 @@ impl Ledger {
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
         self.ahead.drain(..).for_each(|_| self.state.turn(Turn::Undo));
+        self.drop_undone_trails();
         let State { accounts, profiles, remembered, .. } = &mut self.state;
         for key in std::mem::take(&mut self.rotten) {
             match key {

@@ -19,12 +19,12 @@ mod index;
 mod ledger;
 mod loader;
 mod memory;
-mod packed;
 mod profiles;
 mod region;
 mod remembered;
 mod resharder;
 mod rules;
+mod trail;
 mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
@@ -34,3 +34,4 @@ pub use loader::{LoadError, Loader};
 pub use memory::{Memory, OutOfMemory, Warmer};
 pub use profiles::LABEL_BYTES;
 pub use resharder::{Misfit, Resharder};
+pub use trail::Trail;

@@ -13,6 +13,7 @@ use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::card::Card;
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::remembered::{Detail, Framed, Memo, Recalled, Remembered, RequestKey};
+use crate::trail::{Effect, Notes};
 use crate::undo::Turn;
 use crate::{Memory, OutOfMemory};
 
@@ -94,6 +95,8 @@ pub struct State {
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub remembered: Remembered,
+    /// Of the entry that is being applied, if the ledger leaves trails.
+    pub notes: Option<Notes>,
     /// Lent to the latest answer.
     payload: Vec<u8>,
 }
@@ -106,12 +109,13 @@ impl State {
             accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             remembered: Remembered::new(settings, memory)?,
+            notes: None,
             payload: Vec::new(),
         })
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        let Self { accounts, profiles, remembered, shard: _, account_memory: _, payload: _ } = self;
+        let Self { accounts, profiles, remembered, shard: _, account_memory: _, notes: _, payload: _ } = self;
         accounts.turn(turn);
         profiles.turn(turn);
         remembered.turn(turn);
@@ -137,7 +141,16 @@ impl State {
     fn card(&mut self, row: Row, now_millis: u64) -> Card<'_> {
         let free_bytes = self.account_memory.saturating_sub(self.account_bytes());
         let (account, annexes) = self.accounts.edit(row);
-        Card::new(account, annexes, now_millis, free_bytes)
+        Card::new(account, annexes, now_millis, free_bytes, |expiry| {
+            self.notes.iter_mut().for_each(|notes| notes.expiries.push(expiry));
+        })
+    }
+
+    /// Notes what a request that was carried out did to the account, whose balances were `before`.
+    fn note_effect(&mut self, before: [i64; 2], [available, posted]: [i64; 2]) {
+        if let Some(notes) = &mut self.notes {
+            notes.effects.push(Effect { available: available - before[0], posted: posted - before[1] });
+        }
     }
 
     /// Does a bounded part of what time has made due.
@@ -276,6 +289,9 @@ impl State {
                 return (Err(Outcome::UNKNOWN_ACCOUNT), 0);
             };
             let opened = self.open(command, Account::new(account, balance, limit), profile);
+            if opened.is_ok() {
+                self.note_effect([0; 2], [balance; 2]);
+            }
             return (opened.map(|()| Detail::default()), opened.map_or(0, |()| balance));
         };
         if matches!(kind, Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO) {
@@ -284,6 +300,7 @@ impl State {
         }
         let original = recalled.original.map(|offset| self.remembered.read(offset));
         let mut card = self.card(row, now_millis);
+        let before = card.balances();
         let decided = match change {
             _ if recalled.reversal.is_some() && is_reversible(kind) => Err(Outcome::ALREADY_REVERSED),
             Change::Authorize(amount) => card.authorize(amount),
@@ -298,7 +315,11 @@ impl State {
                 self.write_profile(row, account, profile).map(|_| Detail::default())
             }
         };
-        (decided, self.accounts.get(row).balance)
+        let &account = self.accounts.get(row);
+        if decided.is_ok() && kind != Kind::AUTHORIZE {
+            self.note_effect(before, [account.balance, account.posted()]);
+        }
+        (decided, account.balance)
     }
 
     fn open(&mut self, command: &Command, account: Account, profile: &[u8]) -> Result<(), Outcome> {

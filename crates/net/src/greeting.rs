@@ -24,6 +24,8 @@ pub enum Service {
     Admin = 3,
     /// The parts of one load, which agree on a start and check their histories together.
     Load = 4,
+    /// The feed of changes, on the port for administration.
+    Feed = 5,
 }
 
 impl Service {
@@ -34,6 +36,7 @@ impl Service {
             Self::Transfer => matches!(role, Role::Node | Role::Backup),
             Self::Admin => role == Role::Operator,
             Self::Load => role == Role::Issuer,
+            Self::Feed => role == Role::Settlement,
         }
     }
 }
@@ -45,6 +48,7 @@ impl fmt::Display for Service {
             Self::Transfer => "transfer",
             Self::Admin => "admin",
             Self::Load => "load",
+            Self::Feed => "feed",
         })
     }
 }
@@ -63,7 +67,7 @@ pub fn check(ours: Service, greeting: [u8; BYTES]) -> Result<(), NetError> {
     } else if version != VERSION {
         Err(NetError::OtherVersion(version))
     } else if service != ours as u8 {
-        let known = [Service::Arbiter, Service::Transfer, Service::Admin, Service::Load];
+        let known = [Service::Arbiter, Service::Transfer, Service::Admin, Service::Load, Service::Feed];
         let meant = known.into_iter().find(|&known| known as u8 == service);
         Err(meant.map_or(NetError::Stranger, NetError::OtherService))
     } else if welcome != 1 {

@@ -34,3 +34,9 @@ pub struct Terms {
     /// The longest that a call may take. For a server: the longest that one message may take to pass.
     pub timeout: Duration,
 }
+
+impl Terms {
+    /// How a reader of the feed calls a node. A message holds the changes of the largest entry.
+    pub const FEED: Self =
+        Self { service: Service::Feed, message_bytes: 64 << 20, timeout: Duration::from_secs(2) };
+}

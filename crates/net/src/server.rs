@@ -15,17 +15,23 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trust::{Credentials, Session};
 
-use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, TimedStream, descriptor_limit, greeting};
+use crate::{
+    Connection, Lobby, LobbyLimits, NetError, Service, Terms, TimedStream, descriptor_limit, greeting,
+};
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A port that is ready to be served.
-#[derive(Debug)]
 pub struct Server {
     lobby: Lobby,
     terms: Terms,
     seats: usize,
+    /// Further services on the port.
+    others: Vec<(Service, Usher)>,
 }
+
+/// Seats a caller in the room of one service.
+type Usher = Box<dyn Fn(u64, TcpStream, Session) -> io::Result<()> + Send>;
 
 impl Server {
     /// A server for at most `seats` streams at once.
@@ -37,7 +43,23 @@ impl Server {
     ) -> io::Result<Self> {
         let places = (descriptor_limit() / 64).clamp(16, 1_024);
         let lobby = Lobby::new(listener, credentials, LobbyLimits { places, patience: HANDSHAKE_PATIENCE })?;
-        Ok(Self { lobby, terms, seats })
+        Ok(Self { lobby, terms, seats, others: Vec::new() })
+    }
+
+    /// Adds a service, with seats of its own, for callers whose role the first one is not for.
+    #[must_use]
+    pub fn also<Request: DeserializeOwned, Reply: Serialize>(
+        mut self,
+        terms: Terms,
+        seats: usize,
+        handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
+    ) -> Self {
+        let room = Arc::new(Room { terms, seats, handler, guests: Mutex::default() });
+        self.others.push((
+            terms.service,
+            Box::new(move |arrival, socket, session| room.welcome(arrival, socket, session)),
+        ));
+        self
     }
 
     /// Answers calls for ever. If `handler` gives `None`, the caller is hung up on.
@@ -55,10 +77,17 @@ impl Server {
         loop {
             self.lobby.round(|mut socket, mut session| {
                 arrivals += 1;
-                if !service.is_for(session.peer().identity().role()) {
+                let role = session.peer().identity().role();
+                let seated = if service.is_for(role) {
+                    room.welcome(arrivals, socket.into(), session)
+                } else if let Some((_, usher)) = self.others.iter().find(|(other, _)| other.is_for(role)) {
+                    usher(arrivals, socket.into(), session)
+                } else {
                     tracing::debug!("the {service} service is not for {}", session.peer().identity());
                     _ = session.send(&greeting::encode(service, false), &mut socket);
-                } else if let Err(error) = room.welcome(arrivals, socket.into(), session) {
+                    Ok(())
+                };
+                if let Err(error) = seated {
                     tracing::warn!("the {service} service could not take a connection: {error}");
                 }
             });

@@ -34,8 +34,7 @@ pub(crate) struct DiskThreads {
 }
 
 impl DiskThreads {
-    pub(crate) fn start(store: Store<FileDisk>, inbox: &Inbox) -> Result<Self, NodeError> {
-        let store = Arc::new(store);
+    pub(crate) fn start(store: Arc<Store<FileDisk>>, inbox: &Inbox) -> Result<Self, NodeError> {
         let pool = |name, priority, size| {
             let (queue, chores) = bounded(QUEUE_CAPACITY);
             for _ in 0..size {

@@ -205,6 +205,7 @@ impl Driver {
             }
             Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
             Input::Report(responder) => responder.respond(self.report(now)),
+            Input::Frontier(responder) => responder.respond(self.node.frontier()),
             Input::Record(responder) => responder.respond(self.node.record().cloned()),
             Input::SetFaults(faults, responder) => {
                 self.set_faults(faults);

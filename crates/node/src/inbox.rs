@@ -9,6 +9,7 @@ use layers::Faults;
 use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
 use storage::{Done, StoreError};
 use trust::{Opener, Sealer};
+use wire::feed::Frontier;
 use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
 
 use crate::addresses::Route;
@@ -35,6 +36,7 @@ pub(crate) enum Input {
     /// The key for frames to a peer from now on.
     Sealer(NodeId, Box<Sealer>),
     Report(Responder<NodeReport>),
+    Frontier(Responder<Option<Frontier>>),
     Record(Responder<Option<Record>>),
     SetFaults(Faults, Responder<()>),
     AcceptLoss(Epoch, ShardId, Responder<()>),

@@ -21,6 +21,7 @@ mod disk;
 mod doorbell;
 mod driver;
 mod error;
+mod feed;
 mod inbox;
 mod keys;
 mod machine;

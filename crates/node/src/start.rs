@@ -50,7 +50,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let disk = FileDisk::open(&node.data_dir)?;
     let ports = Ports::open(node)?;
     let disk_faults = disk.faults();
-    let store = open_store(disk, cluster, me, machine)?;
+    let store = Arc::new(open_store(disk, cluster, me, machine)?);
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
     let datagrams = Datagrams::new(ports.frames, cluster.grid.size(), cluster.frame_key_bytes)
@@ -58,7 +58,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let config = protocol_config(cluster, me, &datagrams)?;
     addresses::keep_fresh(cluster, me, &inbox)?;
     calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
-    admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, inbox.clone())?;
+    admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, Arc::clone(&store), inbox.clone())?;
     let bulletin = monitor::serve(ports.metrics, cluster, me, &credentials)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, me, &credentials, &inbox)?;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use ledger::{Image, Ledger, PartKey, SnapshotStep};
 use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
-use wire::{Epoch, Point, Record};
+use wire::{Epoch, Point, Record, Slot};
 
 use crate::context::{Context, Pace};
 use crate::{CheckpointStatus, Event};
@@ -178,12 +178,14 @@ impl Checkpoints {
     }
 
     /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
-    pub fn work(&mut self, cx: &mut Context, ledger: &mut Ledger, record: &Record) -> bool {
+    ///
+    /// It is published only once the feed's files are `fed` as far as it goes.
+    pub fn work(&mut self, cx: &mut Context, ledger: &mut Ledger, record: &Record, fed: Slot) -> bool {
         let Stage::Writing(draft) = &mut self.stage else { return false };
         if self.is_removing || self.steps_left == 0 {
             return false;
         }
-        if let Some(image) = draft.image.take_if(|_| draft.in_flight == 0) {
+        if let Some(image) = draft.image.take_if(|image| draft.in_flight == 0 && image.applied.slot <= fed) {
             let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
             let checkpoint = Arc::new(checkpoint);
             let (replay_from, record, born_in) = (draft.replay_from, record.clone(), self.born_in);

@@ -21,6 +21,7 @@ use wire::{Entry, Epoch, Moment, NodeId, Point, Record, Slot};
 
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
+use crate::feed::Feed;
 use crate::trim::{Mark, Trimmed, trim};
 use crate::{Event, Fatal};
 
@@ -38,6 +39,7 @@ pub struct ShardCopy {
     pub ledger: Ledger,
     pub log: Log,
     pub checkpoints: Checkpoints,
+    pub feed: Option<Feed>,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
     committed: Slot,
@@ -58,6 +60,7 @@ impl ShardCopy {
             committed: ledger.applied().slot,
             tail_bytes: tail.iter().map(|entry| entry.body.len()).sum(),
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in),
+            feed: Feed::new(cx, &ledger),
             logged_epoch: record.epoch,
             log_moved: cx.awake,
             disk_moved: cx.awake,
@@ -86,7 +89,7 @@ impl ShardCopy {
 
     /// Whether an entry of this size can be appended now. If not, the copy counts as blocked until one is.
     pub fn admits(&mut self, body_bytes: usize) -> bool {
-        self.is_blocked = !self.log.has_room_for(body_bytes);
+        self.is_blocked = !self.log.has_room_for(body_bytes) || Feed::is_backed_up(&self.ledger);
         !self.is_blocked
     }
 
@@ -139,6 +142,12 @@ impl ShardCopy {
         true
     }
 
+    /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
+    pub fn step_checkpoint(&mut self, cx: &mut Context, record: &Record) -> bool {
+        let fed = self.feed.as_ref().map_or(Slot::NEVER, Feed::written);
+        self.checkpoints.work(cx, &mut self.ledger, record, fed)
+    }
+
     /// Once the log is synced, what it holds is final for `epoch`.
     pub fn seal(&mut self, epoch: Epoch) {
         self.log.append_seal(epoch);
@@ -174,8 +183,8 @@ impl ShardCopy {
             self.log_moved = cx.awake;
         }
         // A log that is full of entries which a sibling has yet to confirm waits for that sibling's disk.
-        let waits_for_checkpoint = self.is_out_of_room() && self.checkpoints.is_under_way();
-        if !self.log.is_writing() && !waits_for_checkpoint {
+        let has_own_cause = self.checkpoints.is_under_way() || Feed::is_backed_up(&self.ledger);
+        if !(self.log.is_writing() || self.is_out_of_room() && has_own_cause) {
             self.disk_moved = cx.awake;
         }
         if let Some(batch) = self.log.poll_batch() {
@@ -184,12 +193,14 @@ impl ShardCopy {
     }
 
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
-        match done {
-            Done::Synced(synced) => {
+        match (done, &mut self.feed) {
+            (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
+            (Done::FeedMended { next_gap }, Some(feed)) => feed.handle_mended(cx, next_gap),
+            (Done::Synced(synced), _) => {
                 self.log.handle_synced(synced);
                 (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);
             }
-            other => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
+            (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),
         }
     }
 

@@ -99,6 +99,8 @@ pub enum TransferRequest {
         /// The same, or a later start that the source has named.
         after: Slot,
     },
+    /// Blocks of the feed that lead up to the entry of this slot. They come as a `Part`.
+    Feed(Slot),
 }
 
 /// What a backup asks of a member.

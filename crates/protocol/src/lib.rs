@@ -13,6 +13,7 @@
 //! | A node that comes back | `join`, `checkpoints` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
 //! | A backup | `lender` |
+//! | The feed | `feed` |
 //! | Time | `clock`, `peers` |
 
 mod checkpoints;
@@ -21,6 +22,7 @@ mod context;
 mod copy;
 pub mod datagram;
 mod event;
+mod feed;
 mod io;
 mod join;
 mod lane;

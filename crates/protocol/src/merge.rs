@@ -59,6 +59,13 @@ impl Merge {
         self.intakes.iter().all(|intake| intake.closed >= slot).then(|| (slot, bytes.sum()))
     }
 
+    /// No entry is still to come out for any slot up to this.
+    pub fn taken_through(&self) -> Slot {
+        let of_lane =
+            |intake: &Intake| intake.frames.front().map_or(intake.closed, |(slot, _)| Slot(slot.0 - 1));
+        self.intakes.iter().map(of_lane).min().expect("an epoch has lanes")
+    }
+
     /// The body of the entry that `next` returned.
     pub fn take(&mut self, (slot, bytes): (Slot, usize)) -> Bytes {
         let mut body = Vec::with_capacity(bytes);

@@ -166,6 +166,11 @@ impl OpenEpoch {
         }
     }
 
+    /// Every entry of this epoch up to this slot is in the log.
+    pub fn logged_through(&self) -> Slot {
+        self.merge.taken_through()
+    }
+
     /// Commits each entry that every copy has confirmed with the same digest.
     pub fn commit(&mut self, copy: &mut ShardCopy) -> Result<(), Disagreement> {
         if Bug::AnswerBeforeCommit.is_planted() {

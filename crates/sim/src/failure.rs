@@ -19,6 +19,8 @@ pub enum Check {
     Alarms,
     /// Every message can be read by its receiver.
     Messages,
+    /// The feed has every decided change once, in order, and sums to the balances.
+    Feed,
     /// A data folder holds the log and a few checkpoints.
     DiskUse,
     /// Faults within the bounds cause no refusal and no change of epoch.

@@ -35,7 +35,7 @@ pub struct Run {
     pub seed: u64,
     /// Overrides the profile that the seed would draw.
     pub profile: Option<Profile>,
-    /// Leaves out the holds, partial approvals and controls that odd seeds have.
+    /// Leaves out the holds, partial approvals and controls that odd seeds have, and the feed of every third.
     pub is_plain: bool,
 }
 
@@ -67,6 +67,9 @@ impl Run {
         let mut dice = Dice::new(self.seed);
         let mut scenario = Scenario::draw(&mut dice, self.profile);
         scenario.traffic.has_cards = self.seed % 2 == 1 && !self.is_plain;
+        if self.seed.is_multiple_of(3) && !self.is_plain {
+            scenario.tuning.feed_bytes = dice.spread(128 << 10..=4 << 20);
+        }
         let mut world = World::new(scenario, dice, trace);
         world.say(Trace::Events, format_args!("{:?}", world.scenario));
 

@@ -231,6 +231,7 @@ fn tuning(dice: &mut Dice, profile: Profile, grid: Grid, slot: Duration) -> Tuni
         copy_bytes_per_s: rate(dice),
         copy_streams: dice.random_range(1..=4),
         scrub_bytes_per_s: part_bytes * dice.spread(30..=500),
+        feed_bytes: 0,
     }
 }
 

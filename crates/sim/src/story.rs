@@ -231,7 +231,7 @@ fn recover(world: &mut World) -> Step {
         is_idle && agree(world, |it| (it.applied(), it.ahead()))
     })?;
     demand!(agree(world, ledger::Ledger::state_digest), Copies, "copies with the same log differ in state");
-    Ok(())
+    world.audit_feed()
 }
 
 /// The scrub must find and repair whatever rot is left. Some runs then put that to the test.

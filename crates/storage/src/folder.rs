@@ -11,6 +11,7 @@ pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PARTS: &str = "parts";
+pub(crate) const FEED: &str = "feed";
 /// Holds files whose contents count for nothing.
 pub(crate) const SCRATCH: &str = "scratch";
 
@@ -129,7 +130,7 @@ impl<D: Disk> Folder<D> {
 }
 
 impl<F: DiskFile> NamedFile<F> {
-    fn bytes(&self) -> Result<u64, ReadError> {
+    pub fn bytes(&self) -> Result<u64, ReadError> {
         self.file.bytes().map_err(|cause| ReadError::of(self.path.clone(), cause))
     }
 

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledger::{Part, PartKey};
-use wire::{Entry, Epoch, Record};
+use ledger::{Part, PartKey, Trail};
+use wire::{Entry, Epoch, Record, Slot};
 
 use crate::{Batch, Checkpoint, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
 
 /// Work for [`Store::run`](crate::Store::run).
 ///
 /// `Recover`, `Clear` and `Install` run alone. `Remove` never overlaps `WritePart` or `StorePart`, nor one
-/// `Publish` another.
+/// `Publish`, `AppendFeed` or `MendFeed` another of its kind.
 #[derive(Debug)]
 pub enum Job {
     /// Write and sync a batch of the log.
@@ -70,6 +70,22 @@ pub enum Job {
     ScrubLog(LogScrub),
     /// Check the manifest for rot.
     ScrubManifest,
+    /// Add committed entries to the feed. The next `Publish` makes them durable.
+    AppendFeed(Vec<Trail>),
+    /// Fill part of a gap in the feed, and look for the next older one.
+    MendFeed {
+        /// The last entry that the gap lacks.
+        gap: Slot,
+        /// What another copy had for it, which may be nothing.
+        blocks: Bytes,
+    },
+    /// Read the blocks for another copy's gap in the feed.
+    ReadFeed {
+        /// Comes back with the result.
+        reader: u64,
+        /// The last entry that the gap lacks.
+        gap: Slot,
+    },
 }
 
 /// Which threads run a job, so that a sync of the log never waits for a thread.
@@ -133,6 +149,20 @@ pub enum Done {
         reader: u64,
         /// `None` if they were overwritten or are rotten.
         entries: Option<Vec<Entry>>,
+    },
+    /// Of `AppendFeed`.
+    FeedAppended,
+    /// Of `MendFeed`.
+    FeedMended {
+        /// The last entry that the next gap lacks.
+        next_gap: Option<Slot>,
+    },
+    /// Of `ReadFeed`.
+    FeedRead {
+        /// As in the job.
+        reader: u64,
+        /// `None` if this copy lacks them too.
+        blocks: Option<Bytes>,
     },
     /// Of `ScrubLog`.
     LogScrubbed {

@@ -11,6 +11,7 @@ mod buffer;
 mod checkpoint;
 mod disk;
 mod error;
+mod feed;
 mod folder;
 mod identity;
 pub mod inspect;

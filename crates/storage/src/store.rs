@@ -9,16 +9,21 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledger::Memory;
+use wire::feed::{Call, Frontier, Reply};
 use wire::{Digest, Record, Requests, Settings, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
+use crate::feed::Feed;
 use crate::folder::{Folder, LOG, PARTS, ROOT};
 use crate::log::{LogFile, Ring};
 use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{Checkpoint, Disk, Done, Identity, Job, LogPosition, PartId, Recovered, Recovery, StoreError};
+
+/// Recovery adds to the feed whenever the trails of what it has replayed take this much.
+const REPLAYED_TRAIL_BYTES: usize = 8 << 20;
 
 /// One node's data folder. Its methods block, and may be called from several threads at once.
 pub struct Store<D: Disk> {
@@ -31,6 +36,7 @@ pub struct Store<D: Disk> {
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
     append_buffer: Mutex<Buffer>,
+    feed: Option<Feed<D::File>>,
     replayed_commands: AtomicU64,
 }
 
@@ -65,6 +71,7 @@ impl<D: Disk> Store<D> {
         let parts = Parts::with_spares(tuning.log_bytes);
         parts.clear_scratch(&folder)?;
         Ok(Self {
+            feed: (tuning.feed_bytes > 0).then(|| Feed::open(&folder, tuning.feed_bytes)).transpose()?,
             folder,
             identity,
             terms: LedgerTerms { shard: identity.shard, settings, memory },
@@ -80,6 +87,15 @@ impl<D: Disk> Store<D> {
     /// checkpoint.
     pub fn replayed_commands(&self) -> u64 {
         self.replayed_commands.load(Ordering::Relaxed)
+    }
+
+    /// Answers a reader of the feed. `frontier` is where the copy stood just before, if it is serving.
+    pub fn answer_reader(&self, call: Call, frontier: Option<Frontier>) -> Result<Reply, StoreError> {
+        match (&self.feed, frontier) {
+            (None, _) => Ok(Reply::Off),
+            (_, None) => Ok(Reply::NotServing),
+            (Some(feed), Some(frontier)) => feed.answer(&self.folder, call, frontier),
+        }
     }
 
     /// Does one job. An error is fatal to the process (Rule 11). Damage is no error: the result tells of it.
@@ -124,6 +140,14 @@ impl<D: Disk> Store<D> {
                 let scrubbed = LogFile::open(folder, self.log().ring).and_then(|log| log.scrub(&scrub));
                 Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
             }
+            Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
+            Job::MendFeed { gap, blocks } => {
+                Done::FeedMended { next_gap: self.feed().mend(folder, gap, blocks)? }
+            }
+            Job::ReadFeed { reader, gap } => {
+                let blocks = self.feed.as_ref().map_or(Ok(None), |feed| feed.read_segment(folder, gap))?;
+                Done::FeedRead { reader, blocks }
+            }
             Job::ScrubManifest => {
                 Done::ManifestScrubbed { intact: matches!(survive(Manifest::read(folder))?, Ok(Some(_))) }
             }
@@ -134,9 +158,14 @@ impl<D: Disk> Store<D> {
         self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
     }
 
+    fn feed(&self) -> &Feed<D::File> {
+        self.feed.as_ref().expect("this job needs a folder with a feed")
+    }
+
     fn publish(&self, published: Published) -> Result<(), StoreError> {
         assert!(published.checkpoint.is_consistent());
         self.folder.sync_directory(PARTS)?;
+        self.feed.as_ref().map_or(Ok(()), |feed| feed.sync(&self.folder))?;
         Manifest { identity: self.identity, published: Some(published) }.write(&self.folder)
     }
 
@@ -196,7 +225,12 @@ impl<D: Disk> Store<D> {
         let Published { checkpoint, replay_from, mut record, born_in, ring } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
         let mut ledger = recovery::load(&self.folder, &self.parts, &self.terms, &checkpoint)?;
-        let Replayed { log, tail, torn } = recovery::replay(
+        if let Some(feed) = &self.feed {
+            feed.begin(&self.folder, ledger.applied().slot)?;
+            ledger.leave_trails();
+        }
+        let mut fed = Ok(());
+        let replayed = recovery::replay(
             &file,
             published,
             self.folder.allows_threads(),
@@ -205,8 +239,19 @@ impl<D: Disk> Store<D> {
                 ledger.apply(&entry, |_, _| {});
                 let commands = entry.frames().flat_map(|(_, commands)| Requests::new(commands)).count();
                 self.replayed_commands.fetch_add(commands as u64, Ordering::Relaxed);
+                if ledger.trail_bytes() > REPLAYED_TRAIL_BYTES {
+                    let trails = ledger.take_trails(usize::MAX);
+                    if fed.is_ok() {
+                        fed = self.feed().append(&self.folder, &trails);
+                    }
+                }
             },
-        )?;
+        );
+        fed?;
+        let Replayed { log, tail, torn } = replayed?;
+        if let Some(feed) = &self.feed {
+            feed.append(&self.folder, &ledger.take_trails(usize::MAX))?;
+        }
         file.settle(torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));

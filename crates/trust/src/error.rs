@@ -35,7 +35,7 @@ pub enum TrustError {
     )]
     NoAuthority(PathBuf),
     /// There is no such role.
-    #[error("there is no role `{0}`; choose gateway, issuer, operator, backup, node or arbiter")]
+    #[error("there is no role `{0}`; choose gateway, issuer, operator, backup, settlement, node or arbiter")]
     BadRole(String),
     /// The name does not fit in a certificate.
     #[error("`{0}` cannot be a name; use up to 63 small letters, digits and inner dashes")]

@@ -25,6 +25,8 @@ pub enum Role {
     Issuer,
     /// Reads status, injects faults, accepts losses and creates the record.
     Operator,
+    /// Reads the feed of changes, and nothing else.
+    Settlement,
     /// Sends frames, copies state and swaps the record.
     Node,
     /// Keeps the record.
@@ -34,8 +36,8 @@ pub enum Role {
 }
 
 impl Role {
-    const ALL: [Self; 6] =
-        [Self::Gateway, Self::Issuer, Self::Operator, Self::Node, Self::Arbiter, Self::Backup];
+    const ALL: [Self; 7] =
+        [Self::Gateway, Self::Issuer, Self::Operator, Self::Node, Self::Arbiter, Self::Backup, Self::Settlement];
 
     /// As certificates and commands spell it.
     pub fn name(self) -> &'static str {
@@ -43,6 +45,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Issuer => "issuer",
             Self::Operator => "operator",
+            Self::Settlement => "settlement",
             Self::Node => "node",
             Self::Arbiter => "arbiter",
             Self::Backup => "backup",
@@ -69,7 +72,7 @@ impl Role {
             ),
             Self::Issuer => true,
             Self::Backup => kind == Kind::READ,
-            Self::Operator | Self::Node | Self::Arbiter => false,
+            Self::Operator | Self::Settlement | Self::Node | Self::Arbiter => false,
         }
     }
 }

@@ -176,6 +176,11 @@ impl<'a> Results<'a> {
         Self { reader: Reader::new(bytes), framed: first }
     }
 
+    /// What has not been read yet.
+    pub fn rest(&self) -> &'a [u8] {
+        self.reader.rest()
+    }
+
     /// The answer to the next command.
     #[inline]
     pub fn take(&mut self) -> Result<Answer<'a>, Malformed> {

@@ -6,9 +6,11 @@
 mod answer;
 mod codec;
 mod entry;
+pub mod feed;
 pub mod gateway;
 mod grid;
 mod instruction;
+pub mod packed;
 pub mod planted;
 mod record;
 mod request;

@@ -85,6 +85,8 @@ pub struct Tuning {
     pub copy_streams: u8,
     /// How fast the files are read again in search of rot.
     pub scrub_bytes_per_s: u64,
+    /// The room for the feed's files. With none, the node keeps no feed.
+    pub feed_bytes: u64,
 }
 
 impl Tuning {
@@ -110,6 +112,7 @@ impl Default for Tuning {
             copy_bytes_per_s: 480 * MIB,
             copy_streams: 4,
             scrub_bytes_per_s: 8 * MIB,
+            feed_bytes: 0,
         }
     }
 }

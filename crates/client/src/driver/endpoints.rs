@@ -28,9 +28,7 @@ impl Endpoints {
         addresses: impl IntoIterator<Item = impl Display>,
     ) -> Result<Self, Error> {
         let given: Vec<String> = addresses.into_iter().map(|address| address.to_string()).collect();
-        if given.len() != grid.size() || !(1..=Grid::MAX_NODES).contains(&given.len()) {
-            return Err(Error::WrongAddressCount { nodes: grid.size(), addresses: given.len() });
-        }
+        Error::check_address_count(grid, given.len())?;
         let addresses = grid.nodes().iter().zip(given).map(|(node, address)| {
             look_up(&address).map_err(|cause| Error::Unresolved { node: grid.name(node), address, cause })
         });

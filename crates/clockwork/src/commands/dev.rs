@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, EtcdUrl, Override};
+use config::{Address, Cluster, EtcdUrl, Override, Size};
 use edge::http::Key;
 use local::{Keeper, Layout, LocalCluster, LocalEdge, Process};
 use wire::{RequestId, ShardId};
@@ -16,6 +16,8 @@ use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+/// About ten million changes for each shard.
+const FEED_BYTES: Size = Size(256 << 20);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -91,7 +93,8 @@ impl Args {
         let grid =
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::filling(grid, host::usable_memory(), &self.dir)?.with(&self.overrides());
+        let layout = Layout::filling(grid, host::usable_memory(), &self.dir)?;
+        let layout = layout.set("feed_bytes", FEED_BYTES).with(&self.overrides());
         let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
     }
@@ -126,6 +129,7 @@ fn suggest(binary: &Path, file: &Path) {
   export CLOCKWORK_CLUSTER='{}' PATH=\"{}:$PATH\"
   clockwork open --account 4242424242 --balance 10000
   clockwork authorize --account 4242424242 --amount 1250
+  clockwork feed --from start --until-now
   clockwork load --accounts 100000 --opening-balance 10000 --limit 0 --gateways 20 --rate 50000 --seconds 5
   clockwork status
 ",

@@ -9,6 +9,7 @@ pub mod demo;
 pub mod dev;
 pub mod edge;
 pub mod fault;
+pub mod feed;
 pub mod init;
 pub mod inspect;
 pub mod node;

@@ -7,10 +7,10 @@
 //! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
 //! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8]`.
 
+use wire::packed::{pack, unpack, unzigzag, zigzag};
 use wire::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
 
 use crate::annex::Day;
-use crate::packed::{pack, unpack, unzigzag, zigzag};
 
 const KINDS: [Kind; 5] = [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::OPEN, Kind::WRITE_PROFILE];
 const DETAILED: u32 = 7;

@@ -1,17 +1,18 @@
 //! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 
 use config::Cluster;
 use host::Priority;
 use net::Server;
-use storage::DiskFaults;
+use storage::{DiskFaults, FileDisk, Store};
 use trust::{Credentials, Identity};
 use wire::Grid;
 
 use super::{CALL_TIMEOUT, Reply, Request, TERMS};
 use crate::inbox::{Inbox, Input, Responder};
-use crate::{NodeError, threads};
+use crate::{NodeError, feed, threads};
 
 const SEATS: usize = 32;
 
@@ -27,9 +28,11 @@ pub(crate) fn serve(
     cluster: &Cluster,
     credentials: Credentials,
     disk_faults: DiskFaults,
+    store: Arc<Store<FileDisk>>,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    let server = feed::add_to(server, store, inbox.clone());
     let desk = Desk { grid: cluster.grid, allow_faults: cluster.allow_faults, disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| desk.answer(session.peer().identity(), request))

@@ -79,6 +79,7 @@ impl Source {
                 TransferReply::Checkpoint(checkpoint)
             }
             TransferRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
+            TransferRequest::Feed(gap) => return cx.run(Job::ReadFeed { reader: call.0, gap }),
             TransferRequest::Entries { epoch: theirs, .. } if theirs != epoch => TransferReply::NotNow,
             TransferRequest::Entries { has, after, .. } => {
                 let read = copy.log.plan_read(after, cx.stretch_bytes());

@@ -156,6 +156,7 @@ impl Node {
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
+            (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),
             (done, Holding::Copy(copy, _)) => copy.handle_disk(cx, done),
             (done, Holding::Bare(rebuild)) => rebuild.handle_disk(cx, done),
             (done, Holding::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
@@ -209,6 +210,9 @@ impl Node {
     /// Takes the reply to an [`Action::Call`], or `None` if the call failed.
     pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<TransferReply>) {
         self.observe(now);
+        if let Some(feed) = self.holding.copy_mut().and_then(|copy| copy.feed.as_mut()) {
+            feed.handle_reply(&mut self.cx, call, reply.as_ref());
+        }
         match &mut self.holding {
             Holding::Bare(rebuild) => rebuild.handle_reply(&mut self.cx, call, reply),
             Holding::Copy(_, Role::Joiner(catch_up)) => catch_up.handle_reply(&self.cx, call, reply),
@@ -283,7 +287,7 @@ impl Node {
         // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
         let has_applied = has_entries || went_ahead;
         let may_checkpoint = !has_applied || copy.checkpoints.is_hurried();
-        let has_stepped = may_checkpoint && copy.checkpoints.work(cx, &mut copy.ledger, record);
+        let has_stepped = may_checkpoint && copy.step_checkpoint(cx, record);
         has_applied || has_stepped
     }
 
@@ -372,6 +376,7 @@ impl Node {
         let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
         let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
         self.next_tick = now.monotonic + rest.max(slot / 16);
+        self.tend_feed();
 
         let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else { return };
         if let Role::Open(open) = role {
@@ -392,6 +397,15 @@ impl Node {
             &mut copy.log,
             self.source.pinned_checkpoints().chain(self.lender.lent()),
         );
+    }
+
+    fn tend_feed(&mut self) {
+        let sources =
+            if self.report.standing == Standing::Open { self.member_sources() } else { NodeSet::EMPTY };
+        if let Some(ShardCopy { feed: Some(feed), ledger, .. }) = self.holding.copy_mut() {
+            feed.write(&mut self.cx, ledger);
+            feed.mend(&mut self.cx, sources);
+        }
     }
 
     /// The next thing for the driver to do.

@@ -1,5 +1,6 @@
 //! What a node says of itself: to the other nodes, to gateways and to its operator.
 
+use wire::feed::{Frontier, Stamp};
 use wire::{Epoch, NodeSet, Point, Record};
 
 use super::{Holding, Node, Role};
@@ -83,6 +84,22 @@ impl Node {
 
     pub(super) fn is_stalled(&self) -> bool {
         self.diverged.is_empty() && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
+    }
+
+    /// Where the copy stands, for a reader of the feed. Only a member in good standing serves one (Rules 4 and 8).
+    pub fn frontier(&self) -> Option<Frontier> {
+        let Holding::Copy(copy, Role::Open(open)) = &self.holding else { return None };
+        let (applied, epoch) = (copy.ledger.applied().slot, self.epoch());
+        let is_level = applied == copy.end().slot;
+        (!self.is_stalled() && !self.diverged.contains(self.cx.shard())).then(|| Frontier {
+            applied,
+            idle_through: if is_level {
+                Stamp { epoch, slot: open.logged_through() }
+            } else {
+                Stamp::default()
+            },
+            answered: Stamp { epoch, slot: copy.held().slot },
+        })
     }
 
     /// Everything that an operator may want to know.

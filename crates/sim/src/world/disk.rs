@@ -77,7 +77,8 @@ impl World {
         let disk = &self.hosts[node.index()].disk;
         let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
         // The spare files may take as much as the log.
-        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * self.scenario.tuning.log_bytes) }
+        let wire::Tuning { log_bytes, feed_bytes, .. } = self.scenario.tuning;
+        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes) }
     }
 
     fn half_a_job(&mut self, node: NodeId) -> Duration {

@@ -8,6 +8,7 @@ mod blows;
 mod damage;
 mod disk;
 mod door;
+mod feed;
 mod gateways;
 mod host;
 mod links;
@@ -22,6 +23,7 @@ use storage::Job;
 use wire::{ArbiterRequest, ClusterId, Digest, Grid, NodeId, NodeSet, Record};
 
 use self::arbiter::Arbiter;
+use self::feed::FeedReader;
 pub use self::gateways::Purpose;
 use self::gateways::{Gateways, News};
 pub use self::host::Death;
@@ -78,6 +80,7 @@ pub struct World {
     hosts: Vec<Host>,
     arbiter: Arbiter,
     gateways: Gateways,
+    reader: FeedReader,
     nemesis: Nemesis,
     /// The calls that a story keeps on their way, each with whom it is for.
     held_calls: Option<Vec<(Pid, Input)>>,
@@ -97,6 +100,7 @@ impl World {
             hosts: scenario.grid.nodes().iter().map(|_| Host::new(&scenario, &mut dice)).collect(),
             arbiter: Arbiter::new(&scenario, &mut dice),
             gateways: Gateways::new(&scenario, &mut dice),
+            reader: FeedReader::new(scenario.grid.shards),
             nemesis: Nemesis::default(),
             held_calls: None,
             scenario,
@@ -230,7 +234,7 @@ impl World {
                 self.reach(Probe::Throttled, node);
             }
         }
-        Ok(())
+        self.read_feed()
     }
 
     fn note_wall_clocks(&mut self) {

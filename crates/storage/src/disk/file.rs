@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::right_of_way::RightOfWay;
 use super::{Access, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
-use crate::folder::{LOG, PARTS, SCRATCH};
+use crate::folder::{FEED, LOG, PARTS, SCRATCH};
 
 /// A data folder on a real file system.
 #[derive(Debug)]
@@ -30,7 +30,7 @@ impl FileDisk {
         let root = root.as_ref();
         let folder = root.display().to_string();
         let failed = |action, cause| StoreError::of(action, folder.clone(), cause);
-        for directory in [PARTS, SCRATCH] {
+        for directory in [FEED, PARTS, SCRATCH] {
             create_directory(&root.join(directory)).map_err(|cause| failed("create", cause))?;
         }
         let lock = File::create(root.join("lock")).map_err(|cause| failed("lock", cause))?;

@@ -69,7 +69,7 @@ impl Signer {
             // The parts of a load answer each other as issuers.
             Role::Node | Role::Arbiter | Role::Issuer => vec![ClientAuth, ServerAuth],
             Role::Gateway if !hosts.is_empty() => vec![ClientAuth, ServerAuth],
-            Role::Gateway | Role::Operator | Role::Backup => vec![ClientAuth],
+            Role::Gateway | Role::Operator | Role::Backup | Role::Settlement => vec![ClientAuth],
         };
         self.sign(identity.name(), [&[identity.dns_name()], hosts].concat(), usages, expires)
     }

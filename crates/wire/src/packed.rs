@@ -3,7 +3,7 @@
 //! The widths go in a word of their own, three bits each, so that neither writing nor reading has a branch
 //! that depends on the value, as a varint has.
 
-use wire::{Malformed, Reader};
+use crate::{Malformed, Reader};
 
 /// Writes `values` at the start of `out`, which must have eight bytes for each. Returns their widths, the
 /// first in the lowest bits, and how many bytes they took.

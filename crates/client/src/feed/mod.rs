@@ -1,0 +1,239 @@
+//! Reading every decided change, in the one total order. `docs/feed.md` says what is promised.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//!
+//! use clockwork_client::feed::{FeedReader, Sources};
+//! use clockwork_client::{Credentials, Folder, Grid};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let folder = Folder("/etc/clockwork/certificates".into());
+//! let credentials = Credentials::load(&folder, &folder.holder("settlement"))?.watch()?;
+//! let grid = Grid { replicas: 2, shards: 1 };
+//! let sources = Sources::new(credentials, grid, ["ledger-a:7403", "ledger-b:7403"])?;
+//!
+//! let mut from = sources.oldest()?;
+//! let mut reader = FeedReader::start(&sources, from)?;
+//! loop {
+//!     for change in reader.read(Duration::from_secs(1))? {
+//!         println!("{} moves account {} by {}", change.position, change.account.0, change.posted_change);
+//!         // Store this together with what the change did, and start there the next time.
+//!         from = change.position.next();
+//!     }
+//! }
+//! # }
+//! ```
+
+mod copies;
+mod merge;
+
+use std::fmt::Display;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use trust::Credentials;
+use wire::feed::{Call, Reply};
+pub use wire::feed::{Change, FeedPosition, Reach, Stamp};
+use wire::{Grid, Malformed, NodeId, ShardId, Slot};
+
+use self::copies::Copies;
+pub use self::copies::Refusal;
+pub use self::merge::{Cursor, Merge, Stretch};
+use crate::Error;
+
+/// Pages of each shard that are fetched before they are wanted.
+const PAGES_AHEAD: usize = 4;
+/// A page shorter than this was the end of the feed, so the next call waits a little.
+const SHORT_PAGE_BYTES: usize = 256 << 10;
+const BETWEEN_SHORT_PAGES: Duration = Duration::from_millis(8);
+/// One read takes no further slot beyond this many changes.
+const BATCH_CHANGES: usize = 8_192;
+
+const UNFITTING: Malformed = Malformed("the reply does not fit the call");
+
+/// Why the feed cannot be read on.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// The reader has fallen behind, or asks for changes from before the feed was turned on.
+    #[error(
+        "the feed no longer reaches back that far: shard {shard} has it only from slot {oldest} on; \
+         take the balances from a backup, read on from the slot after the backup's, and raise feed_bytes"
+    )]
+    Behind {
+        /// The first shard of which this was found.
+        shard: u8,
+        /// The first slot from which one of its copies has everything.
+        oldest: Slot,
+    },
+    /// The cluster keeps no feed.
+    #[error("the feed is off; set feed_bytes in the cluster file, and restart the nodes in turn")]
+    Off,
+    /// The certificate is not for this.
+    #[error(
+        "the feed is only for the role `settlement`; use such a certificate, at the nodes' admin addresses"
+    )]
+    WrongRole,
+    /// No copy of a shard has served for as long as the reader's patience.
+    #[error(
+        "no copy of shard {shard} serves the feed ({reasons}see `clockwork status`); start again where it stopped"
+    )]
+    NoCopyServes {
+        /// The shard.
+        shard: u8,
+        /// What was wrong with each copy.
+        reasons: String,
+    },
+    /// A block that passed its checksum cannot be read.
+    #[error("{0}; run the same release as the nodes")]
+    Malformed(#[from] Malformed),
+    /// The operating system has no thread to spare.
+    #[error("cannot start the reader: {0}")]
+    System(#[from] std::io::Error),
+    /// An earlier read failed.
+    #[error("this reader has failed; start another where it stopped")]
+    Ended,
+}
+
+/// Where a cluster serves its feed, and what to show there.
+#[derive(Clone, Debug)]
+pub struct Sources {
+    credentials: Credentials,
+    grid: Grid,
+    addresses: Vec<String>,
+    patience: Duration,
+}
+
+impl Sources {
+    /// Takes each node's `admin` address, in the order `r0s0`, `r0s1`, ..., `r1s0`, ...
+    pub fn new(
+        credentials: Credentials,
+        grid: Grid,
+        addresses: impl IntoIterator<Item = impl Display>,
+    ) -> Result<Self, Error> {
+        let addresses: Vec<String> = addresses.into_iter().map(|address| address.to_string()).collect();
+        Error::check_address_count(grid, addresses.len())?;
+        Ok(Self { credentials, grid, addresses, patience: Duration::from_secs(60) })
+    }
+
+    /// Says how long a shard may have no copy that serves before that is an error. It is a minute unless told.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// How much of the feed each node has.
+    pub fn reaches(&self) -> Vec<(NodeId, Result<Reach, Refusal>)> {
+        let of_shard = |shard| {
+            self.grid.copies_of(shard).iter().zip(Copies::new(self, shard).ask_each(Call::Reach, open_reach))
+        };
+        self.grid.shard_ids().flat_map(of_shard).collect()
+    }
+
+    /// The earliest position from which the feed is whole.
+    pub fn oldest(&self) -> Result<FeedPosition, FeedError> {
+        let of_shard = |shard| {
+            let mut copies = Copies::new(self, shard);
+            let first = copies.ask(Call::Reach, open_reach)?.oldest;
+            let all = copies.ask_each(Call::Reach, open_reach).into_iter().flatten();
+            Ok(all.map(|reach| reach.oldest).fold(first, Slot::min))
+        };
+        self.latest(of_shard).map(FeedPosition::start_of)
+    }
+
+    /// A position that comes before every request that is sent from now on.
+    pub fn now(&self) -> Result<FeedPosition, FeedError> {
+        self.latest(|shard| Ok(self.reach_of(shard)?.frontier.applied.next())).map(FeedPosition::start_of)
+    }
+
+    /// A reader that [has passed](FeedReader::has_passed) this has every change that has been answered by now.
+    pub fn answered(&self) -> Result<Stamp, FeedError> {
+        self.latest(|shard| Ok(self.reach_of(shard)?.frontier.answered))
+    }
+
+    fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
+        Copies::new(self, shard).ask(Call::Reach, open_reach)
+    }
+
+    fn latest<T: Ord + Default>(&self, of: impl Fn(ShardId) -> Result<T, FeedError>) -> Result<T, FeedError> {
+        self.grid.shard_ids().try_fold(T::default(), |latest, shard| Ok(latest.max(of(shard)?)))
+    }
+}
+
+fn open_reach(reply: Reply) -> Result<Reach, Malformed> {
+    if let Reply::Reach(reach) = reply { Ok(reach) } else { Err(UNFITTING) }
+}
+
+/// Follows the feed through failovers. It has a thread for each shard, which fetches only a little ahead.
+#[derive(Debug)]
+pub struct FeedReader {
+    merge: Merge,
+    /// By shard.
+    fetched: Vec<Receiver<Result<Stretch, FeedError>>>,
+    batch: Vec<Change>,
+    /// Every change up to here has been returned.
+    passed: Stamp,
+}
+
+impl FeedReader {
+    /// A reader whose first change is the first at or after `from`.
+    pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
+        let mut fetched = Vec::new();
+        for shard in sources.grid.shard_ids() {
+            let (copies, (sender, receiver)) = (Copies::new(sources, shard), bounded(PAGES_AHEAD));
+            thread::Builder::new()
+                .name("feed".into())
+                .spawn(move || fetch(copies, Cursor::new(from), &sender))?;
+            fetched.push(receiver);
+        }
+        let merge = Merge::new(sources.grid.shards, from);
+        Ok(Self { merge, fetched, batch: Vec::new(), passed: Stamp::default() })
+    }
+
+    /// The next changes, which end with a whole slot. There are none if none came within `wait`.
+    pub fn read(&mut self, wait: Duration) -> Result<&[Change], FeedError> {
+        let deadline = Instant::now() + wait;
+        self.batch.clear();
+        loop {
+            while self.merge.poll_slot(&mut self.batch)? {
+                if self.batch.len() >= BATCH_CHANGES {
+                    return Ok(&self.batch);
+                }
+            }
+            self.passed = self.merge.complete();
+            if !self.batch.is_empty() || Instant::now() > deadline {
+                return Ok(&self.batch);
+            }
+            let shard = self.merge.awaited();
+            match self.fetched[shard.index()].recv_deadline(deadline) {
+                Ok(stretch) => self.merge.handle(shard, stretch?),
+                Err(RecvTimeoutError::Timeout) => return Ok(&[]),
+                Err(RecvTimeoutError::Disconnected) => return Err(FeedError::Ended),
+            }
+        }
+    }
+
+    /// Whether it has returned every change up to `stamp`.
+    pub fn has_passed(&self, stamp: Stamp) -> bool {
+        self.passed >= stamp
+    }
+}
+
+/// Fetches one shard, until that fails or the reader is dropped.
+fn fetch(mut copies: Copies, mut cursor: Cursor, sender: &Sender<Result<Stretch, FeedError>>) {
+    loop {
+        let mut bytes = 0;
+        let stretch = copies.ask(Call::Read(cursor.after()), |reply| {
+            let Reply::Page(page) = reply else { return Err(UNFITTING) };
+            bytes = page.blocks.len();
+            cursor.accept(page)
+        });
+        let has_failed = stretch.is_err();
+        if sender.send(stretch).is_err() || has_failed {
+            return;
+        }
+        if bytes < SHORT_PAGE_BYTES {
+            thread::sleep(BETWEEN_SHORT_PAGES);
+        }
+    }
+}

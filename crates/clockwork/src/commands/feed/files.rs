@@ -1,0 +1,155 @@
+//! A folder of Parquet files that a writer can be killed over, and resume.
+//!
+//! A file gets its name only when it is whole and durable. It ends with a whole slot, and is named after that slot,
+//! so the names alone say where to go on. A bookmark says the same for when settlement has taken the files away.
+//! It is written after each rename, and so it is never ahead of them.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use client::feed::{Change, FeedPosition};
+use wire::{ClusterId, Slot};
+
+use super::table::Table;
+
+/// Readers of Parquet pass over names that start with a dot.
+const UNFINISHED: &str = ".unfinished";
+const BOOKMARK: &str = ".bookmark";
+const LOCK: &str = ".lock";
+
+/// When a file is closed.
+pub struct Limits {
+    pub records: usize,
+    pub age: Duration,
+}
+
+struct Unfinished {
+    table: Table,
+    opened: Instant,
+    records: usize,
+    last_slot: Slot,
+}
+
+pub struct Files {
+    folder: PathBuf,
+    cluster: ClusterId,
+    limits: Limits,
+    /// What follows the finished files.
+    next: FeedPosition,
+    unfinished: Option<Unfinished>,
+    _lock: File,
+}
+
+impl Files {
+    /// Resumes `folder`, or else begins it at `start`.
+    pub fn open(
+        folder: &Path,
+        cluster: ClusterId,
+        limits: Limits,
+        start: impl FnOnce() -> anyhow::Result<FeedPosition>,
+    ) -> anyhow::Result<Self> {
+        let shown = folder.display();
+        let lock = fs::create_dir_all(folder).and_then(|()| File::create(folder.join(LOCK)));
+        let lock = lock.with_context(|| format!("cannot write to {shown}"))?;
+        lock.try_lock()
+            .ok()
+            .with_context(|| format!("another `clockwork feed` writes to {shown}; stop it first"))?;
+        let names = fs::read_dir(folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+        let after_files =
+            names.filter_map(|name| slot_of(&name)).map(|slot| FeedPosition::start_of(slot.next()));
+        let next = after_files.chain(read_bookmark(folder, cluster)?).max().map_or_else(start, Ok)?;
+        let files = Self { folder: folder.into(), cluster, limits, next, unfinished: None, _lock: lock };
+        files.write_bookmark()?;
+        Ok(files)
+    }
+
+    /// Where the feed must be read from.
+    pub fn next(&self) -> FeedPosition {
+        self.next
+    }
+
+    /// Adds changes that end with a whole slot, and closes the file if it is due.
+    pub fn write(&mut self, changes: &[Change]) -> anyhow::Result<()> {
+        // A file that could not be written is never finished.
+        let mut unfinished = self.unfinished.take();
+        if let Some(last) = changes.last() {
+            let file = match &mut unfinished {
+                Some(file) => file,
+                None => {
+                    let table =
+                        Table::create(&self.folder.join(UNFINISHED)).with_context(|| self.complaint())?;
+                    unfinished.insert(Unfinished {
+                        table,
+                        opened: Instant::now(),
+                        records: 0,
+                        last_slot: Slot(0),
+                    })
+                }
+            };
+            file.table.write(changes).with_context(|| self.complaint())?;
+            (file.records, file.last_slot) = (file.records + changes.len(), last.position.slot);
+        }
+        let is_due = |file: &Unfinished| {
+            file.records >= self.limits.records || file.opened.elapsed() >= self.limits.age
+        };
+        self.unfinished = unfinished;
+        if self.unfinished.as_ref().is_some_and(is_due) { self.close() } else { Ok(()) }
+    }
+
+    /// Finishes the file that is being written, if there is one.
+    pub fn close(&mut self) -> anyhow::Result<()> {
+        let Some(Unfinished { table, last_slot, .. }) = self.unfinished.take() else { return Ok(()) };
+        let file = table.finish().with_context(|| self.complaint())?;
+        self.publish(&file, &format!("through-{:020}.parquet", last_slot.0))
+            .with_context(|| self.complaint())?;
+        self.next = FeedPosition::start_of(last_slot.next());
+        self.write_bookmark()
+    }
+
+    fn write_bookmark(&self) -> anyhow::Result<()> {
+        let written = File::create(self.folder.join(UNFINISHED)).and_then(|mut file| {
+            writeln!(file, "{} {}", self.cluster, self.next)?;
+            self.publish(&file, BOOKMARK)
+        });
+        written.with_context(|| self.complaint())
+    }
+
+    /// Makes the unfinished file durable under `name`.
+    fn publish(&self, unfinished: &File, name: &str) -> io::Result<()> {
+        unfinished.sync_all()?;
+        fs::rename(self.folder.join(UNFINISHED), self.folder.join(name))?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn complaint(&self) -> String {
+        format!("cannot write to {} (the same command resumes it)", self.folder.display())
+    }
+}
+
+fn slot_of(name: &str) -> Option<Slot> {
+    name.strip_prefix("through-")?
+        .strip_suffix(".parquet")?
+        .parse()
+        .ok()
+        .map(Slot)
+        .filter(|&slot| slot < Slot::NEVER)
+}
+
+fn read_bookmark(folder: &Path, cluster: ClusterId) -> anyhow::Result<Option<FeedPosition>> {
+    let path = folder.join(BOOKMARK);
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        other => other.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let parsed = text.trim().split_once(' ').and_then(|(owner, next)| Some((owner, next.parse().ok()?)));
+    let (owner, next) = parsed.with_context(|| format!("{} is garbled; remove it", path.display()))?;
+    ensure!(
+        owner == cluster.to_string(),
+        "{} has the feed of cluster {owner}; use another folder",
+        folder.display()
+    );
+    Ok(Some(next))
+}

@@ -1,0 +1,52 @@
+//! A change as a line of JSON.
+
+use std::io::{self, Write};
+
+use client::feed::Change;
+use serde::Serialize;
+use wire::RequestId;
+
+#[derive(Serialize)]
+struct Line<'a> {
+    position: String,
+    slot: u64,
+    place: i64,
+    time_micros: u64,
+    account: u64,
+    id: &'a str,
+    kind: &'static str,
+    outcome: &'static str,
+    amount: i64,
+    available_change: i64,
+    posted_change: i64,
+    balance: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<&'a str>,
+}
+
+pub fn write(change: &Change, out: &mut impl Write) -> io::Result<()> {
+    let (mut id, mut hold) = ([0; 32], [0; 32]);
+    let line = Line {
+        position: change.position.to_string(),
+        slot: change.position.slot.0,
+        place: change.position.place,
+        time_micros: change.time.0 / 1_000,
+        account: change.account.0,
+        id: digits(change.id, &mut id),
+        kind: change.kind_name(),
+        outcome: change.outcome_name(),
+        amount: change.amount,
+        available_change: change.available_change,
+        posted_change: change.posted_change,
+        balance: change.balance,
+        hold: change.hold.map(|it| digits(it, &mut hold)),
+    };
+    serde_json::to_writer(&mut *out, &line)?;
+    out.write_all(b"\n")
+}
+
+/// An ID as the other commands spell it.
+fn digits(id: RequestId, buffer: &mut [u8; 32]) -> &str {
+    hex::encode_to_slice(id.0.to_be_bytes(), buffer).expect("two digits for each byte");
+    str::from_utf8(buffer).expect("digits are text")
+}

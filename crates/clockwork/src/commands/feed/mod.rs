@@ -1,0 +1,160 @@
+//! `clockwork feed`.
+
+mod files;
+mod lines;
+mod reach;
+mod table;
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use client::feed::{Change, FeedPosition, FeedReader, Sources};
+use trust::Role;
+use wire::Slot;
+
+use self::files::{Files, Limits};
+use crate::cluster_file::ClusterFile;
+use crate::stop::Stop;
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("task").required(true).args(["from", "after", "reach"]))]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Where to begin: `start` (the cluster's first change), `oldest` (as far back as the feed reaches), `now`, a
+    /// SLOT, or SLOT.PLACE
+    #[arg(long, value_name = "POSITION")]
+    from: Option<Start>,
+    /// Go on behind the last record that you have, at SLOT.PLACE
+    #[arg(long, value_name = "POSITION")]
+    after: Option<FeedPosition>,
+    /// End once everything that had been answered at the start is written, instead of following for ever
+    #[arg(long)]
+    until_now: bool,
+    /// How to write the records. docs/feed.md describes each
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+    /// The folder for Parquet files. One that has been written to is resumed, whatever --from says
+    #[arg(long, value_name = "DIR", required_if_eq("format", "parquet"))]
+    to: Option<PathBuf>,
+    /// Close a Parquet file when it has this many records
+    #[arg(long, value_name = "N", default_value_t = 10_000_000)]
+    file_records: usize,
+    /// Close a Parquet file when it is this old
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    file_seconds: u64,
+    /// Give up when a shard has had no serving copy for this long
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    patience_seconds: u64,
+    /// Only show how far back each node's feed reaches
+    #[arg(long)]
+    reach: bool,
+    /// With --reach, print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+enum Format {
+    /// One JSON object on each line of standard output
+    #[default]
+    Json,
+    /// Records of 104 bytes on standard output
+    Binary,
+    /// Files in the folder that --to names
+    Parquet,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Start {
+    Oldest,
+    Now,
+    At(FeedPosition),
+}
+
+impl FromStr for Start {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(match text {
+            "start" => Self::At(FeedPosition::start_of(Slot(0))),
+            "oldest" => Self::Oldest,
+            "now" => Self::Now,
+            _ => Self::At(text.parse().map_err(|_| "give start, oldest, now, a SLOT, or SLOT.PLACE")?),
+        })
+    }
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let cluster = args.cluster.load()?;
+    let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
+    let sources = Sources::new(credentials, cluster.grid, cluster.nodes.iter().map(|node| &node.admin))?
+        .with_patience(Duration::from_secs(args.patience_seconds));
+    if args.reach {
+        return Ok(reach::show(&cluster, &sources, args.json));
+    }
+    match (args.format, &args.to) {
+        (Format::Parquet, Some(folder)) => {
+            let limits = Limits { records: args.file_records, age: Duration::from_secs(args.file_seconds) };
+            let mut files = Files::open(folder, cluster.id, limits, || args.start(&sources))?;
+            let followed = args.follow(&sources, files.next(), |changes| files.write(changes));
+            // What has come is good, whatever ended the reading.
+            followed.and(files.close())?;
+        }
+        (_, Some(_)) => bail!("--to is for --format parquet; the other formats go to standard output"),
+        (format, None) => {
+            let mut out = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+            let followed = args.follow(&sources, args.start(&sources)?, |changes| {
+                let written = changes.iter().try_for_each(|change| match format {
+                    Format::Binary => out.write_all(&change.to_bytes()),
+                    _ => lines::write(change, &mut out),
+                });
+                written.and_then(|()| out.flush()).context("cannot write to standard output")
+            });
+            followed.or_else(|error| if is_broken_pipe(&error) { Ok(()) } else { Err(error) })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn start(&self, sources: &Sources) -> anyhow::Result<FeedPosition> {
+        Ok(match self.from {
+            Some(Start::Oldest) => sources.oldest()?,
+            Some(Start::Now) => sources.now()?,
+            Some(Start::At(position)) => position,
+            None => self.after.expect("one of the two is required").next(),
+        })
+    }
+
+    /// Gives `write` each batch, and an empty one now and then.
+    fn follow(
+        &self,
+        sources: &Sources,
+        from: FeedPosition,
+        mut write: impl FnMut(&[Change]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let end = self.until_now.then(|| sources.answered()).transpose()?;
+        let (stop, mut reader) = (Stop::on_signals()?, FeedReader::start(sources, from)?);
+        tracing::info!("reading the feed from {from}");
+        while !end.is_some_and(|end| reader.has_passed(end)) {
+            if stop.is_asked() {
+                return end.map_or(Ok(()), |_| bail!("stopped before the end; go on from the last record"));
+            }
+            write(reader.read(BETWEEN_LOOKS)?)?;
+        }
+        Ok(())
+    }
+}
+
+/// `head` has seen enough.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

@@ -1,0 +1,132 @@
+//! A copy's part in the feed: handing committed entries' trails to the disk, and filling gaps from other copies.
+//!
+//! Readers appear nowhere here. They read the files, and so they cannot hold up a slot.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::Ledger;
+use storage::Job;
+use wire::{Moment, NodeId, NodeSet, Slot};
+
+use crate::context::{Context, Pace};
+use crate::join::choose_source;
+use crate::{CallId, TransferReply, TransferRequest};
+
+/// Trails are gathered for this many slots, which makes for fewer and larger writes.
+const SLOTS_BETWEEN_WRITES: u32 = 8;
+/// The most trails in one job, so that readers see a backlog go by in steps.
+const JOB_BYTES: usize = 8 << 20;
+/// With this much waiting for the disk the copy takes no further entry, as with a full log. Nothing is dropped.
+const MOST_WAITING_BYTES: usize = 256 << 20;
+/// Gaps are filled at this part of the rate at which a joiner copies, as the copy is serving meanwhile.
+const MENDING_PART_OF_COPY_RATE: u64 = 8;
+const BETWEEN_SEARCHES: Duration = Duration::from_secs(1);
+
+/// Gaps are sought from the newest to the oldest, round and round. Each is named by the last entry that it lacks.
+enum Mending {
+    Resting,
+    OnDisk,
+    Found(Slot),
+    Asking { gap: Slot, call: CallId, made: Moment },
+}
+
+pub struct Feed {
+    /// The last entry that the files have.
+    written: Slot,
+    /// The last entry of the job in flight.
+    writing: Option<Slot>,
+    next_write: Moment,
+    mending: Mending,
+    source: NodeId,
+    pace: Pace,
+}
+
+impl Feed {
+    /// For a ledger that recovery has just left, if the node keeps a feed.
+    pub fn new(cx: &Context, ledger: &Ledger) -> Option<Self> {
+        (cx.config.tuning.feed_bytes > 0).then(|| Self {
+            written: ledger.applied().slot,
+            writing: None,
+            next_write: cx.awake,
+            mending: Mending::Resting,
+            source: cx.me(),
+            pace: Pace::default(),
+        })
+    }
+
+    /// A checkpoint may not be published beyond this: only the log behind it could make the missing blocks again.
+    pub fn written(&self) -> Slot {
+        self.written
+    }
+
+    pub fn is_backed_up(ledger: &Ledger) -> bool {
+        ledger.trail_bytes() > MOST_WAITING_BYTES
+    }
+
+    /// Once a slot.
+    pub fn write(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        if self.writing.is_some() || (cx.awake < self.next_write && ledger.trail_bytes() < JOB_BYTES) {
+            return;
+        }
+        let trails = ledger.take_trails(JOB_BYTES);
+        if let Some(last) = trails.last() {
+            self.writing = Some(last.slot());
+            self.next_write = cx.awake + cx.limits.slot * SLOTS_BETWEEN_WRITES;
+            cx.run(Job::AppendFeed(trails));
+        }
+    }
+
+    pub fn handle_appended(&mut self) {
+        self.written = self.writing.take().expect("a write was in flight");
+    }
+
+    /// Once a slot, while the node is a member. `sources` are its shard's other members.
+    pub fn mend(&mut self, cx: &mut Context, sources: NodeSet) {
+        match self.mending {
+            Mending::Resting if !sources.is_empty() && self.pace.allows(cx.awake) => {
+                // Each round asks another copy, as the last may have had the same gap.
+                self.source = choose_source(None, self.source, sources).unwrap_or(self.source);
+                self.store(cx, Slot::NEVER, Bytes::new());
+            }
+            Mending::Found(_) if !sources.contains(self.source) => self.rest(cx),
+            Mending::Found(gap) if self.pace.allows(cx.awake) => {
+                let call = cx.call(self.source, TransferRequest::Feed(gap));
+                self.mending = Mending::Asking { gap, call, made: cx.awake };
+            }
+            Mending::Asking { made, .. } if cx.since(made) > cx.limits.hung * 5 => self.rest(cx),
+            _ => {}
+        }
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&TransferReply>) {
+        let Mending::Asking { gap, call: awaited, .. } = self.mending else { return };
+        match reply {
+            _ if call != awaited => {}
+            Some(TransferReply::Part(blocks)) => {
+                let rate = cx.config.tuning.copy_bytes_per_s / MENDING_PART_OF_COPY_RATE;
+                self.pace.spend(cx.awake, blocks.len() as u64, rate);
+                self.store(cx, gap, blocks.clone());
+            }
+            Some(TransferReply::Gone) => self.store(cx, gap, Bytes::new()),
+            _ => self.rest(cx),
+        }
+    }
+
+    pub fn handle_mended(&mut self, cx: &Context, next_gap: Option<Slot>) {
+        match next_gap {
+            Some(gap) => self.mending = Mending::Found(gap),
+            None => self.rest(cx),
+        }
+    }
+
+    fn store(&mut self, cx: &mut Context, gap: Slot, blocks: Bytes) {
+        self.mending = Mending::OnDisk;
+        cx.run(Job::MendFeed { gap, blocks });
+    }
+
+    fn rest(&mut self, cx: &Context) {
+        self.mending = Mending::Resting;
+        self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
+    }
+}

@@ -1,0 +1,233 @@
+//! The feed's files: the changes of committed entries, kept for longer than the log keeps their commands.
+//!
+//! No answer waits for these files. The log can make their newest part again, so they must be durable only as far
+//! as a checkpoint goes, by the time that it is published. Recovery then adds whatever is missing as it replays.
+//!
+//! Blocks are the same on every copy and never change. So the files are kept when the rest of a folder is given
+//! up, and a gap, which a copied checkpoint or rot leaves, is filled with another copy's segments.
+
+mod reading;
+mod segment;
+mod shelf;
+
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use ledger::Trail;
+use wire::Slot;
+use wire::feed::Block;
+
+use self::segment::{Mark, Segment, read_window};
+use self::shelf::Shelf;
+use crate::error::{ReadError, survive};
+use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES, SCRATCH};
+use crate::{Access, Disk, DiskFile, StoreError};
+
+/// The oldest segment goes as a whole, so there are at least this many.
+const LEAST_SEGMENTS: u64 = 16;
+/// A segment travels between copies as one message.
+const MOST_SEGMENT_BYTES: u64 = 16 << 20;
+/// More than this is never left to one sync, which the log's syncs would have to wait for.
+const MOST_UNSYNCED_BYTES: u64 = REQUEST_BYTES as u64;
+
+/// The segment that grows.
+struct Tip<F> {
+    file: NamedFile<F>,
+    segment: Segment,
+    /// Blocks that `segment` counts through, and that are yet to be written.
+    pending: Vec<u8>,
+    synced: u64,
+}
+
+pub(crate) struct Feed<F> {
+    budget: u64,
+    /// Readers take this lock, and never for a read or a write.
+    shelf: Mutex<Shelf>,
+    /// Taken first by whoever needs both.
+    tip: Mutex<Option<Tip<F>>>,
+}
+
+impl<F: DiskFile> Feed<F> {
+    /// Finds the segments in `folder`, which may take `budget` bytes.
+    pub fn open<D: Disk<File = F>>(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
+        let mut shelf = Shelf::default();
+        for named in folder.list(FEED)?.iter().filter_map(|name| Segment::named(name)) {
+            match survive(Self::examine(folder, named))? {
+                Ok(segment) => shelf.insert(segment),
+                Err(_) => folder.remove(&named.name())?,
+            }
+        }
+        let tip = match shelf.newest_open() {
+            Some(segment) => survive(folder.open(&segment.name(), Access::Buffered))?
+                .map(|file| Tip { file, segment, pending: Vec::new(), synced: 0 })
+                .ok(),
+            None => None,
+        };
+        Ok(Self { budget, shelf: Mutex::new(shelf), tip: Mutex::new(tip) })
+    }
+
+    fn examine<D: Disk<File = F>>(folder: &Folder<D>, named: Segment) -> Result<Segment, ReadError> {
+        let file = folder.open(&named.name(), Access::Buffered)?;
+        let bytes = file.bytes()?;
+        if !named.is_open {
+            return Ok(Segment { filled: bytes, bytes, ..named });
+        }
+        let mut end = Mark { slot: named.after, offset: 0 };
+        end.pass(&mut read_window(&file, 0..bytes, bytes)?, Slot::NEVER);
+        Ok(Segment { through: end.slot, filled: end.offset, bytes, ..named })
+    }
+
+    fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.shelf.lock().unwrap()
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        (self.budget / LEAST_SEGMENTS).min(MOST_SEGMENT_BYTES)
+    }
+
+    /// Takes note that the ledger starts at `slot`, so that whatever is missing before it shows as a gap.
+    pub fn begin<D: Disk<File = F>>(&self, folder: &Folder<D>, slot: Slot) -> Result<(), StoreError> {
+        let mut tip = self.tip.lock().unwrap();
+        if tip.as_ref().is_none_or(|tip| tip.segment.through < slot) {
+            *tip = Some(self.roll(folder, tip.take(), slot, 0)?);
+        }
+        Ok(())
+    }
+
+    /// Adds the entries that it does not have yet.
+    pub fn append<D: Disk<File = F>>(&self, folder: &Folder<D>, trails: &[Trail]) -> Result<(), StoreError> {
+        let mut guard = self.tip.lock().unwrap();
+        let mut tip = guard.take().expect("recovery begins the feed");
+        let mut block = Vec::new();
+        for trail in trails {
+            if trail.slot() <= tip.segment.through {
+                continue;
+            }
+            block.clear();
+            trail.encode(&mut block);
+            let end = tip.segment.filled + (tip.pending.len() + block.len()) as u64;
+            if trail.after() != tip.segment.through || end > tip.segment.bytes {
+                tip = self.roll(folder, Some(tip), trail.after(), block.len() as u64)?;
+            }
+            tip.pending.extend_from_slice(&block);
+            tip.segment.through = trail.slot();
+            if tip.pending.len() >= REQUEST_BYTES {
+                tip.write()?;
+            }
+        }
+        tip.write()?;
+        self.shelf().insert(tip.segment);
+        *guard = Some(tip);
+        Ok(())
+    }
+
+    /// Makes all that was appended durable.
+    pub fn sync<D: Disk<File = F>>(&self, folder: &Folder<D>) -> Result<(), StoreError> {
+        self.tip.lock().unwrap().as_mut().map_or(Ok(()), Tip::sync)?;
+        folder.sync_directory(FEED)
+    }
+
+    /// Closes the `old` segment, and opens one that has room for at least `least_bytes`.
+    fn roll<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        old: Option<Tip<F>>,
+        after: Slot,
+        least_bytes: u64,
+    ) -> Result<Tip<F>, StoreError> {
+        if let Some(mut old) = old {
+            old.write()?;
+            old.sync()?;
+            self.close(folder, old.segment, old.segment.through)?;
+        }
+        let bytes = self.segment_bytes().max(least_bytes);
+        self.make_room(folder, bytes)?;
+        let segment = Segment { after, through: after, is_open: true, filled: 0, bytes };
+        folder.remove(&segment.name())?;
+        let file = folder.create(&segment.name(), bytes, Access::Buffered)?;
+        self.shelf().insert(segment);
+        Ok(Tip { file, segment, pending: Vec::new(), synced: 0 })
+    }
+
+    /// Names a segment as ending for good at `through`, or removes it if that leaves nothing.
+    fn close<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        old: Segment,
+        through: Slot,
+    ) -> Result<(), StoreError> {
+        let (mut shelf, closed) = (self.shelf(), Segment { through, is_open: false, ..old });
+        if !shelf.remove(&old) {
+            return Ok(());
+        }
+        if through == old.after {
+            return folder.remove(&old.name());
+        }
+        if folder.rename_if_present(&old.name(), &closed.name())? {
+            shelf.insert(closed);
+        }
+        Ok(())
+    }
+
+    /// Removes the oldest segments until `bytes` more are within the budget. The newest open one stays.
+    fn make_room<D: Disk<File = F>>(&self, folder: &Folder<D>, bytes: u64) -> Result<(), StoreError> {
+        loop {
+            let mut shelf = self.shelf();
+            let is_over = shelf.bytes() + bytes > self.budget;
+            let tip = shelf.newest_open().map(|tip| tip.name());
+            let Some(oldest) = shelf.oldest().filter(|oldest| is_over && Some(oldest.name()) != tip) else {
+                return Ok(());
+            };
+            shelf.remove(&oldest);
+            drop(shelf);
+            folder.remove(&oldest.name())?;
+        }
+    }
+
+    /// Stores another copy's `blocks`, if they lead up to the gap that ends with the entry of slot `gap`. Returns
+    /// where the next older gap ends, unless there is none that the budget has room for.
+    pub fn mend<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        gap: Slot,
+        blocks: Bytes,
+    ) -> Result<Option<Slot>, StoreError> {
+        if let Ok(Block { head, .. }) = Block::take(&mut blocks.clone()) {
+            let mut end = Mark { slot: head.after.slot, offset: 0 };
+            end.pass(&mut blocks.clone(), gap);
+            if end.slot == gap {
+                let (filled, temporary) = (end.offset, format!("{SCRATCH}/{FEED}"));
+                let segment =
+                    Segment { after: head.after.slot, through: gap, is_open: false, filled, bytes: filled };
+                folder.remove(&temporary)?;
+                folder
+                    .create(&temporary, filled, Access::Buffered)?
+                    .write_whole(&blocks[..filled as usize])?;
+                folder.rename(&temporary, &segment.name())?;
+                folder.sync_directory(FEED)?;
+                self.shelf().insert(segment);
+                let _no_roll = self.tip.lock().unwrap();
+                self.make_room(folder, 0)?;
+            }
+        }
+        let shelf = self.shelf();
+        let is_full = shelf.bytes() + self.segment_bytes() > self.budget;
+        Ok(shelf.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last())
+    }
+}
+
+impl<F: DiskFile> Tip<F> {
+    fn write(&mut self) -> Result<(), StoreError> {
+        if !self.pending.is_empty() {
+            self.file.write_at(self.segment.filled, &self.pending)?;
+            self.segment.filled += self.pending.len() as u64;
+            self.pending.clear();
+        }
+        if self.segment.filled - self.synced >= MOST_UNSYNCED_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        self.synced = self.segment.filled;
+        self.file.sync()
+    }
+}

@@ -1,0 +1,111 @@
+//! Serving the feed's files to readers, and to a copy that has a gap. Neither can hold up the writer.
+
+use bytes::Bytes;
+use wire::Slot;
+use wire::feed::{Call, Frontier, Page, Reach, Reply, Stamp};
+
+use super::Feed;
+use super::segment::{Mark, Segment, read_window};
+use crate::error::{ReadError, survive};
+use crate::folder::{Folder, NamedFile};
+use crate::{Access, Disk, DiskFile, StoreError};
+
+/// About the most that a reader gets for one call.
+const PAGE_BYTES: u64 = 1 << 20;
+
+impl<F: DiskFile> Feed<F> {
+    /// Answers a reader, for a copy that stood at `frontier` before this call.
+    pub fn answer<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        call: Call,
+        frontier: Frontier,
+    ) -> Result<Reply, StoreError> {
+        let oldest = || self.shelf().runs().last().unwrap_or(frontier.applied).next();
+        let Call::Read(after) = call else {
+            return Ok(Reply::Reach(Reach { oldest: oldest(), bytes: self.bytes(), frontier }));
+        };
+        let (blocks, through) = match self.open_following(folder, after)? {
+            Found::Nothing => (Bytes::new(), after),
+            Found::Gap => return Ok(Reply::Gone(oldest())),
+            Found::Segment(segment, file) => {
+                let mut mark = self.shelf().mark_before(&segment, after);
+                let Ok(blocks) = survive(read_page(&file, &segment, &mut mark, after))? else {
+                    // What is left out becomes a gap, which another copy can fill.
+                    if !segment.is_open {
+                        self.close(folder, segment, mark.slot)?;
+                    }
+                    return Ok(Reply::Gone(oldest().max(segment.through.next())));
+                };
+                self.shelf().bookmark(&segment, mark);
+                (blocks, mark.slot)
+            }
+        };
+        let idle_through = if through >= frontier.applied { frontier.idle_through } else { Stamp::default() };
+        Ok(Reply::Page(Page { blocks, idle_through }))
+    }
+
+    fn bytes(&self) -> u64 {
+        self.shelf().bytes()
+    }
+
+    /// A whole segment that has the entry of slot `gap`.
+    pub fn read_segment<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        gap: Slot,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let Found::Segment(segment, file) = self.open_following(folder, Slot(gap.0.saturating_sub(1)))?
+        else {
+            return Ok(None);
+        };
+        Ok(survive(read_window(&file, 0..segment.filled, segment.filled))?.ok())
+    }
+
+    fn open_following<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        slot: Slot,
+    ) -> Result<Found<F>, StoreError> {
+        // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
+        let mut shelf = self.shelf();
+        let Some(segment) = shelf.following(slot) else {
+            return Ok(if shelf.runs().any(|after| after > slot) { Found::Gap } else { Found::Nothing });
+        };
+        let Ok(file) = survive(folder.open(&segment.name(), Access::Buffered))? else {
+            shelf.remove(&segment);
+            return Ok(Found::Gap);
+        };
+        Ok(Found::Segment(segment, file))
+    }
+}
+
+/// What follows a slot.
+enum Found<F> {
+    /// Nothing yet.
+    Nothing,
+    /// Entries that this copy lacks.
+    Gap,
+    Segment(Segment, NamedFile<F>),
+}
+
+/// Returns at least the block that follows `after`, and moves `mark` to the end of what it found sound.
+fn read_page<F: DiskFile>(
+    file: &NamedFile<F>,
+    segment: &Segment,
+    mark: &mut Mark,
+    after: Slot,
+) -> Result<Bytes, ReadError> {
+    loop {
+        let (start, mut window) = (mark.offset, read_window(file, mark.offset..segment.filled, PAGE_BYTES)?);
+        mark.pass(&mut window, after);
+        let (first, mut page) = (mark.offset, window.clone());
+        mark.pass(&mut window, segment.through);
+        if mark.offset > first {
+            return Ok(page.split_to((mark.offset - first) as usize));
+        }
+        if mark.offset == start {
+            return Err(ReadError::Damage(format!("{} is rotten after slot {}", file.path, mark.slot)));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! One file of the feed: an unbroken run of blocks, and then zeros.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use wire::Slot;
+use wire::feed::Block;
+
+use crate::DiskFile;
+use crate::error::ReadError;
+use crate::folder::{FEED, NamedFile};
+
+const OPEN: &str = "open";
+
+/// What is known of a file without reading it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Segment {
+    /// It has the entries after this slot.
+    pub after: Slot,
+    /// The last of them, or `after` if it has none.
+    pub through: Slot,
+    /// Whether it is still named as one that grows.
+    pub is_open: bool,
+    /// No block lies beyond this offset.
+    pub filled: u64,
+    /// The length of the file.
+    pub bytes: u64,
+}
+
+impl Segment {
+    /// Names sort by `after`.
+    pub fn name(&self) -> String {
+        let end = if self.is_open { OPEN.to_owned() } else { format!("{:020}", self.through.0) };
+        format!("{FEED}/{:020}-{end}", self.after.0)
+    }
+
+    /// What a name in the feed's directory says. An open segment has to be read to tell more.
+    pub fn named(name: &str) -> Option<Self> {
+        let (after, end) = name.split_once('-')?;
+        let (after, is_open) = (Slot(after.parse().ok()?), end == OPEN);
+        let through = if is_open { after } else { Slot(end.parse().ok()?) };
+        Some(Self { after, through, is_open, filled: 0, bytes: 0 })
+    }
+
+    /// Whether it has the entry that comes next after `slot`.
+    pub fn follows(&self, slot: Slot) -> bool {
+        (self.after..self.through).contains(&slot)
+    }
+}
+
+/// A place between two blocks of a segment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Mark {
+    /// The last entry before it.
+    pub slot: Slot,
+    pub offset: u64,
+}
+
+impl Mark {
+    /// Moves over the sound blocks at the start of `bytes`, as far as they follow on and are not past `through`.
+    pub fn pass(&mut self, bytes: &mut Bytes, through: Slot) {
+        let mut rest = bytes.clone();
+        while let Ok(Block { head, .. }) = Block::take(&mut rest)
+            && head.after.slot == self.slot
+            && head.point.slot <= through
+        {
+            (self.slot, self.offset) = (head.point.slot, self.offset + (bytes.len() - rest.len()) as u64);
+            *bytes = rest.clone();
+        }
+    }
+}
+
+/// Reads the start of `range`: about `most_bytes`, but the first block whole if it lies within the range.
+pub(super) fn read_window<F: DiskFile>(
+    file: &NamedFile<F>,
+    range: Range<u64>,
+    most_bytes: u64,
+) -> Result<Bytes, ReadError> {
+    let left = range.end.saturating_sub(range.start);
+    let mut window = vec![0; left.min(most_bytes) as usize];
+    file.read_at(range.start, &mut window)?;
+    if let Some(first) = Block::claimed_bytes(&window).filter(|&it| it > window.len() && it as u64 <= left) {
+        window.resize(first, 0);
+        file.read_at(range.start, &mut window)?;
+    }
+    Ok(window.into())
+}

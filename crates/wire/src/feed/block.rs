@@ -1,0 +1,193 @@
+//! The changes of one entry, in the one form that they have on a node's disk and on the way to a reader.
+//!
+//! ```text
+//! length u32 | XXH3-64 of the rest u64 | last slot, digest | slot, digest | epoch | time | changes
+//! change:  head u16 | ID's low 80 bits | ID's age, account, amount, balance | what the head's flags add
+//! ```
+//!
+//! The head has the widths of the four numbers, and flags for whatever is not as usual. A payment takes about 22
+//! bytes. Each block names the entry before its own, so that a reader sees for itself that none is missing.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Change, FeedPosition, Stamp};
+use crate::packed::{pack, unpack, unzigzag, zigzag};
+use crate::{AccountId, Digest, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId, Slot, UnixTime};
+
+const PREFIX_BYTES: usize = 12;
+const UNIQUE_BYTES: usize = 10;
+
+/// `place i64` follows, as it is not the one after the last.
+const HAS_PLACE: u16 = 1 << 12;
+/// `kind u8 | outcome u8` follow, as it is not an approved authorization.
+const HAS_KIND: u16 = 1 << 13;
+/// `widths u8 | available change | posted change` follow, as they are not [`usual_change`].
+const HAS_CHANGES: u16 = 1 << 14;
+/// `hold u128` follows.
+const HAS_HOLD: u16 = 1 << 15;
+
+#[inline]
+fn usual_change(kind: Kind, outcome: Outcome, amount: i64) -> i64 {
+    if (kind, outcome) == (Kind::AUTHORIZE, Outcome::OK) { amount.wrapping_neg() } else { 0 }
+}
+
+/// Which entry a block tells of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head {
+    /// The entry before it in the shard's log.
+    pub after: Point,
+    /// The entry itself.
+    pub point: Point,
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Its ledger time.
+    pub time: UnixTime,
+}
+
+impl Head {
+    /// Its place among the entries of all shards.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { epoch: self.epoch, slot: self.point.slot }
+    }
+}
+
+/// Appends one block to a buffer.
+#[derive(Debug)]
+pub struct BlockWriter<'a> {
+    out: &'a mut Vec<u8>,
+    start: usize,
+    next_place: i64,
+}
+
+impl<'a> BlockWriter<'a> {
+    /// Begins the block.
+    pub fn new(Head { after, point, epoch, time }: Head, out: &'a mut Vec<u8>) -> Self {
+        let start = out.len();
+        out.extend([0; PREFIX_BYTES]);
+        let words = [after.slot.0, after.digest.0, point.slot.0, point.digest.0, epoch.0, time.0];
+        out.extend(words.map(u64::to_le_bytes).as_flattened());
+        Self { out, start, next_place: 0 }
+    }
+
+    /// Adds a change of the head's slot and time.
+    #[inline]
+    pub fn push(&mut self, change: &Change) {
+        const FIELDS: usize = 2 + UNIQUE_BYTES;
+        let &Change { position, id, kind, outcome, amount, available_change, posted_change, .. } = change;
+        let age = change.time.millis().wrapping_sub(id.millis()).cast_signed();
+        let mut fixed = [0; FIELDS + 4 * 8];
+        let numbers = [zigzag(age), change.account.0, amount.cast_unsigned(), zigzag(change.balance)];
+        let (widths, length) = pack(numbers, &mut fixed[FIELDS..]);
+        let flag = |flag, is_set: bool| flag * u16::from(is_set);
+        let head = widths as u16
+            | flag(HAS_PLACE, position.place != self.next_place)
+            | flag(HAS_KIND, (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK))
+            | flag(
+                HAS_CHANGES,
+                [available_change, posted_change] != [usual_change(kind, outcome, amount); 2],
+            )
+            | flag(HAS_HOLD, change.hold.is_some());
+        fixed[..2].copy_from_slice(&head.to_le_bytes());
+        fixed[2..FIELDS].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
+        self.out.extend_from_slice(&fixed[..FIELDS + length]);
+        self.next_place = position.next().place;
+
+        if head & HAS_PLACE != 0 {
+            self.out.extend(position.place.to_le_bytes());
+        }
+        if head & HAS_KIND != 0 {
+            self.out.extend([kind.0, outcome.0]);
+        }
+        if head & HAS_CHANGES != 0 {
+            let (widths, length) = pack([available_change, posted_change].map(zigzag), &mut fixed);
+            self.out.push(widths as u8);
+            self.out.extend_from_slice(&fixed[..length]);
+        }
+        if let Some(hold) = change.hold {
+            self.out.extend(hold.0.to_le_bytes());
+        }
+    }
+
+    /// Ends the block.
+    pub fn finish(self) {
+        let (prefix, rest) = self.out[self.start..].split_at_mut(PREFIX_BYTES);
+        prefix[..4].copy_from_slice(&(rest.len() as u32).to_le_bytes());
+        prefix[4..].copy_from_slice(&xxh3_64(rest).to_le_bytes());
+    }
+}
+
+/// A block whose checksum is right.
+#[derive(Clone, Debug)]
+pub struct Block {
+    /// Which entry it tells of.
+    pub head: Head,
+    changes: Bytes,
+}
+
+impl Block {
+    /// How long the block at the start of `bytes` says that it is.
+    pub fn claimed_bytes(bytes: &[u8]) -> Option<usize> {
+        Some(PREFIX_BYTES + Reader::new(bytes).u32().ok()? as usize)
+    }
+
+    /// Takes the block at the start of `bytes`, which stay as they are if there is none.
+    pub fn take(bytes: &mut Bytes) -> Result<Self, Malformed> {
+        let mut outer = Reader::new(bytes);
+        let (length, checksum) = (outer.u32()?, outer.u64()?);
+        let mut reader = Reader::new(outer.bytes(length as usize)?);
+        if xxh3_64(reader.rest()) != checksum {
+            return Err(Malformed("a block of the feed has the wrong checksum"));
+        }
+        let mut point = || Ok(Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) });
+        let (after, point) = (point()?, point()?);
+        if after.slot >= point.slot || point.slot >= Slot::NEVER {
+            return Err(Malformed("a block of the feed has an impossible slot"));
+        }
+        let head = Head { after, point, epoch: Epoch(reader.u64()?), time: UnixTime(reader.u64()?) };
+        let (end, changes) = (bytes.len() - outer.rest().len(), reader.rest().len());
+        Ok(Self { head, changes: bytes.split_to(end).split_off(end - changes) })
+    }
+
+    /// Appends its changes to `out`, in order.
+    pub fn decode(&self, out: &mut Vec<Change>) -> Result<(), Malformed> {
+        let mut reader = Reader::new(&self.changes);
+        let mut usual = FeedPosition { slot: self.head.point.slot, place: 0 };
+        while !reader.is_empty() {
+            let change = self.take_change(usual, &mut reader)?;
+            usual = change.position.next();
+            out.push(change);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn take_change(&self, usual: FeedPosition, reader: &mut Reader) -> Result<Change, Malformed> {
+        let (head, time) = (reader.u16()?, self.head.time);
+        let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
+        let [age, account, amount, balance] = unpack(head.into(), reader)?;
+        let amount = amount.cast_signed();
+        let place = if head & HAS_PLACE == 0 { usual.place } else { reader.i64()? };
+        let (kind, outcome) = match head & HAS_KIND {
+            0 => (Kind::AUTHORIZE, Outcome::OK),
+            _ => (Kind(reader.u8()?), Outcome(reader.u8()?)),
+        };
+        let [available_change, posted_change] = match head & HAS_CHANGES {
+            0 => [usual_change(kind, outcome, amount); 2],
+            _ => unpack(reader.u8()?.into(), reader)?.map(unzigzag),
+        };
+        Ok(Change {
+            position: FeedPosition { place, ..usual },
+            time,
+            account: AccountId(account),
+            id: RequestId::new(time.millis().wrapping_sub_signed(unzigzag(age)), unique),
+            kind,
+            outcome,
+            amount,
+            available_change,
+            posted_change,
+            balance: unzigzag(balance),
+            hold: if head & HAS_HOLD == 0 { None } else { Some(RequestId(reader.u128()?)) },
+        })
+    }
+}

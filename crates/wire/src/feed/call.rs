@@ -1,0 +1,73 @@
+//! What a reader asks of one copy of a shard, and what it gets back. The copy keeps nothing for the reader.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Slot};
+
+/// A slot of one epoch. Committed entries have the same order by stamp as by slot.
+///
+/// A slot alone would not do to say that a shard was idle: an epoch starts just after the highest cut, so it may
+/// use again, and fill, the slots that the last one closed empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The slot.
+    pub slot: Slot,
+}
+
+/// Where a serving copy stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frontier {
+    /// The last committed entry that it has applied.
+    pub applied: Slot,
+    /// The shard will never have an entry after that one and up to here.
+    pub idle_through: Stamp,
+    /// Every answer that the shard has given lies at or before this.
+    pub answered: Stamp,
+}
+
+/// How much of the feed a copy has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// From this slot on it has everything.
+    pub oldest: Slot,
+    /// The room that its files take.
+    pub bytes: u64,
+    /// Where it stands.
+    pub frontier: Frontier,
+}
+
+/// A reader's question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// How much do you have?
+    Reach,
+    /// Which blocks come after this slot?
+    Read(Slot),
+}
+
+/// The next blocks of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Whole blocks, in order. There may be none.
+    pub blocks: Bytes,
+    /// The shard has no further entry up to here. It is zero if more blocks are known to follow.
+    pub idle_through: Stamp,
+}
+
+/// A copy's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// To [`Call::Reach`].
+    Reach(Reach),
+    /// To [`Call::Read`].
+    Page(Page),
+    /// It does not have what follows that slot, but has everything from this one on.
+    Gone(Slot),
+    /// It keeps no feed.
+    Off,
+    /// It is joining, is cut off, disagrees with another copy or cannot read its files just now.
+    NotServing,
+}

@@ -1,0 +1,147 @@
+//! One record of the feed.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::{AccountId, Kind, Malformed, Outcome, Position, RequestId, ShardId, Slot, UnixTime};
+
+/// Where a change stands in the one total order, written `SLOT.PLACE`.
+///
+/// A request has the position that its answer had. Holds expire at the start of a slot, before any of its
+/// requests, so their places are negative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FeedPosition {
+    /// The slot.
+    pub slot: Slot,
+    /// The place within it.
+    pub place: i64,
+}
+
+impl FeedPosition {
+    /// Before every change of `slot`.
+    pub fn start_of(slot: Slot) -> Self {
+        Self { slot, place: i64::MIN }
+    }
+
+    /// The position of a shard's expiry number `index` in `slot`.
+    pub fn of_expiry(slot: Slot, shard: ShardId, index: usize) -> Self {
+        Self { slot, place: -(1 << 48) + (i64::from(shard.0) << 40) + index as i64 }
+    }
+
+    /// Where a reader that has this change goes on.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self { place: self.place.saturating_add(1), ..self }
+    }
+}
+
+impl From<Position> for FeedPosition {
+    #[inline]
+    fn from(Position { slot, place }: Position) -> Self {
+        Self { slot, place: place.cast_signed() }
+    }
+}
+
+impl fmt::Display for FeedPosition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.place == i64::MIN { self.slot.fmt(f) } else { write!(f, "{}.{}", self.slot, self.place) }
+    }
+}
+
+impl FromStr for FeedPosition {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let (slot, place) =
+            text.split_once('.').map_or((text, Ok(i64::MIN)), |(slot, it)| (slot, it.parse()));
+        match (slot.parse().map(Slot), place) {
+            (Ok(slot), Ok(place)) if slot < Slot::NEVER => Ok(Self { slot, place }),
+            _ => Err(Malformed("a position is SLOT.PLACE, or a SLOT alone for its start")),
+        }
+    }
+}
+
+/// The first decision of a request that is not a read, or the expiry of a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// Its place in the order.
+    pub position: FeedPosition,
+    /// The ledger time of its slot.
+    pub time: UnixTime,
+    /// The account.
+    pub account: AccountId,
+    /// The request's ID. An expiry has that of its hold.
+    pub id: RequestId,
+    /// The request's kind, or [`Change::EXPIRY`].
+    pub kind: Kind,
+    /// `ok`, or the decline.
+    pub outcome: Outcome,
+    /// The amount that was asked for. Reversals, closings and expiries name none, and have what they gave back.
+    pub amount: i64,
+    /// What it added to the available balance. An account's changes sum to that balance.
+    pub available_change: i64,
+    /// What it added to the posted balance, which holds leave alone until they are captured.
+    pub posted_change: i64,
+    /// The available balance just after it.
+    pub balance: i64,
+    /// The hold that it places, names or ends.
+    pub hold: Option<RequestId>,
+}
+
+impl Change {
+    /// The kind of a hold's expiry. No request can have it.
+    pub const EXPIRY: Kind = Kind(128);
+    /// The length of the binary form.
+    pub const BYTES: usize = 104;
+
+    /// The name of its kind.
+    pub fn kind_name(&self) -> &'static str {
+        if self.kind == Self::EXPIRY { "expire_hold" } else { self.kind.name().unwrap_or("unknown") }
+    }
+
+    /// The name of its outcome.
+    pub fn outcome_name(&self) -> &'static str {
+        self.outcome.name().unwrap_or("declined")
+    }
+
+    /// The binary form, for programs that read a pipe.
+    #[inline]
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let (id, hold) = (self.id.0, self.hold.unwrap_or_default().0);
+        let words = [
+            self.position.slot.0,
+            self.position.place.cast_unsigned(),
+            self.time.0,
+            self.account.0,
+            id as u64,
+            (id >> 64) as u64,
+            hold as u64,
+            (hold >> 64) as u64,
+            self.amount.cast_unsigned(),
+            self.available_change.cast_unsigned(),
+            self.posted_change.cast_unsigned(),
+            self.balance.cast_unsigned(),
+            u64::from_le_bytes([self.kind.0, self.outcome.0, self.hold.is_some().into(), 0, 0, 0, 0, 0]),
+        ];
+        words.map(u64::to_le_bytes).as_flattened().try_into().expect("thirteen words")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+
+    #[test]
+    fn expiries_come_between_one_slots_requests_and_the_next_and_every_position_can_be_written_down() {
+        let ordered = [
+            Position::new(Slot(6), NodeId(63), ShardId(63), 9).into(),
+            FeedPosition::start_of(Slot(7)),
+            FeedPosition::of_expiry(Slot(7), ShardId(0), 1 << 30),
+            FeedPosition::of_expiry(Slot(7), ShardId(63), 0),
+            Position::new(Slot(7), NodeId(0), ShardId(0), 0).into(),
+        ];
+        assert!(ordered.is_sorted());
+        assert_eq!(ordered.map(|position| position.to_string().parse()), ordered.map(Ok));
+    }
+}

@@ -1,0 +1,9 @@
+//! The feed: what the ledger decided, as nodes keep it and as readers fetch it. `docs/feed.md` describes it.
+
+mod block;
+mod call;
+mod change;
+
+pub use block::{Block, BlockWriter, Head};
+pub use call::{Call, Frontier, Page, Reach, Reply, Stamp};
+pub use change::{Change, FeedPosition};
