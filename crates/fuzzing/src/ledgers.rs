@@ -22,6 +22,13 @@ pub struct Slot {
     edits: Vec<Edit>,
 }
 
+impl Slot {
+    /// Whether a copy could have merged it.
+    pub fn is_honest(&self) -> bool {
+        self.edits.is_empty() && usize::from(self.lane) < wire::Grid::MAX_NODES
+    }
+}
+
 /// Requests from a small world, so that they meet each other's accounts and IDs.
 #[derive(Arbitrary, Debug)]
 struct Command {
@@ -108,7 +115,7 @@ impl Shard {
     }
 }
 
-fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
+pub fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
     slots.iter().scan((wire::Point::default(), START, RequestId::default()), |(end, time, hold), slot| {
         *time = *time + Duration::from_millis(slot.millis_later.into());
         let (mut commands, mut body) = (Vec::new(), Vec::new());

@@ -15,6 +15,7 @@ mod doors;
 mod edit;
 mod envelope;
 mod etcd;
+mod feed;
 mod files;
 mod folder;
 mod gateway;
@@ -42,6 +43,7 @@ pub const TARGETS: [(&str, Target); 15] = [
     ("etcd", |input| run(input, etcd::reply)),
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
+    ("feed", |input| run(input, feed::read)),
     ("files", |input| run(input, files::read)),
     ("backup", |input| run(input, backups::read)),
     ("http", doors::http),

@@ -147,7 +147,7 @@ impl Ledger {
     /// Takes the oldest trails of committed entries, up to about `most_bytes`.
     pub fn take_trails(&mut self, most_bytes: usize) -> Vec<Trail> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
-        let committed = self.applied().slot;
+        let committed = if Bug::FeedAhead.is_planted() { Slot::NEVER } else { self.applied().slot };
         while bytes < most_bytes
             && let Some(trail) = self.trails.pop_front_if(|trail| trail.slot() <= committed)
         {

@@ -102,7 +102,7 @@ impl Trail {
                 let asked = request.amount.cast_signed();
                 let effect = match (answer.outcome, kind) {
                     (Outcome::OK, Kind::AUTHORIZE) => Effect { available: -asked, posted: -asked },
-                    (Outcome::OK, _) => effects.next().expect("what was carried out was noted"),
+                    (Outcome::OK, _) => effects.next().unwrap_or_default(),
                     _ => Effect::default(),
                 };
                 sink(Change {

@@ -58,7 +58,14 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let config = protocol_config(cluster, me, &datagrams)?;
     addresses::keep_fresh(cluster, me, &inbox)?;
     calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
-    admin::service::serve(ports.admin, cluster, credentials.clone(), disk_faults, Arc::clone(&store), inbox.clone())?;
+    admin::service::serve(
+        ports.admin,
+        cluster,
+        credentials.clone(),
+        disk_faults,
+        Arc::clone(&store),
+        inbox.clone(),
+    )?;
     let bulletin = monitor::serve(ports.metrics, cluster, me, &credentials)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, me, &credentials, &inbox)?;

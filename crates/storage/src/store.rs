@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use ledger::Memory;
 use wire::feed::{Call, Frontier, Reply};
+use wire::planted::Bug;
 use wire::{Digest, Record, Requests, Settings, Tuning};
 
 use crate::buffer::Buffer;
@@ -165,7 +166,9 @@ impl<D: Disk> Store<D> {
     fn publish(&self, published: Published) -> Result<(), StoreError> {
         assert!(published.checkpoint.is_consistent());
         self.folder.sync_directory(PARTS)?;
-        self.feed.as_ref().map_or(Ok(()), |feed| feed.sync(&self.folder))?;
+        if let Some(feed) = self.feed.as_ref().filter(|_| !Bug::FeedNotSynced.is_planted()) {
+            feed.sync(&self.folder)?;
+        }
         Manifest { identity: self.identity, published: Some(published) }.write(&self.folder)
     }
 

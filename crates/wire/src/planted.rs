@@ -3,7 +3,7 @@
 //! Without the `planted-bugs` feature [`Bug::is_planted`] is the constant `false`, and the code that it
 //! guards is not compiled in. Only the simulator and the model ask for the feature.
 
-/// A way to break one numbered rule of `docs/protocol.md`.
+/// A way to break one numbered rule of `docs/protocol.md`, or the feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bug {
     /// Rule 1: a copy takes a late lane's slot to be empty.
@@ -34,6 +34,12 @@ pub enum Bug {
     TruncateCorruption,
     /// Rule 12: IDs are forgotten without moving the horizon.
     ForgetWithoutHorizon,
+    /// The feed takes what was applied ahead of its commit.
+    FeedAhead,
+    /// The feed's reader takes slots that one epoch closed empty to be empty in the next.
+    IdleAcrossEpochs,
+    /// A checkpoint is published although the feed behind it is not durable.
+    FeedNotSynced,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use wire::feed::{Block, Change, FeedPosition, Page, Stamp};
+use wire::planted::Bug;
 use wire::{Malformed, Point, ShardId, Slot};
 
 /// How far one shard has been fetched, from whichever of its copies.
@@ -97,8 +98,11 @@ impl Merge {
     /// Appends the changes of the next slot that is whole, and returns whether there was one.
     pub fn poll_slot(&mut self, out: &mut Vec<Change>) -> Result<bool, Malformed> {
         let fronts = self.intakes.iter().filter_map(|intake| intake.blocks.front());
-        let Some(next) = fronts.map(|block| block.head.stamp()).min().filter(|&it| it <= self.complete())
-        else {
+        let is_whole = |next: &Stamp| match Bug::IdleAcrossEpochs.is_planted() {
+            true => self.intakes.iter().all(|intake| next.slot <= intake.complete.slot),
+            false => *next <= self.complete(),
+        };
+        let Some(next) = fronts.map(|block| block.head.stamp()).min().filter(is_whole) else {
             return Ok(false);
         };
         for intake in &mut self.intakes {

@@ -7,6 +7,7 @@ mod bad_input;
 mod demo;
 mod dev;
 mod etcd;
+mod feed;
 mod logs;
 mod monitoring;
 mod operating;

@@ -9,8 +9,17 @@ use wire::planted::{Bug, plant};
 const MOST_SEEDS: u64 = 600;
 
 fn demand_caught(bug: Bug, profile: Profile, checks: &[Check]) {
+    let runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile), is_plain: true });
+    demand_caught_among(runs, bug, checks);
+}
+
+fn demand_caught_in_feed(bug: Bug) {
+    let runs = (0..MOST_SEEDS).map(|index| Run::new(3 * index, Some(Profile::Storm)));
+    demand_caught_among(runs, bug, &[Check::Feed]);
+}
+
+fn demand_caught_among(mut runs: impl Iterator<Item = Run>, bug: Bug, checks: &[Check]) {
     plant(Some(bug));
-    let mut runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile), is_plain: true });
     let caught = runs.find_map(|run| {
         Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
     });
@@ -87,4 +96,19 @@ fn rule_11_truncating_corruption_is_caught() {
 #[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
     demand_caught(Bug::ForgetWithoutHorizon, Profile::Storm, &[Check::History]);
+}
+
+#[test]
+fn feeding_what_is_not_committed_is_caught() {
+    demand_caught_in_feed(Bug::FeedAhead);
+}
+
+#[test]
+fn trusting_an_idle_shard_across_epochs_is_caught() {
+    demand_caught_in_feed(Bug::IdleAcrossEpochs);
+}
+
+#[test]
+fn publishing_a_checkpoint_before_its_feed_is_durable_is_caught() {
+    demand_caught_in_feed(Bug::FeedNotSynced);
 }

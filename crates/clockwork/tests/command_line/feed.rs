@@ -1,0 +1,261 @@
+//! The feed, held against what the load's gateways were told.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use check::{Class, HistoryFile};
+use local::Layout;
+use serde::Deserialize;
+use wire::{Grid, NodeId, NodeSet};
+
+use crate::support::*;
+
+const GRID: Grid = Grid { replicas: 2, shards: 2 };
+const TERMS: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Line {
+    position: String,
+    slot: u64,
+    place: i64,
+    account: u64,
+    id: String,
+    kind: String,
+    outcome: String,
+    amount: i64,
+    available_change: i64,
+    posted_change: i64,
+    balance: i64,
+}
+
+/// A killed reader may have left half a line.
+fn lines(text: &str) -> Vec<Line> {
+    let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    whole.map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn start(grid: Grid, feed_bytes: &str) -> Fixture {
+    // So short a log makes a node that was away copy a checkpoint, which leaves a gap in its feed.
+    let layout = Layout::small(grid).set("feed_bytes", feed_bytes).set("log_bytes", "1MiB");
+    let mut fixture = Fixture::laid_out(&layout);
+    fixture.local.start_all().unwrap();
+    fixture.wait_until_serving(grid.nodes());
+    fixture
+}
+
+fn load(folder: &Path, options: &str) {
+    clockwork(folder, &format!("load {TERMS} --gateways 8 --history history --settle-seconds 90 {options}"))
+        .exits(0);
+    clockwork(folder, &format!("check history {TERMS}")).exits(0);
+}
+
+fn read(fixture: &Fixture, start: &str) -> Vec<Line> {
+    lines(&fixture.run(&format!("feed {start} --until-now")).exits(0).stdout)
+}
+
+/// A `clockwork feed` that follows. It is killed when dropped.
+struct Follower(Child);
+
+impl Follower {
+    fn start(folder: &Path, options: &str, output: impl Into<Stdio>) -> Self {
+        let mut command = Command::new(BINARY);
+        command.arg("feed").args(options.split(' ')).current_dir(folder).env_remove("CLOCKWORK_CLUSTER");
+        Self(command.stdout(output).spawn().unwrap())
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+fn resumption(feed: &[Line]) -> String {
+    feed.last().map_or("--from start".to_owned(), |last| format!("--after {}", last.position))
+}
+
+/// Follows the feed while `fault` happens, and kills the reader afterward.
+fn follow_through(fixture: &mut Fixture, feed: &mut Vec<Line>, fault: impl FnOnce(&mut Fixture)) {
+    let output = fixture.path().join("followed");
+    let mut follower = Follower::start(fixture.path(), &resumption(feed), File::create(&output).unwrap());
+    thread::sleep(Duration::from_millis(400));
+    fault(fixture);
+    thread::sleep(Duration::from_millis(400));
+    assert_eq!(follower.0.try_wait().unwrap(), None, "the reader gave up");
+    drop(follower);
+    feed.extend(lines(&fs::read_to_string(output).unwrap()));
+}
+
+fn replica(number: u8) -> NodeSet {
+    GRID.nodes().filter(|node| GRID.replica_of(node) == number)
+}
+
+fn bring_back(fixture: &mut Fixture, nodes: NodeSet) {
+    nodes.iter().for_each(|node| fixture.local.start(node).unwrap());
+    fixture.wait_until_serving(GRID.nodes());
+}
+
+fn wait_until_every_node_has_all(fixture: &Fixture) {
+    eventually("the gaps to be filled", || {
+        let reach = fixture.run("feed --reach --json").json();
+        reach["nodes"].as_array().unwrap().iter().all(|node| node["oldest_slot"] == 1).then_some(())
+    });
+}
+
+/// The feed has what was decided, once and in order, and nothing else but the openings and expiries.
+fn assert_equals_history(folder: &Path, feed: &[Line]) {
+    assert!(feed.is_sorted_by(|a, b| (a.slot, a.place) < (b.slot, b.place)));
+    let mut sums = BTreeMap::<u64, i64>::new();
+    for line in feed {
+        let sum = sums.entry(line.account).or_default();
+        *sum += line.available_change;
+        assert_eq!(*sum, line.balance, "{line:?}");
+    }
+
+    let history = HistoryFile::open(&folder.join("history")).unwrap();
+    let decided = history.records().iter().filter(|it| it.class() == Class::Decided && !it.kind.is_read());
+    let answered: BTreeMap<_, _> = decided
+        .map(|it| {
+            let names = (wire::Kind(it.kind.0).name().unwrap(), wire::Outcome(it.outcome.0).name().unwrap());
+            ((it.slot, it.place as i64), (it.account, format!("{:032x}", it.id()), names, it.balance))
+        })
+        .collect();
+    let requests = feed.iter().filter(|line| !["open", "expire_hold"].contains(&&*line.kind));
+    let fed: Vec<_> = requests
+        .map(|it| ((it.slot, it.place), (it.account, it.id.clone(), (&*it.kind, &*it.outcome), it.balance)))
+        .collect();
+    assert!(answered.len() > 1_000);
+    assert_eq!(answered.iter().zip(&fed).find(|(ours, theirs)| *ours != (&theirs.0, &theirs.1)), None);
+    assert_eq!(answered.len(), fed.len());
+}
+
+#[test]
+fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of_its_reader() {
+    let (mut fixture, mut feed) = (start(GRID, "64MiB"), Vec::new());
+    let folder = fixture.path().to_owned();
+    thread::scope(|scope| {
+        scope.spawn(|| load(&folder, "--rate 5000 --seconds 10 --mix cards"));
+        follow_through(&mut fixture, &mut feed, |fixture| {
+            eventually("traffic", || (read(fixture, "--from start").len() > 3_000).then_some(()));
+        });
+        for number in [0, 1] {
+            follow_through(&mut fixture, &mut feed, |it| it.local.kill_together(replica(number).iter()));
+            follow_through(&mut fixture, &mut feed, |it| bring_back(it, replica(number)));
+        }
+        follow_through(&mut fixture, &mut feed, |fixture| {
+            fixture.local.kill_together(GRID.nodes().iter());
+            bring_back(fixture, GRID.nodes());
+        });
+        follow_through(&mut fixture, &mut feed, |fixture| {
+            fixture.local.pause(R0S0);
+            fixture.wait_until_serving(GRID.nodes().without(R0S0));
+            thread::sleep(net::Terms::FEED.timeout);
+            fixture.local.unpause(R0S0);
+        });
+    });
+    feed.extend(read(&fixture, &resumption(&feed)));
+    assert_equals_history(&folder, &feed);
+
+    // No machine that wrote the feed is left, and it is still whole.
+    for number in [0, 1] {
+        wait_until_every_node_has_all(&fixture);
+        fixture.local.kill_together(replica(number).iter());
+        replica(number).iter().for_each(|node| fixture.local.wipe(node).unwrap());
+        bring_back(&mut fixture, replica(number));
+    }
+    assert!(read(&fixture, "--from start").starts_with(&feed));
+}
+
+#[test]
+fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
+    let fixture = start(PAIR, "1MiB");
+    let mut stalled = Follower::start(fixture.path(), "--from start --format binary", Stdio::piped());
+    let mut output = stalled.0.stdout.take().unwrap();
+    fixture.decide("open --account 5000 --balance 1").exits(0);
+    let mut first = [0; 104];
+    output.read_exact(&mut first).unwrap();
+    assert_eq!((&first[24..32], first[96]), (&5_000u64.to_le_bytes()[..], wire::Kind::OPEN.0));
+
+    // The reader fetches a few pages ahead, so the load goes on until the feed has come round many times.
+    load(fixture.path(), "--rate 40000 --seconds 6");
+    std::io::copy(&mut output, &mut std::io::sink()).unwrap();
+    assert_eq!(stalled.0.wait().unwrap().code(), Some(1));
+    fixture.run("feed --from start").fails_with("no longer reaches back that far");
+    assert!(read(&fixture, "--from oldest").len() > 1_000);
+    let on_disk = fs::read_dir(fixture.local.data_dir(R0S0).join("feed")).unwrap();
+    assert!(on_disk.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= 1 << 20);
+}
+
+#[test]
+fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle() {
+    let fixture = start(GRID, "1MiB");
+    fixture.decide("open --account 1 --balance 1000").exits(0);
+    let (hold, payment) = (new_id(), new_id());
+    for request in [
+        format!("authorize --amount 100 --id {payment}"),
+        format!("authorize --amount 100 --id {payment}"),
+        "authorize --amount 5000".to_owned(),
+        format!("reverse --id {payment}"),
+        format!("hold --amount 500 --seconds 8 --id {hold}"),
+        format!("capture --hold {hold} --amount 200"),
+        format!("release --hold {hold} --amount 50"),
+    ] {
+        fixture.decide(&format!("{request} --account 1"));
+    }
+    eventually("the hold to expire", || (fixture.balance() == 800).then_some(()));
+
+    let feed = read(&fixture, "--from start");
+    let told: Vec<_> = feed
+        .iter()
+        .map(|it| (&*it.kind, it.amount, it.available_change, it.posted_change, it.balance))
+        .collect();
+    let expected = [
+        ("open", 1_000, 1_000, 1_000, 1_000),
+        ("authorize", 100, -100, -100, 900),
+        ("authorize", 5_000, 0, 0, 900),
+        ("reverse", 100, 100, 100, 1_000),
+        ("place_hold", 500, -500, 0, 500),
+        ("capture", 200, 0, -200, 500),
+        ("release", 50, 50, 0, 550),
+        ("expire_hold", 250, 250, 0, 800),
+    ];
+    assert_eq!(told, expected);
+    assert_eq!(read(&fixture, &format!("--from {}", feed[7].position)), feed[7..]);
+    assert_eq!(read(&fixture, "--from now"), []);
+}
+
+#[test]
+fn rot_in_one_copys_feed_is_read_around_and_repaired() {
+    let mut fixture = start(PAIR, "4MiB");
+    load(fixture.path(), "--rate 10000 --seconds 3");
+    let files = fs::read_dir(fixture.local.data_dir(R0S0).join("feed")).unwrap();
+    let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
+    let mut bytes = fs::read(&oldest).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(&oldest, bytes).unwrap();
+
+    let feed = read(&fixture, "--from start");
+    assert_equals_history(fixture.path(), &feed);
+    wait_until_every_node_has_all(&fixture);
+    fixture.local.kill(R1S0);
+    assert_eq!(read(&fixture, "--from start"), feed);
+}
+
+#[test]
+fn a_reader_is_told_that_the_feed_is_off_or_not_for_its_role_or_out_of_reach() {
+    let mut fixture = Fixture::serving();
+    fixture.run("feed --from now").fails_with("set feed_bytes");
+    for role in ["gateway", "issuer", "operator"] {
+        let identity = format!("--identity certificates/holders/{role}.pem");
+        fixture.run(&format!("feed --from start {identity}")).fails_with("only for the role `settlement`");
+    }
+    fixture.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(1);
+    fixture.local.kill_together([NodeId(0), NodeId(1)]);
+    fixture.run("feed --from start --patience-seconds 0").fails_with("no copy of shard 0 serves");
+}
