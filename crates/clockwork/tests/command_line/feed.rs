@@ -182,7 +182,7 @@ fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     output.read_exact(&mut first).unwrap();
     assert_eq!((&first[24..32], first[96]), (&5_000u64.to_le_bytes()[..], wire::Kind::OPEN.0));
 
-    // The reader fetches a few pages ahead, so the load goes on until the feed has come round many times.
+    // The reader fetches a few pages ahead, so the feed must come round several times.
     load(fixture.path(), "--rate 40000 --seconds 6");
     std::io::copy(&mut output, &mut std::io::sink()).unwrap();
     assert_eq!(stalled.0.wait().unwrap().code(), Some(1));
@@ -202,11 +202,12 @@ fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle()
         format!("authorize --amount 100 --id {payment}"),
         "authorize --amount 5000".to_owned(),
         format!("reverse --id {payment}"),
-        format!("hold --amount 500 --seconds 8 --id {hold}"),
-        format!("capture --hold {hold} --amount 200"),
-        format!("release --hold {hold} --amount 50"),
+        format!("hold place --amount 500 --seconds 8 --id {hold}"),
+        format!("hold capture --hold {hold} --amount 200"),
+        format!("hold release --hold {hold} --amount 50"),
     ] {
-        fixture.decide(&format!("{request} --account 1"));
+        let ran = fixture.decide(&format!("{request} --account 1"));
+        assert_eq!(ran.json()["class"], "decided");
     }
     eventually("the hold to expire", || (fixture.balance() == 800).then_some(()));
 
@@ -255,7 +256,7 @@ fn a_reader_is_told_that_the_feed_is_off_or_not_for_its_role_or_out_of_reach() {
         let identity = format!("--identity certificates/holders/{role}.pem");
         fixture.run(&format!("feed --from start {identity}")).fails_with("only for the role `settlement`");
     }
-    fixture.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(1);
+    fixture.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(4);
     fixture.local.kill_together([NodeId(0), NodeId(1)]);
     fixture.run("feed --from start --patience-seconds 0").fails_with("no copy of shard 0 serves");
 }

@@ -1,0 +1,60 @@
+"""The feed's Parquet files and binary records, as readers that we did not write see them."""
+
+import json
+import re
+import struct
+import subprocess
+
+import duckdb
+from processes import BINARY, ROOT, Cluster, eventually
+
+GUIDE = (ROOT / "docs/feed.md").read_text()
+NUMBERS = "slot place time_micros account amount available_change posted_change balance".split()
+PARQUET = "feed --from start --format parquet --to out --file-records 1500 --file-seconds 1"
+
+
+def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    out, taken = tmp_path / "out", tmp_path / "taken"
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        terms = "--accounts 1000 --opening-balance 100000 --limit 0"
+        load = cluster.start(f"load {terms} --gateways 4 --rate 10000 --seconds 4 --mix cards")
+        for _ in range(4):
+            before = set(out.glob("*.parquet"))
+            writer = cluster.start(PARQUET)
+            cluster.run("credit --account 1 --amount 1")
+            eventually("another file", lambda: set(out.glob("*.parquet")) - before)
+            assert "another `clockwork feed`" in cluster.run(PARQUET, check=False).stderr
+            writer.kill()
+        assert load.process.wait() == 0
+        cluster.run(f"{PARQUET} --until-now")
+
+        # Settlement takes every file away, and the writer still knows where it was.
+        taken.mkdir()
+        for file in out.glob("*.parquet"):
+            file.rename(taken / file.name)
+        cluster.run(f"open --account {2**64 - 1} --balance 5")
+        cluster.run(f"{PARQUET} --until-now")
+        for file in taken.iterdir():
+            assert not (out / file.name).exists()
+            file.rename(out / file.name)
+
+        lines = [json.loads(line) for line in cluster.run("feed --from start --until-now").stdout.splitlines()]
+        binary = subprocess.check_output([BINARY, *"feed --from start --until-now --format binary".split()])
+        statement = json.loads(cluster.run("statement --account 2 --json").stdout)
+
+    expected = [(*(line[name] for name in NUMBERS), line["id"], line.get("hold")) for line in lines]
+    assert len(expected) > 10_000 and {"expire_hold", "capture"} <= {line["kind"] for line in lines}
+
+    columns = ", ".join(NUMBERS).replace("time_micros", "epoch_us(time)")
+    rows = duckdb.sql(f"SELECT {columns}, id, hold, kind, outcome FROM 'out/*.parquet'").fetchall()
+    assert [(*row[:8], row[8].hex, row[9] and row[9].hex) for row in rows] == expected
+    assert [row[10:] for row in rows] == [(line["kind"], line["outcome"]) for line in lines]
+    sums = dict(duckdb.sql(re.search(r"(?ms)^```sql\n(.*?)^```", GUIDE)[1]).fetchall())
+    assert (sums[2], sums[2**64 - 1]) == (statement["posted"], 5)
+
+    records = struct.iter_unpack(re.search(r'`"(<\w+)"`', GUIDE)[1], binary)
+    assert [
+        (slot, place, nanos // 1000, account, *money, id[::-1].hex(), hold[::-1].hex() if has_hold else None)
+        for slot, place, nanos, account, id, hold, *money, _, _, has_hold in records
+    ] == expected
