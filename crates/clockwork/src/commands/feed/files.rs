@@ -1,8 +1,8 @@
 //! A folder of Parquet files that a writer can be killed over, and resume.
 //!
-//! A file gets its name only when it is whole and durable. It ends with a whole slot, and is named after that slot,
-//! so the names alone say where to go on. A bookmark says the same for when settlement has taken the files away.
-//! It is written after each rename, and so it is never ahead of them.
+//! A file ends with a whole slot, and is named after it. Once it is durable it gets a hidden form of that name,
+//! then the bookmark moves past it, and only then is it revealed. So settlement may take a file away as soon
+//! as it sees it, and the next writer finishes whatever steps a killed one left.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -15,7 +15,6 @@ use wire::{ClusterId, Slot};
 
 use super::table::Table;
 
-/// Readers of Parquet pass over names that start with a dot.
 const UNFINISHED: &str = ".unfinished";
 const BOOKMARK: &str = ".bookmark";
 const LOCK: &str = ".lock";
@@ -58,11 +57,14 @@ impl Files {
             .ok()
             .with_context(|| format!("another `clockwork feed` writes to {shown}; stop it first"))?;
         let names = fs::read_dir(folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
-        let after_files =
-            names.filter_map(|name| slot_of(&name)).map(|slot| FeedPosition::start_of(slot.next()));
-        let next = after_files.chain(read_bookmark(folder, cluster)?).max().map_or_else(start, Ok)?;
-        let files = Self { folder: folder.into(), cluster, limits, next, unfinished: None, _lock: lock };
-        files.write_bookmark()?;
+        let hidden = names.filter_map(|name| slot_of(name.strip_prefix('.')?.strip_suffix(".hidden")?)).max();
+        let next = read_bookmark(folder, cluster)?.map_or_else(start, Ok)?;
+        let mut files = Self { folder: folder.into(), cluster, limits, next, unfinished: None, _lock: lock };
+        match hidden {
+            Some(last_slot) => files.reveal(last_slot),
+            None => files.write_bookmark(),
+        }
+        .with_context(|| files.complaint())?;
         Ok(files)
     }
 
@@ -103,30 +105,40 @@ impl Files {
     pub fn close(&mut self) -> anyhow::Result<()> {
         let Some(Unfinished { table, last_slot, .. }) = self.unfinished.take() else { return Ok(()) };
         let file = table.finish().with_context(|| self.complaint())?;
-        self.publish(&file, &format!("through-{:020}.parquet", last_slot.0))
-            .with_context(|| self.complaint())?;
-        self.next = FeedPosition::start_of(last_slot.next());
-        self.write_bookmark()
+        let hidden = self.publish(&file, &format!(".{}.hidden", name_of(last_slot)));
+        hidden.and_then(|()| self.reveal(last_slot)).with_context(|| self.complaint())
     }
 
-    fn write_bookmark(&self) -> anyhow::Result<()> {
-        let written = File::create(self.folder.join(UNFINISHED)).and_then(|mut file| {
-            writeln!(file, "{} {}", self.cluster, self.next)?;
-            self.publish(&file, BOOKMARK)
-        });
-        written.with_context(|| self.complaint())
+    fn reveal(&mut self, last_slot: Slot) -> io::Result<()> {
+        self.next = FeedPosition::start_of(last_slot.next());
+        self.write_bookmark()?;
+        self.rename(&format!(".{}.hidden", name_of(last_slot)), &name_of(last_slot))
+    }
+
+    fn write_bookmark(&self) -> io::Result<()> {
+        let mut file = File::create(self.folder.join(UNFINISHED))?;
+        writeln!(file, "{} {}", self.cluster, self.next)?;
+        self.publish(&file, BOOKMARK)
     }
 
     /// Makes the unfinished file durable under `name`.
     fn publish(&self, unfinished: &File, name: &str) -> io::Result<()> {
         unfinished.sync_all()?;
-        fs::rename(self.folder.join(UNFINISHED), self.folder.join(name))?;
+        self.rename(UNFINISHED, name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.folder.join(from), self.folder.join(to))?;
         File::open(&self.folder)?.sync_all()
     }
 
     fn complaint(&self) -> String {
         format!("cannot write to {} (the same command resumes it)", self.folder.display())
     }
+}
+
+fn name_of(last_slot: Slot) -> String {
+    format!("through-{:020}.parquet", last_slot.0)
 }
 
 fn slot_of(name: &str) -> Option<Slot> {
@@ -145,7 +157,9 @@ fn read_bookmark(folder: &Path, cluster: ClusterId) -> anyhow::Result<Option<Fee
         other => other.with_context(|| format!("cannot read {}", path.display()))?,
     };
     let parsed = text.trim().split_once(' ').and_then(|(owner, next)| Some((owner, next.parse().ok()?)));
-    let (owner, next) = parsed.with_context(|| format!("{} is garbled; remove it", path.display()))?;
+    let (owner, next) = parsed.with_context(|| {
+        format!("{} is garbled; remove it, and give --from the slot after the newest file's", path.display())
+    })?;
     ensure!(
         owner == cluster.to_string(),
         "{} has the feed of cluster {owner}; use another folder",
