@@ -22,7 +22,7 @@ def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, mon
         for _ in range(4):
             before = set(out.glob("*.parquet"))
             writer = cluster.start(PARQUET)
-            cluster.run("credit --account 1 --amount 1")
+            cluster.run("open --account 5000 --balance 1", check=False)
             eventually("another file", lambda: set(out.glob("*.parquet")) - before)
             assert "another `clockwork feed`" in cluster.run(PARQUET, check=False).stderr
             writer.kill()
