@@ -41,7 +41,7 @@ def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, mon
 
         lines = [json.loads(line) for line in cluster.run("feed --from start --until-now").stdout.splitlines()]
         binary = subprocess.check_output([BINARY, *"feed --from start --until-now --format binary".split()])
-        statement = json.loads(cluster.run("statement --account 2 --json").stdout)
+        statement = json.loads(cluster.run("statement --account 2 --json").stdout)["statement"]
 
     expected = [(*(line[name] for name in NUMBERS), line["id"], line.get("hold")) for line in lines]
     assert len(expected) > 10_000 and {"expire_hold", "capture"} <= {line["kind"] for line in lines}

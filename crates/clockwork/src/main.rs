@@ -14,8 +14,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{
-    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, feed, init, inspect, node, recover,
-    request, restore, status,
+    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, feed, init, inspect, node,
+    recover, request, restore, status,
 };
 
 /// A replicated ledger for card authorizations. Start with `clockwork demo`.

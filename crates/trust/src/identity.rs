@@ -36,8 +36,15 @@ pub enum Role {
 }
 
 impl Role {
-    const ALL: [Self; 7] =
-        [Self::Gateway, Self::Issuer, Self::Operator, Self::Node, Self::Arbiter, Self::Backup, Self::Settlement];
+    const ALL: [Self; 7] = [
+        Self::Gateway,
+        Self::Issuer,
+        Self::Operator,
+        Self::Node,
+        Self::Arbiter,
+        Self::Backup,
+        Self::Settlement,
+    ];
 
     /// As certificates and commands spell it.
     pub fn name(self) -> &'static str {

@@ -75,7 +75,8 @@ impl Authority {
         authority.add_signer()?;
 
         let nodes = grid.nodes().iter().map(|node| Identity::node(cluster, grid, node));
-        let others = [Role::Arbiter, Role::Operator, Role::Issuer, Role::Gateway, Role::Backup, Role::Settlement];
+        let others =
+            [Role::Arbiter, Role::Operator, Role::Issuer, Role::Gateway, Role::Backup, Role::Settlement];
         let holders: Vec<_> = nodes.chain(others.map(|role| Identity::named_after(cluster, role))).collect();
         authority.issue(&holders, SystemTime::now() + DEFAULT_LIFETIME)?;
         Ok(authority)
