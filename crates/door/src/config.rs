@@ -16,9 +16,9 @@ pub struct DoorConfig {
     pub grid: Grid,
     /// The node.
     pub me: NodeId,
-    /// How many threads share the connections, from 1 to 256.
+    /// How many threads share the connections, from 1 to 64.
     pub threads: usize,
-    /// The most requests that may wait for their answers, over all connections.
+    /// The most requests for any one shard that may wait for their answers, over all connections.
     pub room: usize,
     /// The length of a slot.
     pub slot: Duration,

@@ -14,6 +14,7 @@ use crate::gathering::{Gathering, Progress};
 use crate::handoff::{Giver, Origin};
 use crate::lane::{Lane, Tally};
 use crate::path::Path;
+use crate::room::ByShard;
 use crate::turns::Phase;
 
 /// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
@@ -56,6 +57,8 @@ pub struct Connection {
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
+    /// Its requests that the core has yet to answer.
+    held: ByShard,
     gathering: Gathering,
     path: Option<Path>,
     owes_pong: bool,
@@ -77,6 +80,7 @@ impl Connection {
             phase,
             opened: now,
             is_greeted: false,
+            held: ByShard::default(),
             gathering: Gathering::default(),
             path,
             owes_pong: false,
@@ -89,7 +93,7 @@ impl Connection {
     }
 
     pub fn held(&self) -> usize {
-        self.gathering.held()
+        self.held.total()
     }
 
     #[inline]
@@ -131,6 +135,7 @@ impl Connection {
         origin: Origin,
         answer: &Answer<'_>,
     ) -> Result<Progress, Goodbye> {
+        self.held[origin.shard] -= 1;
         let progress = self.gathering.add(now, patience, origin.party, origin.tag, answer);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
@@ -224,35 +229,55 @@ impl Connection {
     }
 
     /// Passes on as many requests as are fair and allowed, and refuses the rest.
-    fn admit<'a>(&mut self, mut requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
+    fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
         let Intake { now, lane, ref mut core, ref mut tally } = *intake;
         let counters = &lane.counters;
         tally.messages += 1;
         tally.requests += requests.len();
 
-        let serving = lane.is_serving();
-        let admitted =
-            if serving && !core.is_full() { lane.room.take(self.held(), requests.len()) } else { 0 };
-        let party = self.gathering.party(now);
-        for (tag, request) in requests.by_ref().take(admitted) {
-            if self.role.may_request(request.kind) {
-                self.gathering.expect(party);
-                core.push(Origin { keeper: self.keeper, seat: self.seat, party, tag }.into(), &request);
-            } else {
-                lane.room.give_back(1);
-                counters.forbidden.add(1);
-                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
-            }
-        }
-
-        let (refusal, counter) = match serving {
+        let (grid, serving) = (lane.config.grid, lane.is_serving());
+        let mut places = if serving && !core.is_full() {
+            self.take_room(requests.clone(), lane)
+        } else {
+            ByShard::default()
+        };
+        let (refusal, refusals) = match serving {
             true => (Outcome::OVERLOADED, &counters.overloaded),
             false => (Outcome::UNAVAILABLE, &counters.unavailable),
         };
-        counter.add(requests.len());
-        for (tag, _) in requests {
-            self.gathering.refuse(now, tag, &Answer::undecided(refusal));
+        let (party, mut refused) = (self.gathering.party(now), 0);
+        for (tag, request) in requests {
+            let shard = grid.shard_for(request.account);
+            if !self.role.may_request(request.kind) {
+                counters.forbidden.add(1);
+                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
+            } else if places[shard] == 0 {
+                refused += 1;
+                self.gathering.refuse(now, tag, &Answer::undecided(refusal));
+            } else {
+                places[shard] -= 1;
+                self.held[shard] += 1;
+                self.gathering.expect(party);
+                core.push(
+                    Origin { keeper: self.keeper, seat: self.seat, party, shard, tag }.into(),
+                    &request,
+                );
+            }
         }
+        refusals.add(refused);
+    }
+
+    /// Takes as many places in each shard's room as are fair, for the requests that are allowed.
+    #[inline]
+    fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
+        let (grid, mut wanted, mut places) = (lane.config.grid, ByShard::default(), ByShard::default());
+        for (_, request) in requests.filter(|(_, request)| self.role.may_request(request.kind)) {
+            wanted[grid.shard_for(request.account)] += 1;
+        }
+        for (shard, count) in wanted.among(grid) {
+            places[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, count) as u32;
+        }
+        places
     }
 }
 

@@ -42,12 +42,13 @@ pub fn open_with_limits(
     limits: Limits,
     wake: Arc<dyn Fn() + Send + Sync>,
 ) -> io::Result<Doors> {
-    let last = config.threads.checked_sub(1).and_then(|last| u8::try_from(last).ok());
-    let last = last.ok_or_else(|| io::Error::other("a door needs between 1 and 256 threads"))?;
+    if !(1..=Origin::KEEPERS).contains(&config.threads) {
+        return Err(io::Error::other(format!("a door needs between 1 and {} threads", Origin::KEEPERS)));
+    }
     let lane = Arc::new(Lane::new(config, limits));
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
     let (mut keepers, mut entrances, mut ends) = (Vec::new(), Vec::new(), Vec::new());
-    for number in 0..=last {
+    for number in 0..config.threads as u8 {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
         let queues =
@@ -64,7 +65,7 @@ pub fn open_with_limits(
         lane,
         keepers: ends,
         pacer: Pacer::new(config.turns),
-        rationer: Rationer::default(),
+        rationers: config.grid.shard_ids().map(|_| Rationer::default()).collect(),
         wake_acceptor,
         threads: Vec::new(),
     };
@@ -91,7 +92,8 @@ pub struct Doors {
     lane: Arc<Lane>,
     keepers: Vec<KeeperEnds>,
     pacer: Pacer,
-    rationer: Rationer,
+    /// By shard.
+    rationers: Vec<Rationer>,
     wake_acceptor: Waker,
     threads: Vec<JoinHandle<()>>,
 }
@@ -118,8 +120,9 @@ impl Doors {
     /// Keeps an answer for the next `flush`.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        self.rationer.count_answer();
-        self.keepers[usize::from(Origin::from(ticket).keeper)].answers.push(ticket, &answer);
+        let Origin { keeper, shard, .. } = ticket.into();
+        self.rationers[shard.index()].count_answer();
+        self.keepers[usize::from(keeper)].answers.push(ticket, &answer);
     }
 
     /// Sends the answers on their way, and says whether gateways should use this node.
@@ -127,7 +130,9 @@ impl Doors {
     /// This is also the core's heartbeat. Unless it is called in every slot, the door falls silent.
     pub fn flush(&mut self, serving: bool) {
         let now = self.lane.now();
-        self.rationer.review(now, &self.lane.room);
+        for (rationer, room) in self.rationers.iter_mut().zip(&self.lane.rooms) {
+            rationer.review(now, room);
+        }
         let has_changed = self.lane.beat(now, self.pacer.period(now, self.lane.traffic()), serving);
         for keeper in &mut self.keepers {
             if keeper.answers.flush() || has_changed {

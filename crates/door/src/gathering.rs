@@ -23,7 +23,6 @@ pub struct Gathering {
     answers: Outbox,
     /// When they leave, if there are any.
     due: Option<Moment>,
-    held: usize,
     newest: Party,
     newest_came: Moment,
     parties: [Waiting; Party::COUNT as usize],
@@ -51,12 +50,6 @@ pub enum Progress {
 }
 
 impl Gathering {
-    /// Requests that the core has yet to answer.
-    #[inline]
-    pub fn held(&self) -> usize {
-        self.held
-    }
-
     #[inline]
     pub fn bytes(&self) -> usize {
         self.answers.unsent().len()
@@ -78,7 +71,6 @@ impl Gathering {
 
     #[inline]
     pub fn expect(&mut self, party: Party) {
-        self.held += 1;
         let waiting = &mut self.parties[usize::from(party.0)];
         waiting.requests = waiting.requests.saturating_add(1);
         waiting.unanswered += 1;
@@ -101,7 +93,6 @@ impl Gathering {
     ) -> Progress {
         let Waiting { came, requests, ref mut unanswered } = self.parties[usize::from(party.0)];
         *unanswered = unanswered.checked_sub(1).expect("a ticket is answered once");
-        self.held -= 1;
         self.answers.push(tag, answer);
         if *unanswered == 0 {
             self.due = Some(now);
@@ -156,7 +147,7 @@ mod tests {
         assert!(!gathering.is_due(Moment(11)));
         assert_eq!(answer(&mut gathering, 12, first), Progress::Complete { came: Moment(1), requests: 2 });
         gathering.release(Moment(12), |answers| assert!(!answers.is_empty()));
-        assert_eq!((gathering.bytes(), gathering.held()), (0, 1));
+        assert_eq!(gathering.bytes(), 0);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::mem;
 
 use crossbeam_channel::{Receiver, Sender};
 use wire::gateway::{Item, Tag};
-use wire::{Reader, Ticket};
+use wire::{Grid, Reader, ShardId, Ticket};
 
 use crate::gathering::Party;
 
@@ -21,27 +21,42 @@ pub struct Origin {
     /// The connection's place with its keeper.
     pub seat: usize,
     pub party: Party,
+    /// Whose room it has taken.
+    pub shard: ShardId,
     pub tag: Tag,
 }
 
 impl Origin {
-    const SEAT_BITS: u32 = 24 - Party::BITS;
-    /// How many seats of one keeper a ticket can tell apart.
-    pub const SEATS: usize = 1 << Self::SEAT_BITS;
+    /// How many keepers a ticket can tell apart.
+    pub const KEEPERS: usize = 1 << 6;
+    /// How many seats of one keeper it can.
+    pub const SEATS: usize = 1 << 16;
+    const PARTIES: usize = 1 << Party::BITS;
 }
 
+const _: () = assert!(Origin::KEEPERS * Origin::SEATS * Origin::PARTIES * Grid::MAX_NODES <= 1 << 32);
+
 impl From<Origin> for Ticket {
-    fn from(Origin { keeper, seat, party, tag }: Origin) -> Self {
-        let place = u64::from(party.0) << Origin::SEAT_BITS | seat as u64;
-        Self(u64::from(keeper) << 56 | place << 32 | u64::from(tag.0))
+    fn from(Origin { keeper, seat, party, shard, tag }: Origin) -> Self {
+        let place = usize::from(keeper) * Origin::SEATS + seat;
+        let place = place * Origin::PARTIES + usize::from(party.0);
+        let place = place * Grid::MAX_NODES + shard.index();
+        Self((place as u64) << 32 | u64::from(tag.0))
     }
 }
 
 impl From<Ticket> for Origin {
     fn from(Ticket(bits): Ticket) -> Self {
-        let place = (bits >> 32) as usize & 0xff_ffff;
-        let (seat, party) = (place % Self::SEATS, Party((place / Self::SEATS) as u8));
-        Self { keeper: (bits >> 56) as u8, seat, party, tag: Tag(bits as u32) }
+        let place = (bits >> 32) as usize;
+        let (place, shard) = (place / Grid::MAX_NODES, ShardId((place % Grid::MAX_NODES) as u8));
+        let (place, party) = (place / Self::PARTIES, Party((place % Self::PARTIES) as u8));
+        Self {
+            keeper: (place / Self::SEATS) as u8,
+            seat: place % Self::SEATS,
+            party,
+            shard,
+            tag: Tag(bits as u32),
+        }
     }
 }
 
@@ -51,7 +66,7 @@ pub fn channel() -> (Giver, Taker) {
     (Giver { gathered: Vec::new(), queue: give, spares }, Taker { queue: take, spares: give_back })
 }
 
-/// The sending end. The lane's room bounds how many items it can hold.
+/// The sending end. The lane's rooms bound how many items it can hold.
 #[derive(Debug)]
 pub struct Giver {
     gathered: Vec<u8>,

@@ -22,9 +22,10 @@ use wire::Moment;
 use wire::gateway::MAX_MESSAGE_BYTES;
 
 use crate::connection::{Connection, Intake};
-use crate::handoff::{Giver, Taker};
+use crate::handoff::{Giver, Origin, Taker};
 use crate::lane::{Lane, Tally};
 use crate::path;
+use crate::room::ByShard;
 use crate::seats::Seats;
 use crate::stream::Stream;
 use crate::turns::Phase;
@@ -201,12 +202,15 @@ impl Keeper {
 
     fn take_answers(&mut self, now: Moment) {
         self.queues.answers.take(|mut handed| {
-            let mut count = 0;
+            let mut counts = ByShard::default();
             while let Some((ticket, answer)) = handed.next_item() {
-                self.seats.deliver(now, ticket.into(), &answer);
-                count += 1;
+                let origin = Origin::from(ticket);
+                self.seats.deliver(now, origin, &answer);
+                counts[origin.shard] += 1;
             }
-            self.lane.room.give_back(count);
+            for (shard, count) in counts.among(self.lane.config.grid) {
+                self.lane.rooms[shard.index()].give_back(count);
+            }
         });
     }
 

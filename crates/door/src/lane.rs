@@ -115,7 +115,8 @@ impl Counters {
 pub struct Lane {
     pub config: DoorConfig,
     pub limits: Limits,
-    pub room: Room,
+    /// By shard.
+    pub rooms: Vec<Room>,
     pub counters: Counters,
     pub waits: SharedHistogram,
     origin: Instant,
@@ -130,7 +131,7 @@ impl Lane {
         Self {
             config,
             limits,
-            room: Room::new(config.room),
+            rooms: config.grid.shard_ids().map(|_| Room::new(config.room)).collect(),
             counters: Counters::default(),
             waits: SharedHistogram::default(),
             origin: Instant::now(),
@@ -180,7 +181,7 @@ impl Lane {
         let counters = &self.counters;
         DoorStats {
             connections: counters.connections.get(),
-            in_flight: self.room.taken() as u64,
+            in_flight: self.rooms.iter().map(|room| room.taken() as u64).sum(),
             period_micros: self.period_micros.load(Relaxed),
             messages: counters.messages.get(),
             requests: counters.requests.get(),

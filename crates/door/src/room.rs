@@ -1,5 +1,8 @@
 //! Sharing the lane's room among connections.
 //!
+//! Each shard has a room of its own, and all that follows is by shard. In a common one, the requests that wait for a
+//! slow shard would use up each connection's share, and get its requests for the healthy ones refused.
+//!
 //! A connection may hold at most three times the room that is still free. A lone gateway can thus use three
 //! quarters of the room, and some is always left for the next. Threads need to share only one counter for that.
 //! (Switches share packet buffers this way: Choudhury and Hahne's dynamic thresholds.)
@@ -13,10 +16,11 @@
 //! The queue is proportional to the ration, so scaling it a few times a second keeps the queue at the length wanted.
 
 use std::mem;
+use std::ops::{Index, IndexMut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use wire::Moment;
+use wire::{Grid, Moment, ShardId};
 
 const TIMES_FREE: usize = 3;
 /// How long the lane is watched before the ration is set again, and the wait that a ration allows at first.
@@ -28,8 +32,45 @@ const CALM_WINDOWS: usize = 4;
 /// A ration never aims at a shorter queue than this, as a slow disk makes long waits without any queue.
 const LEAST_QUEUE: usize = 8_192;
 
-/// Counts the requests that wait for their answers.
+/// A count of requests for each shard.
 #[derive(Debug)]
+pub struct ByShard([u32; Grid::MAX_NODES]);
+
+impl ByShard {
+    /// The counts that are not zero.
+    #[inline]
+    pub fn among(&self, grid: Grid) -> impl Iterator<Item = (ShardId, usize)> {
+        grid.shard_ids().map(|shard| (shard, self[shard] as usize)).filter(|&(_, count)| count > 0)
+    }
+
+    pub fn total(&self) -> usize {
+        self.0.iter().map(|&count| count as usize).sum()
+    }
+}
+
+impl Default for ByShard {
+    fn default() -> Self {
+        Self([0; Grid::MAX_NODES])
+    }
+}
+
+impl Index<ShardId> for ByShard {
+    type Output = u32;
+
+    fn index(&self, shard: ShardId) -> &u32 {
+        &self.0[shard.index()]
+    }
+}
+
+impl IndexMut<ShardId> for ByShard {
+    fn index_mut(&mut self, shard: ShardId) -> &mut u32 {
+        &mut self.0[shard.index()]
+    }
+}
+
+/// Counts the requests that wait for one shard's answers. It shares no cache line with the next.
+#[derive(Debug)]
+#[repr(align(64))]
 pub struct Room {
     size: usize,
     taken: AtomicUsize,

@@ -25,6 +25,8 @@ use crate::{NodeError, addresses, admin, monitor, threads};
 
 /// Requests in flight at one node: more than a tenth of a second of the whole peak.
 const DOOR_ROOM: usize = 1 << 19;
+/// The shards divide that, but into no smaller parts than this, as one account may take half of all traffic.
+const MOST_ROOM_DIVISOR: usize = 4;
 
 /// The heap that the backlog of a failover at the peak needs.
 const BACKLOG_MEBIBYTES: usize = 128;
@@ -137,7 +139,7 @@ fn open_doors(
         grid: cluster.grid,
         me,
         threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
-        room: DOOR_ROOM,
+        room: DOOR_ROOM / usize::from(cluster.grid.shards).min(MOST_ROOM_DIVISOR),
         turns: Turns {
             budget_per_s: cluster.turn_budget_per_s,
             longest: Duration::from_micros(cluster.longest_turn_micros),

@@ -14,7 +14,7 @@ use trust::Credentials;
 pub use trust::fixture::{CLUSTER, GRID};
 use trust::fixture::{Fixture, Secured, secure_client};
 use wire::gateway::{Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode};
-use wire::{AccountId, Answer, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket};
+use wire::{AccountId, Answer, Grid, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket};
 
 /// Reached only if something hangs.
 pub const LONG: Duration = Duration::from_secs(60);
@@ -42,6 +42,8 @@ pub struct Core {
     pub is_serving: bool,
     pub is_answering: bool,
     pub is_frozen: bool,
+    /// Requests for this account are never answered.
+    pub stalled: Option<AccountId>,
 }
 
 impl Core {
@@ -51,7 +53,9 @@ impl Core {
         }
         self.doors.take_requests(|ticket, request| {
             request.encode(&mut self.seen);
-            self.held.push_back((ticket, request.kind, request.amount));
+            if self.stalled != Some(request.account) {
+                self.held.push_back((ticket, request.kind, request.amount));
+            }
         });
         while let Some((ticket, kind, amount)) = self.held.pop_front_if(|_| self.is_answering) {
             let payload = &[0; 4096][..if kind == Kind::READ_PROFILE { amount as usize } else { 0 }];
@@ -81,11 +85,15 @@ impl Node {
     }
 
     pub fn start_at(listener: TcpListener, me: u8, room: usize, limits: Limits) -> Self {
+        Self::start_in(GRID, listener, me, room, limits)
+    }
+
+    pub fn start_in(grid: Grid, listener: TcpListener, me: u8, room: usize, limits: Limits) -> Self {
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
         let config = DoorConfig {
             cluster: CLUSTER,
-            grid: GRID,
+            grid,
             me: NodeId(me),
             threads: 2,
             room,
@@ -98,7 +106,8 @@ impl Node {
             open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
         doors.flush(true);
         let (held, seen) = Default::default();
-        let core = Core { doors, held, seen, is_serving: true, is_answering: true, is_frozen: false };
+        let core =
+            Core { doors, held, seen, is_serving: true, is_answering: true, is_frozen: false, stalled: None };
         let core = Arc::new(Mutex::new(core));
         let running = Arc::downgrade(&core);
         thread::spawn(move || {

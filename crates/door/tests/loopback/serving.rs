@@ -1,11 +1,13 @@
 //! What the door says about its node.
 
 use std::io::Read;
+use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
+use clockwork_door::Limits;
 use wire::gateway::{ToGateway, ToNode};
-use wire::{Kind, Outcome};
+use wire::{AccountId, Grid, Kind, Outcome, Request};
 
 use crate::harness::{LONG, Node, Raw, eventually, request};
 
@@ -60,4 +62,21 @@ fn answers_that_are_ready_together_leave_in_one_write() {
     node.core().is_answering = true;
     assert_eq!(gateway.answers(1).len(), 100);
     eventually(|| node.stats().writes == 2);
+}
+
+#[test]
+fn a_shard_that_does_not_answer_gets_no_request_for_another_refused() {
+    let grid = Grid { replicas: 2, shards: 2 };
+    let [slow, healthy] = [0, 1].map(|shard| {
+        let account = (1..).map(AccountId).find(|&account| grid.shard_for(account).0 == shard).unwrap();
+        Request { account, ..request(Kind::AUTHORIZE, 1) }
+    });
+    let node = Node::start_in(grid, TcpListener::bind("127.0.0.1:0").unwrap(), 0, 1_000, Limits::default());
+    node.core().stalled = Some(slow.account);
+    let mut gateway = Raw::greet(&node);
+    gateway.send(1_500, slow).unwrap();
+    assert_eq!(gateway.answers(750), [(Outcome::OVERLOADED, 0); 750]);
+
+    gateway.send(3, healthy).unwrap();
+    assert_eq!(gateway.answers(3), [(Outcome::OK, 1); 3]);
 }
