@@ -8,6 +8,7 @@ use check::{Class, Record};
 use load::{TICK, Wait};
 use rayon::prelude::*;
 use serde::Serialize;
+use wire::AccountId;
 
 use crate::report::P99_LIMIT_MS;
 use crate::setup::Setup;
@@ -26,14 +27,18 @@ pub(crate) struct Overload {
     refusal_p50_ms: f64,
     refusal_p99_ms: f64,
     refusal_max_ms: f64,
-    /// The least and the most that any gateway got of its fair share.
+    /// The least and the most that any gateway got of its fair shares of each shard in each second.
     least_of_fair_share: f64,
     most_of_fair_share: f64,
+    /// The same, if each shard's whole overload is shared at once. That holds against a gateway what it got while
+    /// nobody was refused yet.
+    least_of_whole_share: f64,
+    most_of_whole_share: f64,
     /// From the overload's end. `None` if that never came.
     normal_after_s: Option<f64>,
 }
 
-/// One gateway's requests.
+/// One gateway's requests for one shard in some span.
 #[derive(Clone, Copy, Debug, Default)]
 struct Tally {
     offered: f64,
@@ -46,14 +51,18 @@ impl Overload {
         let figures = run.span(run.instants(&overload.measured)).figures;
         let normal_p99_ms = run.span(run.instants(&normal.measured)).figures.p99_ms.max(P99_LIMIT_MS);
         let unix = |time: Duration| run.load.summary.started_ns + time.as_nanos() as u64;
-        let (gateways, mut refusals) =
-            tally(history, unix(overload.measured.start)..unix(overload.measured.end), setup);
+        let due_ns = unix(overload.measured.start)..unix(overload.measured.end);
+        let during = || history.iter().filter(|record| record.phase == 0 && due_ns.contains(&record.at_ns));
+        let refused = during().filter(|record| record.class() == Class::Refused);
+        let mut refusals: Vec<_> = refused.map(|record| record.answered_ns - record.sent_ns).collect();
         refusals.par_sort_unstable();
         let refusal_ms = |hundredths: usize| {
             let rank = (refusals.len() * hundredths).div_ceil(100);
             refusals[..rank].last().map_or(0.0, |&nanoseconds| nanoseconds as f64 / 1e6)
         };
-        let (least_of_fair_share, most_of_fair_share) = fairness(gateways);
+        let second = |record: &Record| Duration::from_nanos(record.at_ns - due_ns.start).as_secs() as usize;
+        let (least_of_fair_share, most_of_fair_share) = fairness(&tally(during(), second, setup));
+        let (least_of_whole_share, most_of_whole_share) = fairness(&tally(during(), |_| 0, setup));
         Self {
             share_of_offered: ratio(figures.answered_per_s, figures.offered_per_s),
             share_of_normal: figures.answered_per_s / f64::from(normal.rate),
@@ -62,38 +71,60 @@ impl Overload {
             refusal_max_ms: refusal_ms(100),
             least_of_fair_share,
             most_of_fair_share,
+            least_of_whole_share,
+            most_of_whole_share,
             normal_after_s: normal_after(run, &setup.steps[2].measured, normal_p99_ms)
                 .map(|time| time.as_secs_f64()),
         }
     }
 }
 
-/// Each gateway's requests that were due in the span, and how long each refusal took.
-fn tally(history: &[Record], due_ns: Range<u64>, setup: &Setup) -> (Vec<Tally>, Vec<u64>) {
-    let (mut gateways, mut refusals) = (vec![Tally::default(); setup.gateways as usize], Vec::new());
-    for record in history.iter().filter(|record| record.phase == 0 && due_ns.contains(&record.at_ns)) {
-        let gateway = &mut gateways[record.gateway as usize];
+/// For each shard in each span, each gateway's requests. A shard that has room is no part of another's contest.
+fn tally<'a>(
+    records: impl Iterator<Item = &'a Record>,
+    span_of: impl Fn(&Record) -> usize,
+    setup: &Setup,
+) -> Vec<Vec<Tally>> {
+    let mut contests = Vec::new();
+    for record in records {
+        let shard = setup.grid.shard_for(AccountId(record.account));
+        let contest = span_of(record) * usize::from(setup.grid.shards) + shard.index();
+        if contest >= contests.len() {
+            contests.resize(contest + 1, vec![Tally::default(); setup.gateways as usize]);
+        }
+        let gateway = &mut contests[contest][record.gateway as usize];
         gateway.offered += 1.0;
-        match record.class() {
-            Class::Decided => gateway.decided += 1.0,
-            Class::Refused => refusals.push(record.answered_ns - record.sent_ns),
-            Class::Unknown => {}
+        gateway.decided += f64::from(record.class() == Class::Decided);
+    }
+    contests
+}
+
+/// The least and the most that a gateway got in all contests, over what it was due in them.
+fn fairness(contests: &[Vec<Tally>]) -> (f64, f64) {
+    let mut got_and_due = vec![(0.0, 0.0); contests.first().map_or(0, Vec::len)];
+    for gateways in contests {
+        let level = fair_level(gateways);
+        for ((got, due), gateway) in got_and_due.iter_mut().zip(gateways) {
+            *got += gateway.decided;
+            *due += gateway.offered.min(level);
         }
     }
-    (gateways, refusals)
+    let shares = got_and_due.into_iter().filter(|&(_, due)| due > 0.0).map(|(got, due)| got / due);
+    shares.fold((1.0, 1.0), |(least, most), share| (share.min(least), share.max(most)))
 }
 
 /// Max-min fairness: all gateways are due the same, and what a modest one leaves is shared by the rest.
-fn fairness(mut gateways: Vec<Tally>) -> (f64, f64) {
-    gateways.retain(|gateway| gateway.offered > 0.0);
-    gateways.sort_by(|a, b| a.offered.total_cmp(&b.offered));
+fn fair_level(gateways: &[Tally]) -> f64 {
+    let mut offers: Vec<_> = gateways.iter().map(|gateway| gateway.offered).collect();
+    offers.sort_by(f64::total_cmp);
     let mut left: f64 = gateways.iter().map(|gateway| gateway.decided).sum();
-    let shares = gateways.iter().zip((1..=gateways.len()).rev()).map(|(gateway, waiting)| {
-        let fair = gateway.offered.min(left / waiting as f64);
-        left -= fair;
-        ratio(gateway.decided, fair)
-    });
-    shares.fold((1.0, 1.0), |(least, most), share| (share.min(least), share.max(most)))
+    for (offered, waiting) in offers.into_iter().zip((1..=gateways.len()).rev()) {
+        if offered * waiting as f64 >= left {
+            return left / waiting as f64;
+        }
+        left -= offered;
+    }
+    0.0
 }
 
 fn normal_after(run: &Run, after: &Range<Duration>, normal_p99_ms: f64) -> Option<Duration> {
@@ -107,18 +138,20 @@ fn normal_after(run: &Run, after: &Range<Duration>, normal_p99_ms: f64) -> Optio
 
 impl fmt::Display for Overload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [offered, normal, least, most] =
-            [self.share_of_offered, self.share_of_normal, self.least_of_fair_share, self.most_of_fair_share]
-                .map(|share| 100.0 * share);
+        let [offered, normal] = [self.share_of_offered, self.share_of_normal].map(|share| 100.0 * share);
         write!(f, "overload  decided {offered:.0}% of it, {normal:.0}% of the rate before; ")?;
         match self.normal_after_s {
             Some(seconds) => writeln!(f, "normal again {} after its end", Seconds(seconds))?,
             None => writeln!(f, "never normal again")?,
         }
         let [p50, p99, max] = [self.refusal_p50_ms, self.refusal_p99_ms, self.refusal_max_ms].map(Wait);
+        writeln!(f, "refusals  p50 {p50}, p99 {p99}, max {max}")?;
+        let range = |least: f64, most: f64| format!("{:.0}% to {:.0}%", 100.0 * least, 100.0 * most);
+        let by_second = range(self.least_of_fair_share, self.most_of_fair_share);
+        let whole = range(self.least_of_whole_share, self.most_of_whole_share);
         writeln!(
             f,
-            "refusals  p50 {p50}, p99 {p99}, max {max}; gateways got {least:.0}% to {most:.0}% of a fair share"
+            "fairness  gateways got {by_second} of a fair share of each second, {whole} of one of the whole"
         )
     }
 }
@@ -128,7 +161,18 @@ mod tests {
     use super::*;
 
     fn fairness_of(gateways: [(f64, f64); 3]) -> (f64, f64) {
-        fairness(gateways.map(|(offered, decided)| Tally { offered, decided }).to_vec())
+        fairness(&[contest(gateways)])
+    }
+
+    fn contest(gateways: [(f64, f64); 3]) -> Vec<Tally> {
+        gateways.map(|(offered, decided)| Tally { offered, decided }).to_vec()
+    }
+
+    #[test]
+    fn what_a_gateway_gets_where_nobody_is_refused_is_not_held_against_it() {
+        let roomy = contest([(900.0, 900.0), (40.0, 40.0), (200.0, 200.0)]);
+        let full = contest([(900.0, 100.0), (40.0, 40.0), (200.0, 100.0)]);
+        assert_eq!(fairness(&[roomy, full]), (1.0, 1.0));
     }
 
     #[test]

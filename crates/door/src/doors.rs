@@ -15,7 +15,7 @@ use crate::acceptor::{Acceptor, Entrance};
 use crate::handoff::{self, Giver, Origin, Taker};
 use crate::keeper::{Bell, Keeper, Queues};
 use crate::lane::Lane;
-use crate::room::Rationer;
+use crate::rationer::Rationer;
 use crate::turns::Pacer;
 use crate::{DoorConfig, DoorStats, Limits};
 

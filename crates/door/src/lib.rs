@@ -20,6 +20,7 @@ mod handoff;
 mod keeper;
 mod lane;
 mod path;
+mod rationer;
 mod room;
 mod seats;
 mod stream;
