@@ -313,3 +313,13 @@ Seed 91200626 failed `LedgerTime`. The arbiter's clock was an hour ahead when th
 0.2 ms before a node's clock was stepped 25 s ahead. The proposer so had two witnesses for 25 s, while the judge counted only
 clocks that were ahead at the same instant. No protocol can know a remote clock's present reading, so the judge was wrong. For a
 swap that wins, it now also counts the one reading that the arbiter last gave that proposer. `TrustOneClock` is still caught.
+
+## One slow shard got requests for the others refused
+
+The door's room and ration were by connection, over all shards. Found by reading, and shown by a test with one shard that does not
+answer. Each shard now has its own ([rations.md](rations.md)).
+
+## Lanes kept unequal rations, and under a large overload never settled
+
+The rationer was tested with one lane. A model of four on one queue gave equally greedy gateways shares that differed up to sixfold.
+Rations now converge ([rations.md](rations.md)).

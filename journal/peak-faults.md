@@ -70,7 +70,7 @@ queue fall from 520,000 to 120,000. In a unit test, 480 gateways then get within
 
 **The real runs are still short of that.** The busiest gateway asks five times the mean, and gets it all until the ration bites,
 which takes about a second. A failover's backlog must never be refused, and that is how long it takes to tell the two
-apart. Whether this explains all of 178% is not known. Only reasoned about: an equal share of the room starves one busy gateway among
+apart. That was not all of 178%: see [the rations](rations.md). Only reasoned about: an equal share of the room starves one busy gateway among
 many idle ones, and a smaller multiple of the free room still swings with each slot's answers.
 
 ## The load tool
