@@ -4,3 +4,4 @@ mod bad_gateways;
 mod clients;
 mod harness;
 mod serving;
+mod slow_link;
