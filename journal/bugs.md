@@ -323,3 +323,12 @@ answer. Each shard now has its own ([rations.md](rations.md)).
 
 The rationer was tested with one lane. A model of four on one queue gave equally greedy gateways shares that differed up to sixfold.
 Rations now converge ([rations.md](rations.md)).
+## An overloaded link looked like a skewed clock
+
+Found on separate machines, where a lone shard that was offered too much fell to half its rate or less. A queue in one direction made a
+healthy node declare its clock unfit, and its return throttled the lanes. See [overloaded-links.md](overloaded-links.md).
+
+## A busy joiner was not waited for
+
+Found in the same runs: seven changes of epoch in six seconds, none of which admitted the joiner. It said "not ready" while it applied
+each stretch, which ended the members' wait. See [catching-up.md](catching-up.md).
