@@ -33,12 +33,13 @@ pub struct Gateway {
 
 #[pymethods]
 impl Gateway {
-    /// Blocks for up to ten seconds.
+    /// Blocks for up to ten seconds. A cluster file is followed, in place of the grid and the addresses.
     #[new]
     fn connect(
         python: Python<'_>,
         grid: (u8, u8),
         addresses: Vec<String>,
+        cluster_file: Option<PathBuf>,
         certificate: (PathBuf, String),
         options: (u32, usize, Duration),
     ) -> PyResult<Self> {
@@ -50,7 +51,14 @@ impl Gateway {
             let credentials = Credentials::load(&folder, &folder.holder(&holder))
                 .and_then(Credentials::watch)
                 .map_err(cannot_connect)?;
-            let client = Endpoints::resolve(credentials, grid, addresses)
+            let endpoints = match cluster_file {
+                Some(path) => {
+                    let cluster = config::Cluster::load(&path).map_err(cannot_connect)?;
+                    Endpoints::follow(credentials, cluster.follow_gateways())
+                }
+                None => Endpoints::resolve(credentials, grid, addresses),
+            };
+            let client = endpoints
                 .and_then(|endpoints| Client::connect(endpoints, options))
                 .map_err(cannot_connect)?;
             Ok(Self { client: Mutex::new(Some(client)), process: process::id() })

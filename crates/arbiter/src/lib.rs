@@ -114,10 +114,9 @@ pub enum ArbiterError {
     /// The URLs do not lead to one etcd.
     #[error("arbiter.etcd names members of separate etcds; name only those of one")]
     SeparateEtcds,
-    /// The value of this key in etcd is damaged, or was written by a later release.
+    /// The value of this key in etcd is damaged.
     #[error(
-        "etcd's key {0} holds no record that this release can read; run the release that wrote it, or delete it \
-         and run `clockwork recover rebuild-record`"
+        "etcd's key {0} holds no record that can be read; delete it and run `clockwork recover rebuild-record`"
     )]
     UnreadableKey(String),
     /// The built-in arbiter was asked for, and the cluster has etcd.
@@ -144,9 +143,9 @@ pub enum ArbiterError {
     /// Its folder holds another cluster's record.
     #[error("{0} belongs to cluster {1}; use that cluster's file, or give this arbiter another data_dir")]
     OtherCluster(PathBuf, ClusterId),
-    /// Its record was written by a later release.
-    #[error("{0} has format {1}, which this release cannot read; run the release that wrote it")]
-    OtherFormat(PathBuf, u32),
+    /// The record in this file, or under this key of etcd, was written by another release.
+    #[error("{0} has format {1}, but this release knows only format {ours}; run the release that wrote it", ours = stored::FORMAT)]
+    OtherFormat(String, u32),
     /// A read, a write or a sync failed.
     #[error("cannot keep the record in {0}: {1}; repair the disk or its permissions, then start again")]
     Disk(PathBuf, io::Error),

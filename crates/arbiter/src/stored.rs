@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Record};
 
-const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {

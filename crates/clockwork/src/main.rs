@@ -2,6 +2,7 @@
 
 mod cluster_file;
 mod commands;
+mod hosts;
 mod log;
 mod network;
 mod output;
@@ -14,8 +15,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use commands::{
-    arbiter, backup, bench, bench_edge, certificate, demo, dev, edge, fault, feed, init, inspect, node,
-    recover, request, restore, status,
+    arbiter, backup, bench, bench_edge, certificate, change, demo, dev, edge, fault, feed, init, inspect,
+    node, recover, request, restore, status,
 };
 
 /// A replicated ledger for card authorizations. Start with `clockwork demo`.
@@ -38,6 +39,8 @@ enum Command {
     Edge(edge::Args),
     /// Show what every node is doing
     Status(status::Args),
+    #[command(flatten)]
+    Change(change::Command),
     #[command(flatten)]
     Request(request::Command),
     /// Stream every decided change in the one total order, for settlement
@@ -97,6 +100,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Arbiter(args) => arbiter::run(&args),
         Command::Edge(args) => edge::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Change(command) => change::run(&command),
         Command::Request(command) => request::run(&command),
         Command::Feed(args) => feed::run(&args),
         Command::Load(args) => load::command::run(args),

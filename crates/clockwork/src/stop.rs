@@ -14,8 +14,17 @@ pub struct Stop(Arc<AtomicBool>);
 impl Stop {
     /// From now on the first signal only asks. A second one ends the process at once.
     pub fn on_signals() -> io::Result<Self> {
+        Self::on(&[SIGINT, SIGTERM])
+    }
+
+    /// The same for SIGTERM alone.
+    pub fn on_termination() -> io::Result<Self> {
+        Self::on(&[SIGTERM])
+    }
+
+    fn on(signals: &[i32]) -> io::Result<Self> {
         let asked = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
+        for &signal in signals {
             flag::register_conditional_default(signal, Arc::clone(&asked))?;
             flag::register(signal, Arc::clone(&asked))?;
         }

@@ -9,7 +9,7 @@ use toml::{Table, Value};
 use wire::{ClusterId, Grid, NodeId};
 
 use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};
-use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, folder_of, invalid, resolve};
+use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, absolute, invalid, resolve};
 
 const OPENING: &str = "\
 # A Clockwork cluster. Every node, the arbiter and every tool reads the same file.
@@ -72,12 +72,25 @@ impl Draft {
         draft.insert("replicas", grid.replicas.into());
         draft.insert("shards", grid.shards.into());
         draft.insert("arbiter.address", arbiter.to_string().into());
-        for node in grid.nodes().iter() {
-            for (key, address) in ADDRESS_KEYS.into_iter().zip(addresses(node)) {
-                draft.insert(&format!("nodes.{}.{key}", grid.name(node)), address.to_string().into());
-            }
+        grid.nodes().iter().fold(draft, |draft, node| draft.with_node(&grid.name(node), &addresses(node)))
+    }
+
+    /// Gives the node these addresses, and adds it if it is new.
+    #[must_use]
+    pub fn with_node(mut self, name: &str, addresses: &[Address; NodeConfig::PORTS]) -> Self {
+        for (key, address) in ADDRESS_KEYS.into_iter().zip(addresses) {
+            self.insert(&format!("nodes.{name}.{key}"), address.to_string().into());
         }
-        draft
+        self
+    }
+
+    /// Takes out the node's table.
+    #[must_use]
+    pub fn without_node(mut self, name: &str) -> Self {
+        if let Some(nodes) = self.0.get_mut("nodes").and_then(Value::as_table_mut) {
+            nodes.retain(|key, _| key != name);
+        }
+        self
     }
 
     /// The settings of an existing file, without its comments.
@@ -105,7 +118,7 @@ impl Draft {
     /// What the draft would mean at `path`.
     pub fn check(&self, path: &Path) -> Result<Cluster, ConfigError> {
         let file = self.file().map_err(|mistake| invalid(path, mistake))?;
-        resolve::cluster(&file, &folder_of(path)?).map_err(|mistake| invalid(path, mistake))
+        resolve::cluster(&file, &absolute(path)?).map_err(|mistake| invalid(path, mistake))
     }
 
     /// Checks the draft, and only then replaces the file at `path`, in one step.

@@ -46,8 +46,6 @@ keys! {
     "Fixed once the arbiter's record has been created" {
         /// Tells this cluster from every other: 16 hexadecimal digits.
         id: Option<String> = None,
-        /// Full copies of the ledger. To survive f failures, have f + 1.
-        replicas: u8 = 2,
         /// Nodes in each replica. Accounts are hashed to them.
         shards: u8 = Settings::default().shards,
         /// A shard with fewer live copies refuses requests. At 1, a lone survivor answers from one disk.
@@ -71,6 +69,10 @@ keys! {
         disk_budget: Option<Size> = None,
         /// The size of the log, in place of what disk_budget would give it.
         log_bytes: Option<Size> = None,
+    }
+    "Followed by running processes, as the nodes' addresses are" {
+        /// Full copies of the ledger. To survive f failures, have f + 1. `clockwork replica` changes it.
+        replicas: u8 = 2,
     }
     "Read when a node starts" {
         /// This many frames lost in a row on a link are ordinary. More are counted as a breach.

@@ -8,6 +8,7 @@ mod arbiter;
 mod certificates;
 mod draft;
 mod file;
+mod follower;
 mod resolve;
 mod size;
 
@@ -18,6 +19,7 @@ pub use address::Address;
 pub use arbiter::{ArbiterConfig, Backend, Etcd, EtcdMember, EtcdUrl};
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
+pub use follower::Follower;
 pub use resolve::{disk_for, grid};
 pub use size::Size;
 use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
@@ -34,6 +36,8 @@ pub const FILE_NAME: &str = "cluster.toml";
 /// A checked cluster file.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cluster {
+    /// The absolute path of the file. Without one, nothing [follows](Self::follow) it.
+    pub file: Option<PathBuf>,
     /// Tells this cluster from every other.
     pub id: ClusterId,
     /// Replicas by shards.
@@ -146,7 +150,7 @@ impl Cluster {
     /// Checks `text`, as the contents of the file at `path`.
     pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let file = toml::from_str(text).map_err(|error| invalid(path, file::locate(&error, text)))?;
-        resolve::cluster(&file, &folder_of(path)?).map_err(|mistake| invalid(path, mistake))
+        resolve::cluster(&file, &absolute(path)?).map_err(|mistake| invalid(path, mistake))
     }
 
     /// The node that has this number.
@@ -164,9 +168,8 @@ fn read(path: &Path) -> Result<String, ConfigError> {
     std::fs::read_to_string(path).map_err(|error| ConfigError::Read { path: path.into(), error })
 }
 
-fn folder_of(path: &Path) -> Result<PathBuf, ConfigError> {
-    let file = std::path::absolute(path).map_err(|error| ConfigError::Read { path: path.into(), error })?;
-    Ok(file.parent().unwrap_or(&file).into())
+fn absolute(path: &Path) -> Result<PathBuf, ConfigError> {
+    std::path::absolute(path).map_err(|error| ConfigError::Read { path: path.into(), error })
 }
 
 fn invalid(path: &Path, mistake: Mistake) -> ConfigError {

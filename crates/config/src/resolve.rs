@@ -37,7 +37,8 @@ fn size_within(key: &str, size: Size, least: u64, most: u64) -> Result<u64, Mist
     Ok(within(key, size, Size(least)..=Size(most))?.0)
 }
 
-pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
+pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
+    let folder = path.parent().unwrap_or(path);
     let id = id(file)?;
     let grid = grid(file.replicas, file.shards)?;
     size_within("account_memory", file.account_memory, MIB, TIB)?;
@@ -49,6 +50,7 @@ pub(crate) fn cluster(file: &File, folder: &Path) -> Result<Cluster, Mistake> {
     let certificates = Folder(folder.join(&file.certificates));
     let arbiter = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
     let cluster = Cluster {
+        file: Some(path.into()),
         id,
         grid,
         settings: settings(file, grid, tuning.log_bytes)?,

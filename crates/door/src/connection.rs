@@ -284,8 +284,9 @@ impl Connection {
 fn check_hello(version: u16, cluster: ClusterId, lane: &Lane) -> Result<(), Goodbye> {
     let (name, ours) = (lane.config.grid.name(lane.config.me), lane.config.cluster);
     if !(STREAM_ONLY_VERSION..=VERSION).contains(&version) {
-        let text =
-            format!("{name} speaks version {VERSION} and the gateway {version}; upgrade the older one");
+        let text = format!(
+            "{name} speaks versions {STREAM_ONLY_VERSION} to {VERSION} and the gateway {version}; upgrade the older one"
+        );
         Err(Goodbye { reason: Reason::WRONG_VERSION, text })
     } else if cluster != ours {
         let text =

@@ -6,6 +6,7 @@ mod allocator;
 mod capacity;
 mod interrupts;
 mod priority;
+mod scheduling;
 mod sockets;
 mod time_slice;
 
@@ -13,4 +14,5 @@ pub use allocator::{keep_freed_memory, touch_heap};
 pub use capacity::{usable_cores, usable_memory};
 pub use interrupts::avoid_disk_interrupts;
 pub use priority::Priority;
+pub use scheduling::Scheduling;
 pub use sockets::{WANTED_BUFFER_BYTES, enlarge_buffers, header_bytes, route_mtu};

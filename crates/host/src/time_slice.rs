@@ -14,13 +14,22 @@ const KEEP_POLICY: u64 = 0x08;
 
 /// Shortens the calling thread's slice. The same call sets its niceness, so it must be told that too.
 pub(crate) fn shorten(niceness: i32) {
+    set(niceness, SLICE_NANOS);
+}
+
+/// Gives it the kernel's usual slice again.
+pub(crate) fn reset(niceness: i32) {
+    set(niceness, 0);
+}
+
+fn set(niceness: i32, nanos: u64) {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
         sched_flags: KEEP_POLICY,
         sched_nice: niceness,
         sched_priority: 0,
-        sched_runtime: SLICE_NANOS,
+        sched_runtime: nanos,
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -50,9 +50,8 @@ impl Load {
         let steps = source.steps().to_vec();
         validate(&plan, &steps)?;
         gateways::make_room_for(plan.part().among(plan.gateways).len() as u32, cluster.grid.replicas)?;
-        let addresses = cluster.nodes.iter().map(|node| &node.gateways);
         let credentials = cluster.credentials_for(client::Role::Issuer)?.watch()?;
-        let endpoints = Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?;
+        let endpoints = Endpoints::follow(credentials.clone(), cluster.follow_gateways())?;
         let retry_window = Duration::from_millis(cluster.settings.retry_window_millis);
         let control = Arc::new(Control::default());
         let senders = plan.senders(steps.iter().map(|step| step.rate).reduce(f64::max));

@@ -136,6 +136,12 @@ impl LocalCluster {
         &self.cluster
     }
 
+    /// Takes up an operator's changes to that file. A node that it no longer has must have been reaped.
+    pub fn reread(&mut self) -> Result<(), LocalError> {
+        self.cluster = Cluster::load(&self.file())?;
+        Ok(())
+    }
+
     /// The processes that keep the record, running or not.
     pub fn arbiters(&self) -> impl Iterator<Item = Process> + use<> {
         self.arbiters.clone().into_iter()
@@ -245,6 +251,11 @@ impl LocalCluster {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome.map_err(about(self.data_dir(process))),
         }
+    }
+
+    /// Sends SIGTERM, which drains a node.
+    pub fn terminate(&mut self, process: impl Into<Process>) {
+        self.signal(process.into(), Signal::TERM);
     }
 
     /// Freezes the process with SIGSTOP.

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use trust::SessionError;
 
 use crate::Service;
+use crate::greeting::VERSION;
 
 /// Why a call failed. The stream is of no further use.
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +23,10 @@ pub enum NetError {
     #[error("the other end is not a Clockwork service; check the address")]
     Stranger,
     /// The other end speaks another version.
-    #[error("the other end speaks version {0} of the protocol; run the same release on both")]
+    #[error(
+        "the other end speaks version {0} of the protocol, and this end version {VERSION}; upgrade the older one, as \
+         the runbook says under \"Upgrade\""
+    )]
     OtherVersion(u16),
     /// One end does not accept the other's certificate.
     #[error("{0}")]

@@ -11,7 +11,10 @@ use crate::NetError;
 
 pub(crate) const BYTES: usize = 8;
 const MAGIC: [u8; 4] = *b"CWNT";
-const VERSION: u16 = 2;
+
+/// Covers all that nodes, the arbiter and tools say to each other. Frames need keys from a call, so it covers them
+/// too. Releases with the same version can run in one cluster.
+pub const VERSION: u16 = 3;
 
 /// What a port is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

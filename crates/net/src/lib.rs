@@ -18,7 +18,7 @@ use std::time::Duration;
 
 pub use connection::Connection;
 pub use error::NetError;
-pub use greeting::Service;
+pub use greeting::{Service, VERSION};
 pub use link::Link;
 pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
 pub use server::Server;

@@ -6,14 +6,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use config::{Address, Cluster};
+use config::Address;
 use host::Priority;
 use trust::ENVELOPE_BYTES;
 use wire::NodeId;
 
 use crate::datagrams::MAX_DATAGRAM;
+use crate::directory::Directory;
 use crate::inbox::{Inbox, Input};
 use crate::{NodeError, threads};
 
@@ -38,27 +39,36 @@ impl Route {
     }
 }
 
-/// Tells the core thread of the route to every peer, as soon as it is found and whenever it changes.
-pub(crate) fn keep_fresh(cluster: &Cluster, me: NodeId, inbox: &Inbox) -> Result<(), NodeError> {
-    for peer in cluster.grid.nodes().without(me).iter() {
-        let (name, mtu, inbox) = (cluster.node(peer).frames.clone(), cluster.mtu, inbox.clone());
-        threads::spawn("addresses", Priority::Normal, move || {
-            let mut known = Route::to(&name, mtu)
-                .inspect_err(|error| tracing::warn!("cannot reach {name} yet; still trying: {error}"))
-                .ok();
-            known.iter().for_each(|&route| inbox.post(Input::Route(peer, route)));
-            loop {
-                thread::sleep(if known.is_none() { RETRY_EVERY } else { REFRESH_EVERY });
-                // A name that stops resolving keeps its last route: the peer is most likely still there.
-                if let Ok(route) = Route::to(&name, mtu)
-                    && known.replace(route) != Some(route)
-                {
-                    inbox.post(Input::Route(peer, route));
+/// Tells the core thread of the route to `peer`, as soon as it is found and whenever it changes.
+pub(crate) fn keep_fresh(
+    peer: NodeId,
+    directory: Directory,
+    mtu: Option<usize>,
+    inbox: Inbox,
+) -> Result<(), NodeError> {
+    threads::spawn("addresses", Priority::Normal, move || {
+        let (mut known, mut looked_up) = (None, None);
+        let mut complained_of = None;
+        loop {
+            let name = directory.frames(peer);
+            let is_fresh = |(last, at): &(Address, Instant)| *last == name && at.elapsed() < REFRESH_EVERY;
+            // A name that stops resolving keeps its last route: the peer is most likely still there.
+            match (!looked_up.as_ref().is_some_and(is_fresh)).then(|| Route::to(&name, mtu)) {
+                Some(Ok(route)) => {
+                    if known.replace(route) != Some(route) {
+                        inbox.post(Input::Route(peer, route));
+                    }
+                    looked_up = Some((name, Instant::now()));
                 }
+                Some(Err(error)) if complained_of.as_ref() != Some(&name) => {
+                    tracing::warn!("cannot reach {name} yet; still trying: {error}");
+                    complained_of = Some(name);
+                }
+                _ => {}
             }
-        })?;
-    }
-    Ok(())
+            thread::sleep(RETRY_EVERY);
+        }
+    })
 }
 
 #[cfg(test)]

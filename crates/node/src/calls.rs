@@ -14,8 +14,9 @@ use net::{Link, Server, Service, Terms};
 use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
 use trust::{Credentials, Role};
-use wire::{ArbiterReply, ArbiterRequest, NodeId, NodeSet};
+use wire::{ArbiterReply, ArbiterRequest, NodeId};
 
+use crate::directory::{Directory, TransferPort};
 use crate::inbox::{Inbox, Input};
 use crate::{NodeError, keys, threads};
 
@@ -56,7 +57,7 @@ pub enum PeerReply {
     Transfer(TransferReply),
 }
 
-struct Outgoing {
+pub(crate) struct Outgoing {
     call: CallId,
     request: TransferRequest,
     asked: Instant,
@@ -71,24 +72,15 @@ pub(crate) struct Callers {
 impl Callers {
     pub(crate) fn start(
         cluster: &Cluster,
-        me: NodeId,
         credentials: &Credentials,
         inbox: &Inbox,
     ) -> Result<Self, NodeError> {
-        let mut sources = BTreeMap::new();
-        for source in other_copies(cluster, me).iter() {
-            let (queue, calls) = bounded(WAITING_CALLS_PER_SOURCE);
-            for _ in 0..usize::from(cluster.tuning.copy_streams) + SPARE_STREAMS {
-                let address = cluster.node(source).transfer.clone();
-                let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone());
-                let (calls, inbox) = (calls.clone(), inbox.clone());
-                threads::spawn("transfer-call", Priority::Normal, move || {
-                    call_source(source, link, &calls, &inbox)
-                })?;
-            }
-            sources.insert(source, queue);
-        }
-        Ok(Self { arbiter: start_arbiter_caller(cluster, credentials.clone(), inbox.clone())?, sources })
+        let arbiter = start_arbiter_caller(cluster, credentials.clone(), inbox.clone())?;
+        Ok(Self { arbiter, sources: BTreeMap::new() })
+    }
+
+    pub(crate) fn add_source(&mut self, source: NodeId, queue: Sender<Outgoing>) {
+        self.sources.insert(source, queue);
     }
 
     pub(crate) fn ask_arbiter(&self, request: ArbiterRequest) {
@@ -101,6 +93,24 @@ impl Callers {
             self.sources.get(&source).expect("a node fetches only from the other copies of its shard");
         queue.try_send(Outgoing { call, request, asked: Instant::now() }).is_ok()
     }
+}
+
+/// Starts the threads that call one other copy of the shard, and returns their queue.
+pub(crate) fn start_callers(
+    cluster: &Cluster,
+    source: NodeId,
+    directory: &Directory,
+    credentials: &Credentials,
+    inbox: &Inbox,
+) -> Result<Sender<Outgoing>, NodeError> {
+    let (queue, calls) = bounded(WAITING_CALLS_PER_SOURCE);
+    for _ in 0..usize::from(cluster.tuning.copy_streams) + SPARE_STREAMS {
+        let address = TransferPort(directory.clone(), source);
+        let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone());
+        let (calls, inbox) = (calls.clone(), inbox.clone());
+        threads::spawn("transfer-call", Priority::Normal, move || call_source(source, link, &calls, &inbox))?;
+    }
+    Ok(queue)
 }
 
 fn start_arbiter_caller(
@@ -125,7 +135,7 @@ fn start_arbiter_caller(
     Ok(queue)
 }
 
-fn call_source(source: NodeId, mut link: Link<config::Address>, calls: &Receiver<Outgoing>, inbox: &Inbox) {
+fn call_source(source: NodeId, mut link: Link<TransferPort>, calls: &Receiver<Outgoing>, inbox: &Inbox) {
     for Outgoing { call, request, asked } in calls {
         // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
         let is_fresh = asked.elapsed() < CALL_TIMEOUT;
@@ -145,31 +155,27 @@ fn call_source(source: NodeId, mut link: Link<config::Address>, calls: &Receiver
 /// a backup, may fetch it.
 pub(crate) fn serve(
     listener: TcpListener,
-    cluster: &Cluster,
+    directory: Directory,
     me: NodeId,
     credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     let server = Server::new(listener, PEER_TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
-    let (grid, copies) = (cluster.grid, other_copies(cluster, me));
     threads::spawn("transfer-accept", Priority::Normal, move || {
         server.run(move |session, call| {
             if let (PeerCall::Loan(request), Role::Backup) = (&call, session.peer().identity().role()) {
                 let reply = inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(*request, responder));
                 return reply.map(PeerReply::Transfer);
             }
+            let grid = directory.grid();
             let from = session.peer().identity().as_node(grid).filter(|&from| from != me)?;
             match call {
                 PeerCall::FrameKeys => keys::accept(from, session, &inbox).map(|()| PeerReply::Done),
-                PeerCall::Transfer(request) if copies.contains(from) => inbox
+                PeerCall::Transfer(request) if grid.shard_of(from) == grid.shard_of(me) => inbox
                     .ask(CALL_TIMEOUT, |responder| Input::Call(from, request, responder))
                     .map(PeerReply::Transfer),
                 PeerCall::Transfer(_) | PeerCall::Loan(_) => None,
             }
         })
     })
-}
-
-fn other_copies(cluster: &Cluster, me: NodeId) -> NodeSet {
-    cluster.grid.copies_of(cluster.grid.shard_of(me)).without(me)
 }

@@ -16,7 +16,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
 use trust::{ENVELOPE_BYTES, Keyring, Opener, Rejection, Sealer};
-use wire::{Malformed, NodeId};
+use wire::{Grid, Malformed, NodeId, NodeSet};
 
 use crate::keys::Signs;
 
@@ -80,6 +80,8 @@ pub(crate) struct Datagrams {
     socket: UdpSocket,
     offload: UdpSocketState,
     peers: Vec<Peer>,
+    /// The peers whose runs may not be empty.
+    unflushed: NodeSet,
     keyring: Keyring,
     /// A key that has sealed this much is worn.
     key_bytes: u64,
@@ -90,7 +92,7 @@ pub(crate) struct Datagrams {
 }
 
 impl Datagrams {
-    pub(crate) fn new(socket: UdpSocket, nodes: usize, key_bytes: u64) -> io::Result<Self> {
+    pub(crate) fn new(socket: UdpSocket, key_bytes: u64) -> io::Result<Self> {
         let offload = UdpSocketState::new((&socket).into())?;
         // If the path's MTU turns out smaller than we were told, fragments are better than silence.
         _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::WANT);
@@ -98,7 +100,8 @@ impl Datagrams {
         Ok(Self {
             socket,
             offload,
-            peers: (0..nodes).map(|_| Peer::default()).collect(),
+            peers: (0..Grid::MAX_NODES).map(|_| Peer::default()).collect(),
+            unflushed: NodeSet::EMPTY,
             keyring: Keyring::default(),
             key_bytes,
             // Not zeros, so that the pages are touched now and not in the first busy slot.
@@ -122,8 +125,8 @@ impl Datagrams {
         self.peers[peer.index()].address = Some(address);
     }
 
-    pub(crate) fn signs(&self, peer: NodeId) -> Arc<Signs> {
-        Arc::clone(&self.peers[peer.index()].signs)
+    pub(crate) fn signs(&self) -> Vec<Arc<Signs>> {
+        self.peers.iter().map(|peer| Arc::clone(&peer.signs)).collect()
     }
 
     pub(crate) fn add_opener(&mut self, peer: NodeId, opener: Opener) {
@@ -142,6 +145,7 @@ impl Datagrams {
         if !self.peers[to.index()].run_can_take(length, self.offload.max_gso_segments()) {
             self.flush_peer(to.index());
         }
+        self.unflushed = self.unflushed.with(to);
         let peer = &mut self.peers[to.index()];
         if peer.run.is_empty() {
             peer.stride = length;
@@ -156,7 +160,7 @@ impl Datagrams {
     }
 
     pub(crate) fn flush(&mut self) {
-        (0..self.peers.len()).for_each(|index| self.flush_peer(index));
+        std::mem::take(&mut self.unflushed).iter().for_each(|peer| self.flush_peer(peer.index()));
     }
 
     /// A datagram that cannot be sent is one more loss for the protocol to repair.
@@ -233,7 +237,7 @@ mod tests {
 
     fn pair() -> [Datagrams; 2] {
         let mut ends =
-            [(); 2].map(|()| Datagrams::new(UdpSocket::bind("127.0.0.1:0").unwrap(), 3, u64::MAX).unwrap());
+            [(); 2].map(|()| Datagrams::new(UdpSocket::bind("127.0.0.1:0").unwrap(), u64::MAX).unwrap());
         ends[0].set_address(RECEIVER, ends[1].socket.local_addr().unwrap());
         let [sender, receiver] = trust::fixture::Fixture::default().frame_keys();
         ends[0].set_sealer(RECEIVER, sender.sealer);

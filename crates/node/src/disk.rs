@@ -75,7 +75,7 @@ fn work(store: &Store<FileDisk>, chores: &Receiver<Chore>, inbox: &Inbox) {
                 let started = Instant::now();
                 inbox.post(match store.run(job) {
                     Ok(done) => Input::Disk(done, started.elapsed()),
-                    Err(error) => Input::DiskFailed(error),
+                    Err(error) => Input::Failed(error.into()),
                 });
             }
             Chore::Discard(ledger) => drop(ledger),

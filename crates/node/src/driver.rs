@@ -12,12 +12,12 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use door::Doors;
 use layers::{Faults, NetworkLayer};
-use protocol::{Action, CallId, Config, Event, Node, Now, TransferReply, TransferRequest};
+use protocol::{Action, CallId, Config, Drain, Event, Hindrance, Node, Now, TransferReply, TransferRequest};
 use storage::Done;
 use wire::{ArbiterReply, Moment, NodeId};
 
 use crate::NodeError;
-use crate::admin::{NodeReport, Timings};
+use crate::admin::{Afterward, NodeReport, Timings};
 use crate::calls::Callers;
 use crate::clock::Clock;
 use crate::datagrams::Datagrams;
@@ -57,6 +57,7 @@ pub(crate) struct Driver {
     /// Calls of this turn that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
     datagram: Vec<u8>,
+    afterward: Afterward,
     timings: Timings,
     outcomes: Box<[u64; 256]>,
 }
@@ -75,6 +76,7 @@ impl Driver {
             calls_taken: 0,
             failed_calls: Vec::new(),
             datagram: Vec::new(),
+            afterward: Afterward::Exit,
             timings: Timings::default(),
             outcomes: Box::new([0; 256]),
         }
@@ -86,15 +88,18 @@ impl Driver {
         self.faults = faults;
     }
 
-    /// Runs until the node must stop, and says why.
-    pub(crate) fn run(mut self) -> NodeError {
-        loop {
-            let started = self.clock.monotonic();
-            match self.turn() {
-                Ok(deadline) => self.sleep(started, deadline),
-                Err(error) => return error,
+    /// Runs until the node has drained, or must stop.
+    pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
+        while !self.node.has_drained() {
+            if is_terminated() {
+                self.afterward = Afterward::Exit;
+                self.node.drain();
             }
+            let started = self.clock.monotonic();
+            let deadline = self.turn()?;
+            self.sleep(started, deadline);
         }
+        Ok(self.afterward)
     }
 
     /// Returns when the next turn is due.
@@ -180,7 +185,7 @@ impl Driver {
                 }
                 self.node.handle_disk(now, done);
             }
-            Input::DiskFailed(error) => return Err(error.into()),
+            Input::Failed(error) => return Err(error),
             Input::Arbiter(reply) => {
                 let arrives = self.network.reaches_arbiter(now.monotonic);
                 self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
@@ -195,6 +200,8 @@ impl Driver {
                 let reply = reply.filter(|_| self.has_stream_to(from));
                 self.node.handle_reply(now, call, reply);
             }
+            Input::Source(source, queue) => self.outside.callers.add_source(source, queue),
+            Input::Replicas(replicas) => self.node.set_replicas(replicas),
             Input::Route(peer, route) => {
                 self.outside.datagrams.set_address(peer, route.address);
                 self.node.set_datagram_bytes(peer, route.datagram_bytes);
@@ -210,6 +217,14 @@ impl Driver {
             Input::SetFaults(faults, responder) => {
                 self.set_faults(faults);
                 responder.respond(());
+            }
+            Input::Drain(afterward, responder) => {
+                let need = self.node.need_to_stay();
+                if need.is_none() {
+                    self.afterward = afterward;
+                    self.node.drain();
+                }
+                responder.respond(need);
             }
             Input::AcceptLoss(epoch, shard, responder) => {
                 self.node.accept_loss(epoch, shard);
@@ -275,6 +290,7 @@ impl Driver {
 
     fn report(&self, now: Now) -> NodeReport {
         NodeReport {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             uptime: now.monotonic - Moment(0),
             is_serving: self.node.is_serving(),
@@ -295,6 +311,12 @@ fn log(event: &Event) {
     match event {
         Event::Adopted { epoch, members, reason } => {
             tracing::info!(event = name, epoch = epoch.0, members = members.to_string(), reason, "{event}")
+        }
+        Event::Draining(Drain::Staying(why)) if *why != Hindrance::Gateways => {
+            tracing::warn!(
+                event = name,
+                "{event}; a second SIGTERM stops it all the same, and loses no answer"
+            )
         }
         _ if event.is_alarm() => tracing::error!(event = name, "{event}"),
         _ => tracing::info!(event = name, "{event}"),

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use layers::Faults;
-use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
-use storage::{Done, StoreError};
+use protocol::{CallId, Hindrance, LoanRequest, TransferReply, TransferRequest};
+use storage::Done;
 use trust::{Opener, Sealer};
 use wire::feed::Frontier;
 use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
 
+use crate::NodeError;
 use crate::addresses::Route;
-use crate::admin::NodeReport;
+use crate::admin::{Afterward, NodeReport};
+use crate::calls::Outgoing;
 use crate::doorbell::Doorbell;
 
 /// More than there are threads that post, so that in practice none of them waits.
@@ -22,7 +24,8 @@ pub(crate) const CAPACITY: usize = 1_024;
 pub(crate) enum Input {
     /// A disk job is done, and took this long.
     Disk(Done, Duration),
-    DiskFailed(StoreError),
+    /// Another thread has met something that the process cannot go on from.
+    Failed(NodeError),
     Arbiter(ArbiterReply),
     /// A peer's call. The caller is hung up on if the responder is dropped.
     Call(NodeId, TransferRequest, Responder<TransferReply>),
@@ -30,6 +33,10 @@ pub(crate) enum Input {
     Loan(LoanRequest, Responder<TransferReply>),
     /// How this node's call to a peer ended.
     Reply(NodeId, CallId, Option<TransferReply>),
+    /// How to call another copy of the shard.
+    Source(NodeId, Sender<Outgoing>),
+    /// What the cluster file says now.
+    Replicas(u8),
     Route(NodeId, Route),
     /// One more key that a peer may send frames under.
     Opener(NodeId, Box<Opener>, Responder<()>),
@@ -39,6 +46,8 @@ pub(crate) enum Input {
     Frontier(Responder<Option<Frontier>>),
     Record(Responder<Option<Record>>),
     SetFaults(Faults, Responder<()>),
+    /// It is answered with the reason, if the node refuses.
+    Drain(Afterward, Responder<Option<Hindrance>>),
     AcceptLoss(Epoch, ShardId, Responder<()>),
 }
 

@@ -22,13 +22,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use config::{Address, Cluster};
+use config::Address;
 use host::Priority;
 use net::{Connection, NetError, Terms};
 use trust::{Credentials, FrameKeys, Identity, Serial, Session};
 use wire::NodeId;
 
 use crate::calls::{PEER_TERMS, PeerCall, PeerReply};
+use crate::directory::Directory;
 use crate::inbox::{Inbox, Input};
 use crate::{NodeError, threads};
 
@@ -50,32 +51,28 @@ pub(crate) struct Signs {
 
 /// Keeps the keys with one peer fresh, on a thread of its own, so that a frozen peer holds up no other.
 pub(crate) struct Renewer {
-    peer: NodeId,
-    identity: Identity,
-    address: Address,
-    credentials: Credentials,
-    signs: Arc<Signs>,
-    inbox: Inbox,
+    pub(crate) peer: NodeId,
+    pub(crate) identity: Identity,
+    pub(crate) directory: Directory,
+    pub(crate) credentials: Credentials,
+    pub(crate) signs: Arc<Signs>,
+    pub(crate) inbox: Inbox,
 }
 
 impl Renewer {
-    pub(crate) fn start(
-        cluster: &Cluster,
-        peer: NodeId,
-        credentials: Credentials,
-        signs: Arc<Signs>,
-        inbox: Inbox,
-    ) -> Result<(), NodeError> {
-        let (identity, address) = (cluster.identity_of(peer), cluster.node(peer).transfer.clone());
-        let renewer = Self { peer, identity, address, credentials, signs, inbox };
-        threads::spawn("frame-keys", Priority::Normal, move || renewer.run())
+    pub(crate) fn start(self) -> Result<(), NodeError> {
+        threads::spawn("frame-keys", Priority::Normal, move || self.run())
     }
 
     fn run(self) {
         let mut last_complaint = None;
         loop {
-            let serial = self.credentials.certificate().serial;
-            let Err(error) = self.exchange() else {
+            while !self.directory.grid().nodes().contains(self.peer) {
+                thread::sleep(SILENCE);
+            }
+            let (serial, address) =
+                (self.credentials.certificate().serial, self.directory.transfer(self.peer));
+            let Err(error) = self.exchange(&address) else {
                 last_complaint = None;
                 self.wait_for_need(&serial);
                 continue;
@@ -84,7 +81,7 @@ impl Renewer {
             let is_down =
                 matches!(error.downcast_ref(), Some(NetError::Io(_) | NetError::Closed | NetError::TimedOut));
             let complaint =
-                format!("cannot agree on keys with {} at {}: {error}", self.identity.name(), self.address);
+                format!("cannot agree on keys with {} at {address}: {error}", self.identity.name());
             if is_down || last_complaint.as_ref() == Some(&complaint) {
                 tracing::debug!("{complaint}");
             } else {
@@ -94,9 +91,9 @@ impl Renewer {
         }
     }
 
-    fn exchange(&self) -> Result<(), Box<dyn Error>> {
+    fn exchange(&self, address: &Address) -> Result<(), Box<dyn Error>> {
         const STUCK: &str = "this node's core thread does not answer";
-        let address = self.address.resolve().map_err(NetError::Io)?;
+        let address = address.resolve().map_err(NetError::Io)?;
         let terms = Terms { timeout: PATIENCE, ..PEER_TERMS };
         let mut connection = Connection::dial(address, &self.identity, terms, &self.credentials)?;
         let FrameKeys { sealer, opener } =

@@ -17,6 +17,7 @@ pub mod admin;
 mod calls;
 mod clock;
 mod datagrams;
+mod directory;
 mod disk;
 mod doorbell;
 mod driver;

@@ -1,6 +1,5 @@
 //! Putting a node together.
 
-use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,15 +12,16 @@ use storage::{FileDisk, Identity, Store};
 use trust::Credentials;
 use wire::NodeId;
 
+use crate::admin::Afterward;
 use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
+use crate::directory::{Directory, Greeter};
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, Surroundings};
 use crate::inbox::Inbox;
-use crate::keys::Renewer;
 use crate::machine::{self, Machine};
 use crate::ports::Ports;
-use crate::{NodeError, addresses, admin, monitor, threads};
+use crate::{NodeError, admin, monitor, threads};
 
 /// Requests in flight at one node: more than a tenth of a second of the whole peak.
 const DOOR_ROOM: usize = 1 << 19;
@@ -33,12 +33,13 @@ const BACKLOG_MEBIBYTES: usize = 128;
 /// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
 const BUSY_ID_MEMORY: u64 = 1 << 30;
 
-/// Runs node `me` of the cluster, with the calling thread as its core thread.
+/// Runs node `me` of the cluster, with the calling thread as its core thread, until it has drained. It begins to
+/// drain when an operator's call or `is_terminated` says so.
 ///
 /// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
-/// threads behind. When this returns, print the error and exit. The core thread logs through `tracing`, so
+/// threads behind. When this returns, the process must end. The core thread logs through `tracing`, so
 /// the subscriber must never block.
-pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
+pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
     host::keep_freed_memory();
     threads::stop_process_on_panic();
     machine::raise_descriptor_limit();
@@ -55,11 +56,10 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     let store = Arc::new(open_store(disk, cluster, me, machine)?);
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
-    let datagrams = Datagrams::new(ports.frames, cluster.grid.size(), cluster.frame_key_bytes)
-        .map_err(NodeError::Resources)?;
+    let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
     let config = protocol_config(cluster, me, &datagrams)?;
-    addresses::keep_fresh(cluster, me, &inbox)?;
-    calls::serve(ports.transfer, cluster, me, credentials.clone(), inbox.clone())?;
+    let directory = Directory::new(cluster);
+    calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), inbox.clone())?;
     admin::service::serve(
         ports.admin,
         cluster,
@@ -70,10 +70,10 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
     )?;
     let bulletin = monitor::serve(ports.metrics, cluster, me, &credentials)?;
     let disk = DiskThreads::start(store, &inbox)?;
-    let callers = Callers::start(cluster, me, &credentials, &inbox)?;
-    for peer in cluster.grid.nodes().without(me).iter() {
-        Renewer::start(cluster, peer, credentials.clone(), datagrams.signs(peer), inbox.clone())?;
-    }
+    let callers = Callers::start(cluster, &credentials, &inbox)?;
+    let signs = datagrams.signs();
+    Greeter { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
+        .start(cluster)?;
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",
         node.name,
@@ -89,7 +89,7 @@ pub fn run(cluster: &Cluster, me: NodeId) -> Result<Infallible, NodeError> {
         Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, bulletin };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
     driver.set_faults(node.faults.clone());
-    Err(driver.run())
+    driver.run(is_terminated)
 }
 
 fn open_store(

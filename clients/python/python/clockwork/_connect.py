@@ -3,8 +3,9 @@
 import threading
 from collections.abc import Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
+from pathlib import Path
 from typing import Self
 
 from . import _checks as check
@@ -18,11 +19,12 @@ class Endpoints:
     """Where a cluster's nodes listen, and which certificate to show them."""
 
     addresses: Sequence[Sequence[str]]
-    """One list for each replica, of its shards' `host:port` for gateways. Names are looked up once."""
+    """One list for each replica, of its shards' `host:port` for gateways. A name may move to another address."""
     certificates: str | PathLike[str]
     """The folder with `authorities.pem`, `revoked.pem` and `holders/`. Changes there are taken up while running."""
     holder: str = "gateway"
     """The name of the certificate in `holders/`, without `.pem`."""
+    _cluster_file: str | None = field(default=None, init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         if any(isinstance(replica, str) for replica in self.addresses):
@@ -33,8 +35,11 @@ class Endpoints:
 
     @classmethod
     def from_cluster_file(cls, path: str | PathLike[str], holder: str = "gateway") -> Self:
-        """Reads an operator's cluster file, or raises `ConnectError`."""
-        return cls(*read_cluster_file(path), holder)
+        """Reads an operator's cluster file, or raises `ConnectError`. Clients follow its later changes."""
+        endpoints = cls(*read_cluster_file(path), holder)
+        # Not an argument, so that a copy with other addresses does not follow the file.
+        object.__setattr__(endpoints, "_cluster_file", str(Path(path).absolute()))
+        return endpoints
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,13 +68,14 @@ def start_gateway(endpoints: Endpoints, options: Options) -> Future[Gateway]:
         raise TypeError("endpoints must be an Endpoints, such as Endpoints.from_cluster_file(path)")
     grid = len(endpoints.addresses), len(endpoints.addresses[0])
     addresses = [address for replica in endpoints.addresses for address in replica]
+    certificate = endpoints.certificates, endpoints.holder
     choices = options.number, options.max_outstanding, check.seconds("patience", options.patience)
     started: Future[Gateway] = Future()
     started.set_running_or_notify_cancel()
 
     def connect() -> None:
         try:
-            started.set_result(Gateway(grid, addresses, (endpoints.certificates, endpoints.holder), choices))
+            started.set_result(Gateway(grid, addresses, endpoints._cluster_file, certificate, choices))
         except Exception as error:
             started.set_exception(error)
 

@@ -43,6 +43,7 @@ class Gateway:
         cls,
         grid: tuple[int, int],
         addresses: Sequence[str],
+        cluster_file: str | PathLike[str] | None,
         certificate: tuple[str | PathLike[str], str],
         options: tuple[int, int, timedelta],
     ) -> Self: ...

@@ -82,7 +82,9 @@ fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Record>, Ar
     let (file, aside) = (folder.join(RECORD), folder.join(DAMAGED));
     match stored::decode(bytes) {
         Ok(record) => Ok(Some(record)),
-        Err(Unreadable::OtherFormat(format)) => Err(ArbiterError::OtherFormat(file, format)),
+        Err(Unreadable::OtherFormat(format)) => {
+            Err(ArbiterError::OtherFormat(file.display().to_string(), format))
+        }
         Err(Unreadable::Damaged) => {
             tracing::error!("{} is damaged, and is kept as {DAMAGED}", file.display());
             fs::rename(file, aside).map_err(|error| ArbiterError::Disk(folder.into(), error))?;

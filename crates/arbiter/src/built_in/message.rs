@@ -3,7 +3,7 @@
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
 use trust::{Identity, Role};
-use wire::{ArbiterRequest, Grid, Record, UnixTime};
+use wire::{ArbiterRequest, Record, UnixTime};
 
 use crate::CALL_TIMEOUT;
 
@@ -22,8 +22,8 @@ pub(crate) enum Call {
 
 impl Call {
     /// Only the nodes decide who is a member, and only a person can say that a record is truly lost.
-    pub(crate) fn is_allowed_for(&self, caller: &Identity, grid: Grid) -> bool {
-        let (is_node, is_operator) = (caller.as_node(grid).is_some(), caller.role() == Role::Operator);
+    pub(crate) fn is_allowed_for(&self, caller: &Identity) -> bool {
+        let (is_node, is_operator) = (caller.role() == Role::Node, caller.role() == Role::Operator);
         match self {
             Self::Ask(ArbiterRequest::Read) => is_node || is_operator,
             Self::Ask(ArbiterRequest::Swap(_)) => is_node,

@@ -54,7 +54,7 @@ struct Keeper {
 
 impl Keeper {
     fn handle(&self, caller: &Identity, call: Call) -> Option<Reply> {
-        if !call.is_allowed_for(caller, self.grid) {
+        if !call.is_allowed_for(caller) {
             tracing::warn!("hung up on {caller}, whose role does not allow its call");
             return None;
         }

@@ -51,7 +51,12 @@ impl Key {
     /// The record in this key's `value`.
     pub(super) fn record_in(&self, value: &[u8]) -> Result<Record, ArbiterError> {
         let rest = value.splitn(2, |&byte| byte == b'\n').nth(1);
-        let record = rest.and_then(|rest| stored::decode(rest).ok());
+        let record = match rest.map(stored::decode) {
+            Some(Err(stored::Unreadable::OtherFormat(format))) => {
+                return Err(ArbiterError::OtherFormat(format!("etcd's key {self}"), format));
+            }
+            decoded => decoded.and_then(Result::ok),
+        };
         let record = record.filter(|record| value.starts_with(epoch_line(record.epoch).as_bytes()));
         record.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }

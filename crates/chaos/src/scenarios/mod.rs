@@ -17,6 +17,7 @@ macro_rules! stories {
     };
 }
 
+mod changes;
 mod crashes;
 mod disks;
 mod elsewhere;
@@ -89,11 +90,12 @@ impl Scenario {
             rejoining::STORIES,
             disks::STORIES,
             operators::STORIES,
+            changes::STORIES,
             etcd::STORIES,
             security::STORIES,
             shortcut::STORIES,
             elsewhere::STORIES,
-            &[Self::RANDOM],
+            &[random::MIX_WITH_DRAINS, Self::RANDOM],
         ];
         subjects.into_iter().flatten()
     }

@@ -21,7 +21,14 @@ pub(super) const MIX: Scenario = Scenario {
     name: "random",
     about: "The seed draws a grid, its settings and rounds of faults.",
     setup,
-    story,
+    story: |trial| story(trial, strike),
+};
+
+pub(super) const MIX_WITH_DRAINS: Scenario = Scenario {
+    name: "random_with_drains",
+    about: "The same, but half of the blows are SIGTERM.",
+    setup,
+    story: |trial| story(trial, strike_or_drain),
 };
 
 const ROUNDS: usize = 6;
@@ -60,7 +67,7 @@ fn setup(seed: u64) -> Setup {
         .set("min_copies", dice.pick(&[1, 1, 1, 2]))
 }
 
-fn story(trial: &mut Trial) -> Result<()> {
+fn story(trial: &mut Trial, strike: fn(&mut Trial, &mut Dice) -> Result<()>) -> Result<()> {
     let mut dice = Dice::new(trial.seed);
     trial.nodes().iter().try_for_each(|node| trial.save_disk(node))?;
     for _ in 0..ROUNDS {
@@ -83,6 +90,16 @@ fn story(trial: &mut Trial) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn strike_or_drain(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
+    if dice.0.random_bool(0.5) {
+        return strike(trial, dice);
+    }
+    // No node leaves soon after an admission, and each round ends in some.
+    trial.let_run(dice.pick(&[0, 1_600]))?;
+    trial.terminate(&dice.pick(&trial.nodes()));
+    trial.let_run(dice.pick(&[0, 10, 15, 100]))
 }
 
 fn strike(trial: &mut Trial, dice: &mut Dice) -> Result<()> {

@@ -1,6 +1,7 @@
 //! One run of a story: a cluster under load, and the verbs that act on it. Verbs name processes as an operator
 //! would: `r0s0`, `r1s0`, ... and `arbiter`, or `etcd0` to `etcd2`.
 
+mod changes;
 mod detour;
 mod disks;
 mod faults;
@@ -55,6 +56,7 @@ struct Life {
     /// Where this life begins in its log.
     log_start: usize,
     is_frozen: bool,
+    is_terminated: bool,
     faults: Faults,
     disk_fault: DiskFault,
     /// How it ended, if it did so by itself.
@@ -62,9 +64,9 @@ struct Life {
 }
 
 impl Life {
-    /// Whether the process has been given a reason to stop (Rule 11).
+    /// Whether the process has been given a reason to stop: a signal, or a failed disk (Rule 11).
     fn is_doomed(&self) -> bool {
-        matches!(self.disk_fault, DiskFault::FailSync | DiskFault::Full)
+        self.is_terminated || matches!(self.disk_fault, DiskFault::FailSync | DiskFault::Full)
     }
 }
 
@@ -148,7 +150,14 @@ impl Trial {
     /// Runs `clockwork` with these words and the cluster file, as an operator would.
     pub fn operate(&mut self, words: &[&str]) -> Result<()> {
         self.note(format_args!("the operator runs `clockwork {}`", words.join(" ")));
-        self.run(Command::new(&self.binary).args(words).arg("--cluster").arg(self.local.file())).map(drop)
+        let said =
+            self.run(Command::new(&self.binary).args(words).arg("--cluster").arg(self.local.file()))?;
+        // The nodes that it has drained may end.
+        let drained = said.lines().filter_map(|line| line.strip_prefix("Drained ")?.strip_suffix('.'));
+        for name in drained.flat_map(|names| names.split(',')) {
+            self.life(self.process(name)).is_terminated = true;
+        }
+        Ok(())
     }
 
     /// Lets alarms that mention `text` pass.

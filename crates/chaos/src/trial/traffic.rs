@@ -75,9 +75,7 @@ impl Trial {
 
     /// A gateway of its own for the holder of `credentials`.
     pub fn connect(&self, credentials: Credentials) -> Result<Client> {
-        let cluster = self.local.cluster();
-        let endpoints =
-            Endpoints::resolve(credentials, cluster.grid, cluster.nodes.iter().map(|node| &node.gateways))?;
+        let endpoints = Endpoints::follow(credentials, self.local.cluster().follow_gateways())?;
         Ok(Client::connect(endpoints, client::Options::default())?.with_timeout(ATTEMPT))
     }
 
@@ -112,6 +110,7 @@ impl Trial {
         let generated = Generated { mix: self.setup.mix, ..generated };
         let mut cluster = self.local.cluster().clone();
         if let Some((node, detour)) = &self.traffic.detour {
+            cluster.file = None;
             cluster.nodes[node.index()].gateways =
                 config::Address::new("127.0.0.1", detour.address()?.port())?;
         }

@@ -113,10 +113,7 @@ impl Trial {
 
     /// Waits until the process has stopped by itself, with a failure and a message that has `text`.
     pub fn expect_exit(&mut self, name: &str, text: &str) -> Result<()> {
-        let process = self.process(name);
-        self.wait(&format!("{name} stops"), |trial| Ok(trial.life(process).exit.is_some()))?;
-        self.note(format_args!("{name} has stopped"));
-        let (exit, log) = (self.life(process).exit.expect("waited for above"), self.recent_log(process));
+        let (exit, log) = (self.wait_until_ended(name)?, self.recent_log(self.process(name)));
         ensure!(exit.code().is_some_and(|code| code != 0), "{name} ended with {exit}");
         ensure!(log.contains(text), "{name} stopped without saying {text:?}");
         Ok(())

@@ -46,6 +46,8 @@ impl Waker {
 #[derive(Debug)]
 pub struct Driver<T> {
     endpoints: Endpoints,
+    /// The grid that the gateways have been told of.
+    grid: Grid,
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -75,6 +77,7 @@ impl<T> Driver<T> {
     pub fn new(endpoints: Endpoints) -> Result<Self, Error> {
         let poll = Poll::new()?;
         Ok(Self {
+            grid: endpoints.grid(),
             endpoints,
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
             poll,
@@ -89,7 +92,7 @@ impl<T> Driver<T> {
 
     /// Adds a gateway, which starts to connect in the next `poll`.
     pub fn add_gateway(&mut self, options: Options) -> GatewayIndex {
-        let (cluster, grid) = (self.endpoints.cluster(), self.endpoints.grid);
+        let (cluster, grid) = (self.endpoints.cluster(), self.grid);
         let index = GatewayIndex(self.seats.len());
         self.seats.push(Seat {
             gateway: Gateway::new(cluster, grid, options, rand::random()),
@@ -147,7 +150,7 @@ impl<T> Driver<T> {
     /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up wrongly.
     pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
         let until = self.now() + limit;
-        let nodes = self.endpoints.grid.nodes();
+        let nodes = self.grid.nodes();
         while let Some(Seat { gateway, .. }) = self.seats.iter().find(|seat| seat.gateway.active().is_none())
         {
             // One node alone may be the one that is set up wrongly.
@@ -172,6 +175,7 @@ impl<T> Driver<T> {
         let now = self.now();
         self.read_sockets(now);
         self.stir_due(now);
+        self.follow_grid();
         for index in self.stirred.drain(..) {
             let seat = &mut self.seats[index.0];
             seat.is_stirred = false;
@@ -223,6 +227,19 @@ impl<T> Driver<T> {
         }
     }
 
+    fn follow_grid(&mut self) {
+        let grid = self.endpoints.grid();
+        if mem::replace(&mut self.grid, grid) == grid {
+            return;
+        }
+        for index in (0..self.seats.len()).map(GatewayIndex) {
+            let Seat { gateway, streams, .. } = &mut self.seats[index.0];
+            gateway.set_grid(grid);
+            streams.resize_with(streams.len().max(grid.size()), || None);
+            self.stir(index);
+        }
+    }
+
     fn stir_due(&mut self, now: Moment) {
         while let Some(&Reverse((due, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
@@ -239,7 +256,7 @@ impl<T> Driver<T> {
     }
 
     fn describe_troubles(&self, gateway: &Gateway<T>) -> String {
-        let grid = self.endpoints.grid;
+        let grid = self.grid;
         let mut text = String::new();
         for node in grid.nodes().iter() {
             let trouble = gateway.trouble(node).map_or("no reply yet".to_owned(), |it| it.to_string());
@@ -276,7 +293,7 @@ impl<T> Seat<T> {
                 Action::Close(ConnectionId { node, .. }) => {
                     self.streams[node.index()] = None;
                     if let Some(trouble) = self.gateway.trouble(node) {
-                        tracing::debug!("gave up a connection to {}: {trouble}", endpoints.grid.name(node));
+                        tracing::debug!("gave up a connection to {}: {trouble}", endpoints.grid().name(node));
                     }
                 }
             }

@@ -73,6 +73,8 @@ pub enum Action {
 #[derive(Debug)]
 pub struct Gateway<T> {
     cluster: ClusterId,
+    options: Options,
+    /// By node, for the largest grid so far.
     links: Vec<Link>,
     /// The nodes whose links are open.
     open: NodeSet,
@@ -93,6 +95,7 @@ impl<T> Gateway<T> {
     pub fn new(cluster: ClusterId, grid: Grid, options: Options, seed: u64) -> Self {
         Self {
             cluster,
+            options,
             links: grid.nodes().iter().map(|node| Link::new(node, options.patience)).collect(),
             open: NodeSet::EMPTY,
             usable: NodeSet::EMPTY,
@@ -103,6 +106,13 @@ impl<T> Gateway<T> {
             actions: VecDeque::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
+    }
+
+    /// Learns that a replica has been added or removed. It moves to its new home as it would after a failure.
+    pub fn set_grid(&mut self, grid: Grid) {
+        let new = grid.nodes().iter().skip(self.links.len());
+        self.links.extend(new.map(|node| Link::new(node, self.options.patience)));
+        self.route = Route::new(grid, self.options.number);
     }
 
     /// A fresh ID: the time, and 80 random bits.

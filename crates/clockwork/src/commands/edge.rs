@@ -59,8 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 /// An edge may start before the nodes, or before their names are published.
 fn connect_in_time(cluster: &Cluster, credentials: &Credentials, options: Options) -> anyhow::Result<Client> {
     loop {
-        let addresses = cluster.nodes.iter().map(|node| &node.gateways);
-        let endpoints = Endpoints::resolve(credentials.clone(), cluster.grid, addresses);
+        let endpoints = Endpoints::follow(credentials.clone(), cluster.follow_gateways());
         match endpoints.and_then(|endpoints| Client::connect(endpoints, options)) {
             Err(error @ (client::Error::NoNodeServes(_) | client::Error::Unresolved { .. })) => {
                 tracing::warn!("still trying: {error}");

@@ -1,24 +1,21 @@
 //! `clockwork init`.
 
-use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
+use config::{Address, Cluster, Draft, EtcdUrl, Override};
 use trust::{Authority, DEFAULT_LIFETIME, Role};
 use wire::{Epoch, Record, Settings};
 
 use crate::cluster_file::ClusterFile;
+use crate::hosts::{FIRST_PORT, addresses_on};
 use crate::network;
 use crate::output::{say, say_budgets, table};
 use crate::placement::Placement;
 use crate::sizing::{Demand, Spread};
 use crate::survey::survey;
-
-/// Processes on one host are this many ports apart.
-const PORT_STEP: usize = 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -38,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
     /// The first port on each host. A node takes five
-    #[arg(long, default_value_t = 7400)]
+    #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
     /// Set any key of the cluster file, such as `disk_budget=20GiB`
     #[arg(long = "set", value_name = "KEY=VALUE")]
@@ -168,17 +165,8 @@ impl Args {
         );
         let grid = config::grid(self.replicas, u8::try_from(hosts / replicas).unwrap_or(u8::MAX))?;
 
-        let mut earlier_on_host = BTreeMap::<&str, usize>::new();
-        let mut addresses = Vec::new();
-        for host in self.hosts.iter().map(String::as_str).chain(self.arbiter.as_deref()) {
-            let earlier = earlier_on_host.entry(host).and_modify(|count| *count += 1).or_default();
-            let first = usize::from(self.port) + *earlier * PORT_STEP;
-            for port in first..first + NodeConfig::PORTS {
-                let Ok(port) = u16::try_from(port) else { bail!("{host} runs out of ports; lower --port") };
-                addresses.push(Address::new(host, port)?);
-            }
-        }
-        let (by_process, _) = addresses.as_chunks::<{ NodeConfig::PORTS }>();
+        let all = self.hosts.iter().map(String::as_str).chain(self.arbiter.as_deref());
+        let by_process = addresses_on(all, self.port)?;
         let arbiter = self.etcd.first().map_or_else(|| &by_process[hosts][0], EtcdUrl::address);
         let draft = Draft::new(grid, arbiter, |node| by_process[node.index()].clone());
         Ok(if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) })

@@ -5,6 +5,7 @@ pub mod backup;
 pub mod bench;
 pub mod bench_edge;
 pub mod certificate;
+pub mod change;
 pub mod demo;
 pub mod dev;
 pub mod edge;

@@ -1,10 +1,20 @@
 //! `clockwork node`.
 
-use std::process::ExitCode;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode};
+use std::{env, io};
+
+use anyhow::Context;
+use node::admin::Afterward;
 
 use crate::cluster_file::ClusterFile;
+use crate::stop::Stop;
 
 #[derive(Debug, clap::Args)]
+#[command(
+    after_help = "SIGTERM drains the node, and it exits once the others have gone on without it. The last copy of \
+    a shard stays until there is another. A second SIGTERM, or any other signal, ends it at once, and loses nothing."
+)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
@@ -14,6 +24,17 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let stop = Stop::on_termination()?;
+    // Asked now, because by the time of a restart a new release may have taken this one's path.
+    let (program, scheduling) = (env::current_exe()?, host::Scheduling::current());
     let cluster = args.cluster.load()?;
-    match node::run(&cluster, cluster.find(&args.name)?)? {}
+    match node::run(&cluster, cluster.find(&args.name)?, || stop.is_asked())? {
+        Afterward::Exit => Ok(ExitCode::SUCCESS),
+        Afterward::Restart => {
+            scheduling.restore();
+            let error: io::Error = Command::new(&program).args(env::args_os().skip(1)).exec();
+            Err(error)
+                .with_context(|| format!("cannot start {} again; start the node by hand", program.display()))
+        }
+    }
 }

@@ -16,6 +16,8 @@ use crate::cluster_file::{ClusterFile, names};
 use crate::output::{count, say, size, table};
 use crate::survey::survey;
 
+const COLUMNS: usize = 10;
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -92,7 +94,8 @@ impl<'a> Overview<'a> {
                 "name": config.name,
                 "pid": found.map(|report| report.pid),
                 "data_dir": config.data_dir.to_string_lossy(),
-                "state": found.map_or("down", |report| report.status.state.name()),
+                "state": state(report),
+            "version": version(report),
                 "slot": found.map(|report| report.status.applied.slot),
                 "digest": found.map(|report| report.status.applied.digest.to_string()),
                 "metrics_url": config.metrics_url(),
@@ -124,11 +127,16 @@ impl<'a> Overview<'a> {
     fn table(&self) -> String {
         let nodes = self.nodes.iter().map(|(node, report)| {
             let name = self.cluster.grid.name(*node);
-            let Ok(NodeReport { pid, status, .. }) = report else { return row([name, "down".into()]) };
+            let (state, version) = (state(report).to_owned(), version(report).unwrap_or_default());
+            let Ok(NodeReport { pid, status, .. }) = report else {
+                let mut cells: [String; COLUMNS] = row([name, state]);
+                cells[COLUMNS - 1] = version;
+                return cells;
+            };
             let ledger = status.ledger.as_ref();
             [
                 name,
-                status.state.name().into(),
+                state,
                 pid.to_string(),
                 status.epoch.to_string(),
                 status.applied.slot.to_string(),
@@ -136,6 +144,7 @@ impl<'a> Overview<'a> {
                 ledger.map(|ledger| count(ledger.accounts)).unwrap_or_default(),
                 ledger.map(|ledger| count(ledger.remembered)).unwrap_or_default(),
                 format!("{:.0}%", status.log_fullness * 100.0),
+                version,
             ]
         });
         let arbiter = row([
@@ -144,7 +153,8 @@ impl<'a> Overview<'a> {
             self.arbiter_pid().map(|pid| pid.to_string()).unwrap_or_default(),
             self.recorded_epoch().map(|epoch| epoch.to_string()).unwrap_or_default(),
         ]);
-        let header = ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG"];
+        let header =
+            ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
         let etcd =
             self.etcd.iter().map(|(member, status)| row([member.name.clone(), member_state(status).into()]));
         table(header, nodes.chain([arbiter]).chain(etcd))
@@ -176,7 +186,8 @@ impl<'a> Overview<'a> {
     }
 
     fn remarks(&self, node: NodeId, report: &NodeReport) -> Vec<String> {
-        let Status { state, progress, stuck, unfit, members, hears, applied, .. } = report.status;
+        let Status { state, progress, stuck, unfit, members, hears, applied, drain, replicas, .. } =
+            report.status;
         let unheard = members.without(node) - hears;
         // Nodes that cannot hear each other cannot see this for themselves.
         let forked = self.cluster.grid.copies_of(self.cluster.grid.shard_of(node)).filter(|sibling| {
@@ -186,6 +197,9 @@ impl<'a> Overview<'a> {
         let remarks = [
             progress.map(|progress| self.describe(progress)),
             stuck.map(|stuck| format!("no epoch can begin: {stuck}")),
+            drain.map(|stage| stage.to_string()),
+            (replicas != self.cluster.grid.replicas)
+                .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
             unfit.map(|unfit| unfit.to_string()),
             (state == State::Stalled)
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
@@ -212,6 +226,24 @@ impl<'a> Overview<'a> {
             time_left.map(|left| format!("about {:.0} s left", left.as_secs_f64().ceil())),
         ];
         parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+    }
+}
+
+fn state(report: &Result<NodeReport, AdminError>) -> &'static str {
+    match report {
+        Ok(report) if report.status.drain.is_some() => "draining",
+        Ok(report) => report.status.state.name(),
+        Err(AdminError::OtherVersion { .. }) => "incompatible",
+        Err(_) => "down",
+    }
+}
+
+/// A node that cannot be talked with has told only its version of the protocol.
+fn version(report: &Result<NodeReport, AdminError>) -> Option<String> {
+    match report {
+        Ok(report) => Some(report.version.clone()),
+        Err(AdminError::OtherVersion { version, .. }) => Some(format!("protocol {version}")),
+        Err(_) => None,
     }
 }
 

@@ -4,6 +4,7 @@ mod arbiters;
 mod backup;
 mod backup_to_s3;
 mod bad_input;
+mod changes;
 mod demo;
 mod dev;
 mod etcd;

@@ -26,6 +26,8 @@ const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, ti
 /// A running node's account of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// The release that it runs.
+    pub version: String,
     /// Its process.
     pub pid: u32,
     /// How long that has run.
@@ -61,6 +63,15 @@ pub struct Timings {
     pub turn: Histogram,
 }
 
+/// What a process does once its node has drained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Afterward {
+    /// It ends.
+    Exit,
+    /// It executes its program again.
+    Restart,
+}
+
 /// Why a node did not do what it was asked.
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -76,6 +87,14 @@ pub enum AdminError {
         address: Address,
         /// What went wrong.
         cause: NetError,
+    },
+    /// The node runs a release that this one cannot talk with.
+    #[error("cannot talk with {name}: {}", NetError::OtherVersion(*.version))]
+    OtherVersion {
+        /// The node.
+        name: String,
+        /// Its version of the protocol.
+        version: u16,
     },
     /// The node said no.
     #[error("{name} refused: {reason}")]
@@ -94,6 +113,7 @@ enum Request {
     SetFaults(Faults),
     SetDiskFault(DiskFault),
     AcceptLoss(Epoch, ShardId),
+    Drain(Afterward),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,6 +150,11 @@ pub fn set_disk_fault(cluster: &Cluster, node: NodeId, fault: DiskFault) -> Resu
 /// Lets `epoch` end without the missing copies of `shard` (Rule 10). Tell every node that can be reached.
 pub fn accept_loss(cluster: &Cluster, node: NodeId, epoch: Epoch, shard: ShardId) -> Result<(), AdminError> {
     order(cluster, node, &Request::AcceptLoss(epoch, shard))
+}
+
+/// Has the node begin to drain, unless its shard needs it.
+pub fn drain(cluster: &Cluster, node: NodeId, afterward: Afterward) -> Result<(), AdminError> {
+    order(cluster, node, &Request::Drain(afterward))
 }
 
 fn order(cluster: &Cluster, node: NodeId, request: &Request) -> Result<(), AdminError> {
@@ -172,6 +197,7 @@ impl Line {
             Ok(reply) => {
                 open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger })
             }
+            Err(NetError::OtherVersion(version)) => Err(AdminError::OtherVersion { name, version }),
             Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
         }
     }

@@ -57,6 +57,14 @@ impl Desk {
                 self.disk_faults.set(fault);
                 Some(Reply::Done)
             }
+            Request::Drain(afterward) => {
+                tracing::info!(
+                    "{operator} asks this node to drain and {}",
+                    format!("{afterward:?}").to_lowercase()
+                );
+                let need = self.ask(|done| Input::Drain(afterward, done))?;
+                Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
+            }
             Request::AcceptLoss(epoch, shard) => {
                 tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
                 self.ask(|done| Input::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)

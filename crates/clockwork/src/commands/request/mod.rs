@@ -175,8 +175,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
 
 /// A gateway of `cluster`.
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Result<Client, client::Error> {
-    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
-    Client::connect(Endpoints::resolve(credentials, cluster.grid, addresses)?, Options::default())
+    Client::connect(Endpoints::follow(credentials, cluster.follow_gateways())?, Options::default())
 }
 
 /// Sends the request, and gives its ID unless it is a read.

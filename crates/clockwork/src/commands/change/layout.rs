@@ -1,0 +1,174 @@
+//! `clockwork move` and `clockwork replica`. They change the cluster file and the certificates on this machine.
+//! Running processes follow both, once the operator has copied them to their hosts.
+
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use config::{Cluster, Draft, Override, Size};
+use trust::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
+use wire::{Grid, NodeSet};
+
+use super::drain::drain;
+use super::wait::Patience;
+use crate::cluster_file::{ClusterFile, names};
+use crate::hosts::{FIRST_PORT, addresses_on};
+use crate::output::{say, table};
+use crate::placement::Placement;
+
+#[derive(Debug, clap::Args)]
+pub struct MoveArgs {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Such as r1s0. It may be running, or gone for good
+    node: String,
+    /// Its new host
+    #[arg(long)]
+    host: String,
+    /// The first of its five ports there
+    #[arg(long, default_value_t = FIRST_PORT)]
+    port: u16,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum ReplicaCommand {
+    /// Put one more replica in the cluster file, and issue its certificates
+    Add {
+        #[command(flatten)]
+        cluster: ClusterFile,
+        /// A host for each shard. A host may repeat
+        #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+        hosts: Vec<String>,
+        /// The first port on each host. A node takes five
+        #[arg(long, default_value_t = FIRST_PORT)]
+        port: u16,
+    },
+    /// Drain the replica with the highest number, take it out of the cluster file, and revoke its certificates
+    Remove {
+        #[command(flatten)]
+        cluster: ClusterFile,
+        #[command(flatten)]
+        patience: Patience,
+    },
+}
+
+pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
+    let (before, path) = (args.cluster.load()?, &args.cluster.path);
+    let moved = NodeSet::only(before.find(&args.node)?);
+    let draft = Draft::read(path)?.with_node(&args.node, &addresses_on([&*args.host], args.port)?[0]);
+    draft.check(path)?;
+    drain(&before, moved, args.patience)?;
+    // Two processes with one name would keep taking each other's keys for frames.
+    let revoked = revoke(&before, moved)?;
+    let after = write(&draft, &args.cluster)?;
+    issue(&after, moved)?;
+    say_next_steps(&after, &args.cluster, revoked, moved);
+    Ok(())
+}
+
+pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
+    match command {
+        ReplicaCommand::Add { cluster, hosts, port } => add(cluster, hosts, *port),
+        ReplicaCommand::Remove { cluster, patience } => remove(cluster, *patience),
+    }
+}
+
+fn add(file: &ClusterFile, hosts: &[String], port: u16) -> anyhow::Result<()> {
+    let before = file.load()?;
+    let Grid { replicas, shards } = before.grid;
+    ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
+    let grid = config::grid(replicas + 1, shards)?;
+    let added = grid.nodes() - before.grid.nodes();
+    let mut draft = with_replicas(file, &before, grid.replicas)?;
+    for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
+        draft = draft.with_node(&grid.name(node), &addresses);
+    }
+    draft
+        .check(&file.path)
+        .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
+    let after = write(&draft, file)?;
+    issue(&after, added)?;
+    say_next_steps(&after, file, false, added);
+    Ok(())
+}
+
+fn remove(file: &ClusterFile, patience: Patience) -> anyhow::Result<()> {
+    let before = file.load()?;
+    let grid = Grid { replicas: before.grid.replicas - 1, ..before.grid };
+    let removed = before.grid.nodes() - grid.nodes();
+    let draft = with_replicas(file, &before, grid.replicas)?;
+    let draft = removed.iter().fold(draft, |draft, node| draft.without_node(&grid.name(node)));
+    draft
+        .check(&file.path)
+        .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
+    drain(&before, removed, patience)?;
+    let revoked = revoke(&before, removed)?;
+    say_next_steps(&write(&draft, file)?, file, revoked, NodeSet::EMPTY);
+    Ok(())
+}
+
+/// `frame_bytes` is in the record, and its default depends on the number of nodes, so it is written down.
+fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow::Result<Draft> {
+    let frame_bytes = Override::new("frame_bytes", Size(cluster.settings.frame_bytes.into()));
+    Ok(Draft::read(&file.path)?.with(&[Override::new("replicas", replicas), frame_bytes]))
+}
+
+fn write(draft: &Draft, file: &ClusterFile) -> anyhow::Result<Cluster> {
+    let cluster = draft.write(&file.path)?;
+    say!("Wrote {}.", file.path.display());
+    Placement::of(&cluster).warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(cluster)
+}
+
+/// `None` if the authority is the operator's own, or is kept on another machine.
+fn authority(cluster: &Cluster) -> Result<Option<Authority>, TrustError> {
+    match Authority::open(&cluster.certificates.folder, cluster.id) {
+        Err(TrustError::NoAuthority(_)) => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+fn identities(cluster: &Cluster, nodes: NodeSet) -> Vec<Identity> {
+    nodes.iter().map(|node| cluster.identity_of(node)).collect()
+}
+
+/// Returns whether the list of revoked certificates has changed.
+fn revoke(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<bool> {
+    let (holders, names) = (identities(cluster, nodes), names(cluster, nodes));
+    let Some(mut authority) = authority(cluster)? else {
+        say!("The authority is not here. Have it revoke the certificates that {names} had.");
+        return Ok(false);
+    };
+    authority.revoke(|issued| holders.contains(&issued.certificate.identity))?;
+    say!("Revoked the certificates that {names} had.");
+    Ok(true)
+}
+
+fn issue(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<()> {
+    let holders = identities(cluster, nodes);
+    let Some(mut authority) = authority(cluster)? else {
+        say!("The authority is not here. Have it issue certificates for {}.", names(cluster, nodes));
+        return Ok(());
+    };
+    authority.issue(&holders, SystemTime::now() + DEFAULT_LIFETIME)?;
+    for holder in holders {
+        say!("Wrote {}.", cluster.certificates.folder.holder(holder.name()).display());
+    }
+    Ok(())
+}
+
+fn say_next_steps(cluster: &Cluster, file: &ClusterFile, has_revoked: bool, new: NodeSet) {
+    let list = if has_revoked { " and revoked.pem" } else { "" };
+    say!("Copy the cluster file{list} to every host, gateways and edges too. Nothing needs a restart.");
+    if !new.is_empty() {
+        let steps = new.iter().map(|node| cluster.node(node)).map(|node| {
+            let command = format!("clockwork node --name {} --cluster {}", node.name, file.path.display());
+            [node.frames.host().to_owned(), command]
+        });
+        say!(
+            "Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:"
+        );
+        say!("\n{}\n\n`clockwork wait` ends when they serve.", table(["HOST", "COMMAND"], steps));
+    }
+}

@@ -1,0 +1,34 @@
+//! Changing a cluster while it serves: `drain`, `restart`, `wait`, `move` and `replica`.
+
+mod drain;
+mod layout;
+mod restart;
+mod wait;
+
+use std::process::ExitCode;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Have nodes hand over and exit. Refuses if a shard would be short of copies
+    Drain(drain::Args),
+    /// Restart nodes in place and in turn, each once the cluster is whole again
+    Restart(restart::Args),
+    /// Wait until every node serves
+    Wait(wait::Args),
+    /// Drain a node, and give it another host in the cluster file
+    Move(layout::MoveArgs),
+    /// Add a replica, or remove the last one
+    #[command(subcommand)]
+    Replica(layout::ReplicaCommand),
+}
+
+pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Drain(args) => drain::run(args)?,
+        Command::Restart(args) => restart::run(args)?,
+        Command::Wait(args) => wait::run(args)?,
+        Command::Move(args) => layout::move_node(args)?,
+        Command::Replica(command) => layout::change_replicas(command)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

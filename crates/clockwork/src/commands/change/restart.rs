@@ -1,0 +1,57 @@
+//! `clockwork restart`. Each node drains and then executes its program again, so whatever supervises it sees one
+//! process throughout, and no login to its host is needed.
+
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use config::Cluster;
+use node::admin::{self, Afterward};
+use wire::{NodeId, NodeSet};
+
+use super::drain::{expect_spare, read_record};
+use super::wait::{Patience, expect_whole};
+use crate::cluster_file::{ClusterFile, select};
+use crate::output::say;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Each node takes up its cluster file afresh, and the release that is now at its program's path."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Such as r1s0, or r1 for a whole replica
+    #[arg(default_value = "all", value_delimiter = ',')]
+    nodes: Vec<String>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let cluster = args.cluster.load()?;
+    let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
+    if expect_whole(&cluster).is_err() {
+        say!("Waiting until every node serves.");
+        args.patience.until_whole(&cluster).context("no node was restarted")?;
+    }
+    for node in nodes.iter() {
+        let (name, started) = (cluster.grid.name(node), Instant::now());
+        restart(&cluster, node, args.patience).with_context(|| format!("stopped at {name}"))?;
+        let version = admin::status(&cluster, node)?.version;
+        say!("{name} serves again after {:.1} s, with version {version}.", started.elapsed().as_secs_f64());
+    }
+    Ok(())
+}
+
+fn restart(cluster: &Cluster, node: NodeId, patience: Patience) -> anyhow::Result<()> {
+    let before = expect_spare(cluster, NodeSet::only(node))?;
+    admin::drain(cluster, node, Afterward::Restart)?;
+    patience.until(|| {
+        if let Some(stage) = admin::status(cluster, node)?.status.drain {
+            anyhow::bail!("it is still draining: {stage}");
+        }
+        ensure!(read_record(cluster)?.members.get(&node) != before.members.get(&node), "it has yet to leave");
+        Ok(())
+    })?;
+    patience.until_whole(cluster)
+}

@@ -1,0 +1,106 @@
+//! An edge through changes, and releases that cannot talk with each other. The chaos stories have the rest.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::{fs, thread};
+
+use config::{Address, Cluster};
+use local::{LocalEdge, Process};
+use trust::{Identity, Role, Session};
+
+use crate::support::{Fixture, PAIR, R0S0, R1S0, eventually, states};
+
+const LATER: u16 = net::VERSION + 1;
+
+/// Takes the place of `process` at `address`, and greets every caller as a later release would.
+fn be_a_later_release(cluster: &Cluster, process: &Identity, address: &Address, service: net::Service) {
+    let credentials = cluster.credentials_of(process).unwrap();
+    let listener = TcpListener::bind(address).unwrap();
+    let greeting = [&b"CWNT"[..], &LATER.to_le_bytes(), &[service as u8, 1]].concat();
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut session = Session::accept(&credentials).unwrap();
+            if session.shake_hands(&mut stream).is_ok() && session.send(&greeting, &mut stream).is_ok() {
+                _ = stream.read_to_end(&mut Vec::new());
+            }
+        }
+    });
+}
+
+fn both_versions() -> String {
+    format!(
+        "speaks version {LATER} of the protocol, and this end version {}; upgrade the older",
+        net::VERSION
+    )
+}
+
+#[test]
+fn nodes_and_tools_name_both_versions_when_a_node_is_of_another_release() {
+    let mut fixture = Fixture::serving();
+    fixture.local.kill(R1S0);
+    let cluster = fixture.local.cluster();
+    let (node, identity) = (cluster.node(R1S0), cluster.identity_of(R1S0));
+    be_a_later_release(cluster, &identity, &node.transfer, net::Service::Transfer);
+    be_a_later_release(cluster, &identity, &node.admin, net::Service::Admin);
+
+    eventually("a complaint", || fixture.local.log(R0S0).contains(&both_versions()).then_some(()));
+    assert_eq!(fixture.balance(), 1000);
+    let status = fixture.run("status --json").exits(0).json();
+    assert_eq!(states(&status), ["serving", "incompatible"]);
+    assert_eq!(status["nodes"][0]["version"], env!("CARGO_PKG_VERSION"));
+    fixture.run("status").says(&format!("protocol {LATER}")).says(&both_versions());
+    fixture.run("restart").fails_with(&both_versions());
+}
+
+#[test]
+fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
+    let mut fixture = Fixture::serving();
+    fixture.local.kill(Process::Arbiter);
+    let cluster = fixture.local.cluster();
+    let identity = Identity::named_after(cluster.id, Role::Arbiter);
+    be_a_later_release(cluster, &identity, cluster.arbiter.built_in().unwrap(), net::Service::Arbiter);
+
+    fixture.run("status").says(&both_versions());
+    fixture.local.restart(R1S0).unwrap();
+    eventually("a complaint", || fixture.local.log(R1S0).contains(&both_versions()).then_some(()));
+}
+
+#[test]
+fn a_node_names_both_formats_when_its_folder_is_of_another_release() {
+    let mut fixture = Fixture::serving();
+    fixture.local.kill(R1S0);
+    let (ours, later) = (storage::FORMAT, storage::FORMAT + 1);
+    let file = fixture.local.data_dir(R1S0).join("IDENTITY");
+    let text =
+        fs::read_to_string(&file).unwrap().replace(&format!("format {ours}"), &format!("format {later}"));
+    fs::write(file, text).unwrap();
+    let both = format!("has format {later}, but this program knows only format {ours}; run the version");
+    fixture.run("node --name r1s0").fails_with(&both);
+}
+
+#[test]
+fn a_running_edge_finds_nodes_that_have_all_moved() {
+    let mut fixture = Fixture::serving();
+    let edge = LocalEdge::new().unwrap();
+    let http = edge.http.clone();
+    fixture.local.add_edge(edge);
+    fixture.local.start(Process::Edge).unwrap();
+    let reads_balance = || {
+        let (mut stream, mut reply) = (TcpStream::connect(&http).ok()?, String::new());
+        stream
+            .write_all(b"GET /v1/accounts/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+            .ok()?;
+        stream.read_to_string(&mut reply).ok()?;
+        (reply.starts_with("HTTP/1.1 200") && reply.contains("\"1000\"")).then_some(())
+    };
+    eventually("the edge's first answer", reads_balance);
+
+    for node in PAIR.nodes().iter() {
+        let (name, port) = (PAIR.name(node), fixture.local.cluster().node(node).frames.port());
+        fixture.run(&format!("move {name} --host 127.0.1.1 --port {port}")).exits(0).says("Revoked");
+        fixture.local.wipe(node).unwrap();
+        fixture.local.start(node).unwrap();
+        fixture.run("wait --seconds 90").exits(0);
+    }
+    eventually("the edge's answer from the new hosts", reads_balance);
+}

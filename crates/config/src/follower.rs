@@ -1,0 +1,54 @@
+//! Following a cluster file while running: where the nodes are, and how many replicas there are.
+
+use wire::Grid;
+
+use crate::{Cluster, ConfigError, Mistake, invalid, read};
+
+/// A cluster whose grid and addresses are as its file last gave them. The rest stays as it was read first.
+#[derive(Debug)]
+pub struct Follower {
+    cluster: Cluster,
+    /// The file's text at the last look, or `None` if it could not be read.
+    text: Option<String>,
+}
+
+impl Follower {
+    /// Reads the file again. One that cannot be used changes nothing, and gets one line in the log.
+    pub fn look(&mut self) -> &Cluster {
+        if let Err(error) = self.take_up_changes() {
+            tracing::warn!("going on with the addresses that were read before: {error}");
+        }
+        &self.cluster
+    }
+
+    fn take_up_changes(&mut self) -> Result<(), ConfigError> {
+        let Some(path) = &self.cluster.file else { return Ok(()) };
+        let text = read(path);
+        if text.as_ref().ok() == self.text.as_ref() {
+            return Ok(());
+        }
+        self.text = text.as_ref().ok().cloned();
+        let Cluster { id, settings, grid, nodes, .. } = Cluster::parse(&text?, path)?;
+        if (id, settings) != (self.cluster.id, self.cluster.settings) {
+            return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
+        }
+        (self.cluster.grid, self.cluster.nodes) = (grid, nodes);
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Begins to follow its file.
+    pub fn follow(&self) -> Follower {
+        Follower { cluster: self.clone(), text: Some(String::new()) }
+    }
+
+    /// For a gateway: each call gives the grid and its nodes' addresses for gateways, as the file has them then.
+    pub fn follow_gateways(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
+        let mut follower = self.follow();
+        move || {
+            let Cluster { grid, nodes, .. } = follower.look();
+            (*grid, nodes.iter().map(|node| node.gateways.to_string()).collect())
+        }
+    }
+}

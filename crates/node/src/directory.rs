@@ -1,0 +1,117 @@
+//! Who the other nodes are and where, as the cluster file says now.
+//!
+//! One thread reads the file again and again. Each peer gets its threads when it is first met, and keeps them if
+//! its replica is removed, as that may be added again.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{io, net, thread};
+
+use config::{Address, Cluster, NodeConfig};
+use host::Priority;
+use trust::Credentials;
+use wire::{Grid, NodeId, NodeSet};
+
+use crate::inbox::{Inbox, Input};
+use crate::keys::{Renewer, Signs};
+use crate::{NodeError, addresses, calls, threads};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The latest grid, and the last that was known of every node.
+#[derive(Clone, Debug)]
+pub(crate) struct Directory(Arc<Mutex<(Grid, Vec<NodeConfig>)>>);
+
+impl Directory {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
+        Self(Arc::new(Mutex::new((cluster.grid, cluster.nodes.clone()))))
+    }
+
+    pub(crate) fn grid(&self) -> Grid {
+        self.lock().0
+    }
+
+    pub(crate) fn frames(&self, node: NodeId) -> Address {
+        self.lock().1[node.index()].frames.clone()
+    }
+
+    pub(crate) fn transfer(&self, node: NodeId) -> Address {
+        self.lock().1[node.index()].transfer.clone()
+    }
+
+    fn update(&self, cluster: &Cluster) {
+        let (grid, nodes) = &mut *self.lock();
+        *grid = cluster.grid;
+        let known = nodes.len().min(cluster.nodes.len());
+        for (old, new) in nodes.splice(..known, cluster.nodes.clone()).zip(&cluster.nodes) {
+            if old.frames != new.frames {
+                tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
+            }
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Grid, Vec<NodeConfig>)> {
+        self.0.lock().expect("nothing panics while it holds the directory")
+    }
+}
+
+/// A peer's transfer port, wherever that is when it is dialled.
+pub(crate) struct TransferPort(pub(crate) Directory, pub(crate) NodeId);
+
+impl net::ToSocketAddrs for TransferPort {
+    type Iter = <Address as net::ToSocketAddrs>::Iter;
+
+    fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+        self.0.transfer(self.1).to_socket_addrs()
+    }
+}
+
+/// Keeps the directory and the core thread up with the file.
+pub(crate) struct Greeter {
+    pub(crate) me: NodeId,
+    pub(crate) directory: Directory,
+    pub(crate) credentials: Credentials,
+    /// By node, for the largest grid that there can be.
+    pub(crate) signs: Vec<Arc<Signs>>,
+    pub(crate) inbox: Inbox,
+}
+
+impl Greeter {
+    pub(crate) fn start(self, cluster: &Cluster) -> Result<(), NodeError> {
+        let mut met = cluster.grid.nodes();
+        self.meet(cluster, met.without(self.me))?;
+        let mut follower = cluster.follow();
+        threads::spawn("cluster-file", Priority::Normal, move || {
+            loop {
+                thread::sleep(LOOK_EVERY);
+                let (cluster, before) = (follower.look(), self.directory.grid());
+                self.directory.update(cluster);
+                if cluster.grid != before {
+                    if let Err(error) = self.meet(cluster, cluster.grid.nodes() - met) {
+                        return self.inbox.post(Input::Failed(error));
+                    }
+                    met = met | cluster.grid.nodes();
+                }
+            }
+        })
+    }
+
+    /// The core thread must be able to call a peer before it knows of it, and know of it before it gets its route.
+    fn meet(&self, cluster: &Cluster, peers: NodeSet) -> Result<(), NodeError> {
+        let Self { me, directory, credentials, signs, inbox } = self;
+        for source in (peers & cluster.grid.copies_of(cluster.grid.shard_of(*me))).iter() {
+            inbox.post(Input::Source(
+                source,
+                calls::start_callers(cluster, source, directory, credentials, inbox)?,
+            ));
+        }
+        inbox.post(Input::Replicas(cluster.grid.replicas));
+        for peer in peers.iter() {
+            addresses::keep_fresh(peer, directory.clone(), cluster.mtu, inbox.clone())?;
+            let (identity, signs) = (cluster.identity_of(peer), Arc::clone(&signs[peer.index()]));
+            let (directory, credentials, inbox) = (directory.clone(), credentials.clone(), inbox.clone());
+            Renewer { peer, identity, directory, credentials, signs, inbox }.start()?;
+        }
+        Ok(())
+    }
+}
