@@ -332,3 +332,6 @@ healthy node declare its clock unfit, and its return throttled the lanes. See [o
 
 Found in the same runs: seven changes of epoch in six seconds, none of which admitted the joiner. It said "not ready" while it applied
 each stretch, which ended the members' wait. See [catching-up.md](catching-up.md).
+**A drained node could not come back until `crash_after` had passed.** Its peers went on counting the old process as alive,
+and a live incarnation shuts out the next. The `drain` story, whose `crash_after` is 100 s so that only a handover can pass
+it, found this. Peers now give up a node that has drained after 50 to 200 slots.

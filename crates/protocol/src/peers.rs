@@ -75,6 +75,10 @@ struct Peer {
 }
 
 impl Peer {
+    fn has_drained(&self) -> bool {
+        self.heard.report.is_draining && !self.heard.report.standing.is_member()
+    }
+
     fn lag(&self) -> Option<i64> {
         self.lags.into_iter().flatten().min()
     }
@@ -218,7 +222,12 @@ impl Peers {
     /// Once a slot.
     pub fn tick(&mut self, cx: &Context, now: Now, clock: &SlotClock, silence_limit: Duration) {
         self.alive = self.alive.filter(|node| {
-            self.peers[node.index()].as_ref().is_some_and(|peer| cx.since(peer.heard_at) < silence_limit)
+            self.peers[node.index()].as_ref().is_some_and(|peer| {
+                // Until one incarnation is given up, the next is not heard.
+                let limit =
+                    if peer.has_drained() { silence_limit.min(cx.limits.settle) } else { silence_limit };
+                cx.since(peer.heard_at) < limit
+            })
         });
         if cx.since(self.window_began) < WINDOW {
             return;

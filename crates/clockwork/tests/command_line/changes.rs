@@ -7,6 +7,8 @@ use std::{fs, thread};
 use config::{Address, Cluster};
 use local::{LocalEdge, Process};
 use trust::{Identity, Role, Session};
+use wire::Digest;
+use wire::gateway::{self, Outbox, ToNode};
 
 use crate::support::{Fixture, PAIR, R0S0, R1S0, eventually, states};
 
@@ -66,14 +68,31 @@ fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
 }
 
 #[test]
+fn a_node_names_both_versions_to_a_gateway_of_another_release() {
+    let fixture = Fixture::serving();
+    let (cluster, later) = (fixture.local.cluster(), gateway::VERSION + 1);
+    let credentials = cluster.credentials_for(Role::Gateway).unwrap();
+    let mut session = Session::connect(&credentials, &cluster.identity_of(R0S0)).unwrap();
+    let mut stream = TcpStream::connect(&cluster.node(R0S0).gateways).unwrap();
+    assert!(session.shake_hands(&mut stream).unwrap());
+    let (mut hello, mut sealed, mut reply) = (Outbox::default(), Vec::new(), Vec::new());
+    ToNode::Hello { version: later, cluster: cluster.id }.encode(&mut hello);
+    session.send(hello.unsent(), &mut stream).unwrap();
+    _ = stream.read_to_end(&mut sealed);
+    _ = session.receive(&sealed, |bytes| reply.extend_from_slice(bytes));
+    let both = format!("to {} and the gateway {later}; upgrade the older one", gateway::VERSION);
+    assert!(String::from_utf8_lossy(&reply).contains(&both), "{reply:?}");
+}
+
+#[test]
 fn a_node_names_both_formats_when_its_folder_is_of_another_release() {
     let mut fixture = Fixture::serving();
     fixture.local.kill(R1S0);
     let (ours, later) = (storage::FORMAT, storage::FORMAT + 1);
-    let file = fixture.local.data_dir(R1S0).join("IDENTITY");
-    let text =
-        fs::read_to_string(&file).unwrap().replace(&format!("format {ours}"), &format!("format {later}"));
-    fs::write(file, text).unwrap();
+    let lines = format!("Clockwork data folder\nformat {later}\n");
+    let checksum = Digest::default().then(lines.as_bytes());
+    fs::write(fixture.local.data_dir(R1S0).join("identity"), format!("{lines}checksum {checksum}\n"))
+        .unwrap();
     let both = format!("has format {later}, but this program knows only format {ours}; run the version");
     fixture.run("node --name r1s0").fails_with(&both);
 }
