@@ -335,3 +335,7 @@ each stretch, which ended the members' wait. See [catching-up.md](catching-up.md
 **A drained node could not come back until `crash_after` had passed.** Its peers went on counting the old process as alive,
 and a live incarnation shuts out the next. The `drain` story, whose `crash_after` is 100 s so that only a handover can pass
 it, found this. Peers now give up a node that has drained after 50 to 200 slots.
+## A drained node could not come back until `crash_after` had passed
+
+Its peers went on counting the old process as alive, and a live incarnation shuts out the next. Found by the `drain` story, whose
+`crash_after` is 100 s so that only a handover can pass it. Peers now give up a node that has drained after 50 to 200 slots.
