@@ -32,7 +32,8 @@ pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
         Some(record) => tracing::info!("the arbiter listens on {address}, in epoch {}", record.epoch),
         None => tracing::error!(
             "the arbiter listens on {address}, but has no record in {}; for a new cluster run \
-             `clockwork init --record`, and for one that has run before `clockwork recover rebuild-record`",
+             `clockwork init --record` or `restore --record`, and for one that has run before \
+             `clockwork recover rebuild-record`",
             data_dir.display()
         ),
     }

@@ -40,7 +40,7 @@ pub struct Args {
     /// Set any key of the cluster file, such as `disk_budget=20GiB`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
-    /// Only write the file, so that it can be edited before the record fixes its settings
+    /// Only write the file, so that it can be edited before the record fixes its settings, or for a restore
     #[arg(long)]
     no_record: bool,
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
@@ -121,6 +121,9 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
         );
     }
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], steps));
+    if args.no_record {
+        say!("\nTo start from a backup, leave out `init --record` and follow `clockwork restore --help`.");
+    }
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
 }

@@ -233,6 +233,31 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
 }
 
 #[test]
+fn ledger_time_goes_on_from_the_backups_even_where_the_clocks_are_behind() {
+    let old = Fixture::serving();
+    old.run("backup --to saved").exits(0);
+    let path = old.path().join("saved/manifest");
+    let manifest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
+    let time = manifest.time + Duration::from_secs(3_600);
+    fs::write(&path, backup::Manifest { time, ..manifest }.encode()).unwrap();
+    old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
+    let _restored = start_restored(&old.path().join("new"));
+    decide(&old.path().join("new"), "hold place --account 1 --amount 1 --seconds 1800")
+        .says("already_expired");
+}
+
+#[test]
+fn a_backup_that_the_log_keeps_overtaking_gives_up_and_is_no_backup() {
+    let mut fixture =
+        Fixture::laid_out(&Layout::small(PAIR).set("log_bytes", "2MiB").set("part_bytes", "16KiB"));
+    fixture.local.start_all().unwrap();
+    let mut load = Background::start(fixture.path(), &format!("load {LEDGER} {TRAFFIC} --seconds 600"));
+    load.wait_for("load started");
+    fixture.run("backup --to saved --rate 32KiB").fails_with("raise --rate");
+    fixture.run("backup --verify saved").fails_with("never finished");
+}
+
+#[test]
 fn a_restore_that_does_not_fit_says_so_and_leaves_nothing() {
     let fixture = restless(PAIR);
     fixture.run(&format!("load {LEDGER} --profile-bytes 300 --gateways 2 --rate 100 --seconds 1")).exits(0);
