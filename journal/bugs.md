@@ -339,3 +339,15 @@ it, found this. Peers now give up a node that has drained after 50 to 200 slots.
 
 Its peers went on counting the old process as alive, and a live incarnation shuts out the next. Found by the `drain` story, whose
 `crash_after` is 100 s so that only a handover can pass it. Peers now give up a node that has drained after 50 to 200 slots.
+
+## A power cut could leave a hole in a copy's feed
+
+Found by a storage test that cuts the power at each step of an append; 8,800 simulated runs, a third with the feed, had not. Of
+three segments made since the last checkpoint, the middle one's name was lost and the newest kept, so recovery took the feed to be
+whole. The directory is now synced for each new segment.
+
+## A stale open segment stopped the feed's budget
+
+Found by reading, and then shown by the same test. If a power cut lost the rename that closed a segment, that one passed for the
+growing one whenever the real one was being replaced, and once it was the oldest nothing was removed again. The growing segment is
+now named by whoever holds it.

@@ -34,6 +34,11 @@ pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).to_string()
 }
 
+/// A ledger time, in UTC.
+pub fn date(time: wire::UnixTime) -> String {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + (time - wire::UnixTime(0))).to_string()
+}
+
 /// A count with its thousands apart.
 pub fn count(count: u64) -> String {
     indicatif::HumanCount(count).to_string()

@@ -59,6 +59,12 @@ impl Layout {
         Self { keeper, ..self }
     }
 
+    /// Turns the feed on, with room for about ten million changes of each shard.
+    #[must_use]
+    pub fn with_feed(self) -> Self {
+        self.set("feed_bytes", Size(256 * MIB))
+    }
+
     /// Sets one key of the cluster file.
     #[must_use]
     pub fn set(self, key: &str, value: impl Display) -> Self {

@@ -58,7 +58,7 @@ pub enum FeedError {
     /// The reader has fallen behind, or asks for changes from before the feed was turned on.
     #[error(
         "the feed no longer reaches back that far: shard {shard} has it only from slot {oldest} on; \
-         take the balances from a backup, read on from the slot after the backup's, and raise feed_bytes"
+         start again from the oldest position, take what is missing from a backup, and raise feed_bytes (docs/runbook.md)"
     )]
     Behind {
         /// The first shard of which this was found.

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 
 use crate::cluster_file::ClusterFile;
-use crate::output::{count, say, size, table};
+use crate::output::{count, date, say, size, table};
 
 const PLACES: &str = "\
 A PLACE is a folder, or s3://BUCKET/PREFIX. S3 takes AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION from
@@ -59,7 +59,7 @@ pub fn report(manifest: &Manifest, rebuilt: &[Rebuilt], conclusion: &str, as_jso
             })
         );
     }
-    let time = humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + (*time - wire::UnixTime(0)));
+    let time = date(*time);
     say!("The backup has cluster {cluster} up to slot {slot}, at {time}, in {}.", size(bytes));
     if !rebuilt.is_empty() {
         let row = |Rebuilt { shard, stats }: &Rebuilt| {

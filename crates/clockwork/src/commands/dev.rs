@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
-use config::{Address, Cluster, EtcdUrl, Override, Size};
+use config::{Address, Cluster, EtcdUrl, Override};
 use edge::http::Key;
 use local::{Keeper, Layout, LocalCluster, LocalEdge, Process};
 use wire::{RequestId, ShardId};
@@ -16,8 +16,6 @@ use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
-/// About ten million changes for each shard.
-const FEED_BYTES: Size = Size(256 << 20);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -94,7 +92,7 @@ impl Args {
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::filling(grid, host::usable_memory(), &self.dir)?;
-        let layout = layout.set("feed_bytes", FEED_BYTES).with(&self.overrides());
+        let layout = layout.with_feed().with(&self.overrides());
         let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
     }

@@ -92,6 +92,7 @@ impl Args {
         let old = backup.manifest().settings;
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
         let layout = Layout::filling(grid, host::usable_memory(), folder)?
+            .with_feed()
             .set("retry_window_millis", old.retry_window_millis)
             .with(&self.overrides)
             .kept_by(Keeper::BuiltInWithoutRecord);

@@ -141,10 +141,12 @@ impl<F: DiskFile> Feed<F> {
             self.close(folder, old.segment, old.segment.through)?;
         }
         let bytes = self.segment_bytes().max(least_bytes);
-        self.make_room(folder, bytes)?;
+        self.make_room(folder, bytes, None)?;
         let segment = Segment { after, through: after, is_open: true, filled: 0, bytes };
         folder.remove(&segment.name())?;
         let file = folder.create(&segment.name(), bytes, Access::Buffered)?;
+        // Recovery goes on from the newest segment, so a power cut must not keep that and lose one before it.
+        folder.sync_directory(FEED)?;
         self.shelf().insert(segment);
         Ok(Tip { file, segment, pending: Vec::new(), synced: 0 })
     }
@@ -169,12 +171,16 @@ impl<F: DiskFile> Feed<F> {
         Ok(())
     }
 
-    /// Removes the oldest segments until `bytes` more are within the budget. The newest open one stays.
-    fn make_room<D: Disk<File = F>>(&self, folder: &Folder<D>, bytes: u64) -> Result<(), StoreError> {
+    /// Removes the oldest segments until `bytes` more are within the budget. The one named `tip` stays.
+    fn make_room<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        bytes: u64,
+        tip: Option<String>,
+    ) -> Result<(), StoreError> {
         loop {
             let mut shelf = self.shelf();
             let is_over = shelf.bytes() + bytes > self.budget;
-            let tip = shelf.newest_open().map(|tip| tip.name());
             let Some(oldest) = shelf.oldest().filter(|oldest| is_over && Some(oldest.name()) != tip) else {
                 return Ok(());
             };
@@ -206,8 +212,8 @@ impl<F: DiskFile> Feed<F> {
                 folder.rename(&temporary, &segment.name())?;
                 folder.sync_directory(FEED)?;
                 self.shelf().insert(segment);
-                let _no_roll = self.tip.lock().unwrap();
-                self.make_room(folder, 0)?;
+                let tip = self.tip.lock().unwrap();
+                self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
             }
         }
         let shelf = self.shelf();

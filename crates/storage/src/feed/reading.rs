@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use wire::Slot;
-use wire::feed::{Call, Frontier, Page, Reach, Reply, Stamp};
+use wire::feed::{Block, Call, Frontier, Page, Reach, Reply, Stamp};
 
 use super::Feed;
 use super::segment::{Mark, Segment, read_window};
@@ -21,32 +21,46 @@ impl<F: DiskFile> Feed<F> {
         call: Call,
         frontier: Frontier,
     ) -> Result<Reply, StoreError> {
-        let oldest = || self.shelf().runs().last().unwrap_or(frontier.applied).next();
-        let Call::Read(after) = call else {
-            return Ok(Reply::Reach(Reach { oldest: oldest(), bytes: self.bytes(), frontier }));
-        };
-        let (blocks, through) = match self.open_following(folder, after)? {
-            Found::Nothing => (Bytes::new(), after),
-            Found::Gap => return Ok(Reply::Gone(oldest())),
-            Found::Segment(segment, file) => {
-                let mut mark = self.shelf().mark_before(&segment, after);
-                let Ok(blocks) = survive(read_page(&file, &segment, &mut mark, after))? else {
-                    // What is left out becomes a gap, which another copy can fill.
-                    if !segment.is_open {
-                        self.close(folder, segment, mark.slot)?;
-                    }
-                    return Ok(Reply::Gone(oldest().max(segment.through.next())));
-                };
-                self.shelf().bookmark(&segment, mark);
-                (blocks, mark.slot)
+        let run_follows = || self.shelf().runs().last().unwrap_or(frontier.applied);
+        Ok(match call {
+            Call::Reach => {
+                let after = run_follows();
+                let first =
+                    self.read(folder, after)?.and_then(|(mut blocks, _)| Block::take(&mut blocks).ok());
+                let (since, bytes) = (first.map(|block| block.head.time), self.shelf().bytes());
+                Reply::Reach(Reach { oldest: after.next(), since, bytes, frontier })
             }
-        };
-        let idle_through = if through >= frontier.applied { frontier.idle_through } else { Stamp::default() };
-        Ok(Reply::Page(Page { blocks, idle_through }))
+            Call::Read(after) => match self.read(folder, after)? {
+                Some((blocks, through)) => {
+                    let is_level = through >= frontier.applied;
+                    let idle_through = if is_level { frontier.idle_through } else { Stamp::default() };
+                    Reply::Page(Page { blocks, idle_through })
+                }
+                None => Reply::Gone(run_follows().max(after).next()),
+            },
+        })
     }
 
-    fn bytes(&self) -> u64 {
-        self.shelf().bytes()
+    /// A page of the blocks `after` a slot, and the slot that it reaches. `None` if this copy lacks the first.
+    fn read<D: Disk<File = F>>(
+        &self,
+        folder: &Folder<D>,
+        after: Slot,
+    ) -> Result<Option<(Bytes, Slot)>, StoreError> {
+        let (segment, file) = match self.open_following(folder, after)? {
+            Found::Nothing => return Ok(Some((Bytes::new(), after))),
+            Found::Gap => return Ok(None),
+            Found::Segment(segment, file) => (segment, file),
+        };
+        let mut mark = self.shelf().mark_before(&segment, after);
+        let page = survive(read_page(&file, &segment, &mut mark, after))?.ok();
+        if page.is_some() {
+            self.shelf().bookmark(&segment, mark);
+        } else if !segment.is_open {
+            // What is left out becomes a gap, which another copy can fill.
+            self.close(folder, segment, mark.slot)?;
+        }
+        Ok(page.map(|blocks| (blocks, mark.slot)))
     }
 
     /// A whole segment that has the entry of slot `gap`.

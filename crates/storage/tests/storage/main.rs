@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod feed;
 mod folders;
 mod log;
 mod model;

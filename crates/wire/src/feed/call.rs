@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Slot};
+use crate::{Epoch, Slot, UnixTime};
 
 /// A slot of one epoch. Committed entries have the same order by stamp as by slot.
 ///
@@ -33,6 +33,8 @@ pub struct Frontier {
 pub struct Reach {
     /// From this slot on it has everything.
     pub oldest: Slot,
+    /// The ledger time of its first entry from there, if it has one.
+    pub since: Option<UnixTime>,
     /// The room that its files take.
     pub bytes: u64,
     /// Where it stands.

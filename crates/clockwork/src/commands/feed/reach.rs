@@ -6,7 +6,7 @@ use client::feed::{Reach, Sources};
 use config::Cluster;
 use serde_json::json;
 
-use crate::output::{say, size, table};
+use crate::output::{date, say, size, table};
 
 /// Succeeds if every node serves the feed.
 pub fn show(cluster: &Cluster, sources: &Sources, is_json: bool) -> ExitCode {
@@ -15,22 +15,24 @@ pub fn show(cluster: &Cluster, sources: &Sources, is_json: bool) -> ExitCode {
     let named = reaches.iter().map(|(node, reach)| (cluster.grid.name(*node), reach));
     if is_json {
         let nodes = named.map(|(name, reach)| match reach {
-            Ok(Reach { oldest, bytes, frontier }) => {
-                json!({ "name": name, "oldest_slot": oldest, "newest_slot": frontier.applied, "bytes": bytes })
+            Ok(Reach { oldest, since, bytes, frontier }) => {
+                json!({ "name": name, "oldest_slot": oldest, "since": since.map(date), "newest_slot": frontier.applied, "bytes": bytes })
             }
             Err(refusal) => json!({ "name": name, "error": refusal.to_string() }),
         });
         say!("{}", json!({ "nodes": nodes.collect::<Vec<_>>() }));
     } else {
         let rows = named.map(|(name, reach)| match reach {
-            Ok(Reach { oldest, bytes, frontier }) => {
-                let slots = frontier.applied.0.saturating_sub(oldest.0);
-                let span = format!("{:.0} s", cluster.settings.slot().as_secs_f64() * slots as f64);
-                [name, oldest.to_string(), frontier.applied.to_string(), span, size(*bytes)]
-            }
+            Ok(Reach { oldest, since, bytes, frontier }) => [
+                name,
+                oldest.to_string(),
+                since.map(date).unwrap_or_default(),
+                frontier.applied.to_string(),
+                size(*bytes),
+            ],
             Err(refusal) => [name, refusal.to_string(), String::new(), String::new(), String::new()],
         });
-        say!("{}", table(["NODE", "OLDEST SLOT", "NEWEST SLOT", "SPAN", "ON DISK"], rows));
+        say!("{}", table(["NODE", "OLDEST SLOT", "SINCE", "NEWEST SLOT", "ON DISK"], rows));
     }
     if reaches.iter().all(|(_, reach)| reach.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
