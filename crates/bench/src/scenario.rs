@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use load::{Figures, Wait};
 use local::Process;
@@ -26,6 +26,8 @@ const BEFORE: Duration = Duration::from_millis(100);
 const AFTER: Duration = Duration::from_millis(500);
 /// A killed replica stays down this long, so that its return and its death are measured apart.
 const DOWN_FOR: Duration = Duration::from_secs(1);
+/// A node that has handed over may take some seconds more to free its memory.
+const DRAIN_LIMIT: Duration = Duration::from_secs(30);
 /// The load goes on at least this long after the replica is back.
 const BACK_FOR: Duration = Duration::from_secs(3);
 
@@ -37,6 +39,8 @@ pub(crate) enum Scenario {
     Steady,
     /// SIGKILL
     Kill,
+    /// SIGTERM, at which a node hands over
+    Drain,
     /// SIGSTOP, for good
     Freeze,
     /// SIGSTOP, and SIGCONT after --pause-ms
@@ -115,7 +119,7 @@ pub(crate) enum Finding {
 pub(crate) fn play(trial: &mut Trial<'_>, history: &History) -> Result<(Run, Finding)> {
     match trial.setup.scenario {
         Scenario::Steady => Ok((trial.finish()?, Finding::Nothing)),
-        Scenario::Kill | Scenario::Freeze => take_away(trial),
+        Scenario::Kill | Scenario::Drain | Scenario::Freeze => take_away(trial),
         Scenario::Pause => pause(trial),
         Scenario::Loss => lose_datagrams(trial),
         Scenario::Restart | Scenario::Wipe => kill_and_bring_back(trial),
@@ -145,12 +149,26 @@ fn take_away(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     let at = Instant::now();
     match trial.setup.scenario {
         Scenario::Freeze => victims.for_each(|process| trial.local.pause(process)),
+        Scenario::Drain => drain(trial, victims.collect())?,
         _ => trial.local.kill_together(victims),
     }
     let run = trial.finish()?;
     let afterwards = run.span(until_the_end(trial, &run, at + AFTER)).figures;
     let finding = Finding::Gone { around_fault: around(&run, at..at), afterwards };
     Ok((run, finding))
+}
+
+fn drain(trial: &mut Trial<'_>, victims: Vec<Process>) -> Result<()> {
+    victims.iter().for_each(|&process| trial.local.terminate(process));
+    let began = Instant::now();
+    while victims.iter().any(|&process| trial.local.exit_status(process).is_none()) {
+        ensure!(began.elapsed() < DRAIN_LIMIT, "the replica does not drain");
+        thread::sleep(AFTER);
+    }
+    for (process, exit) in trial.local.reap() {
+        ensure!(exit.success(), trial.local.ending(process, exit));
+    }
+    Ok(())
 }
 
 fn pause(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {

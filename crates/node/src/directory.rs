@@ -18,39 +18,53 @@ use crate::{NodeError, addresses, calls, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// The latest grid, and the last that was known of every node.
 #[derive(Clone, Debug)]
-pub(crate) struct Directory(Arc<Mutex<(Grid, Vec<NodeConfig>)>>);
+pub(crate) struct Directory(Arc<Mutex<Known>>);
+
+#[derive(Debug)]
+struct Known {
+    cluster: Arc<Cluster>,
+    /// The last that was known of every node. One that has been removed may still be draining.
+    nodes: Vec<NodeConfig>,
+}
 
 impl Directory {
     pub(crate) fn new(cluster: &Cluster) -> Self {
-        Self(Arc::new(Mutex::new((cluster.grid, cluster.nodes.clone()))))
+        Self(Arc::new(Mutex::new(Known { cluster: Arc::new(cluster.clone()), nodes: cluster.nodes.clone() })))
+    }
+
+    /// The cluster with its latest grid and addresses. This node may no longer be part of it.
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.lock().cluster)
     }
 
     pub(crate) fn grid(&self) -> Grid {
-        self.lock().0
+        self.lock().cluster.grid
     }
 
     pub(crate) fn frames(&self, node: NodeId) -> Address {
-        self.lock().1[node.index()].frames.clone()
+        self.lock().nodes[node.index()].frames.clone()
     }
 
     pub(crate) fn transfer(&self, node: NodeId) -> Address {
-        self.lock().1[node.index()].transfer.clone()
+        self.lock().nodes[node.index()].transfer.clone()
     }
 
     fn update(&self, cluster: &Cluster) {
-        let (grid, nodes) = &mut *self.lock();
-        *grid = cluster.grid;
-        let known = nodes.len().min(cluster.nodes.len());
-        for (old, new) in nodes.splice(..known, cluster.nodes.clone()).zip(&cluster.nodes) {
+        let mut known = self.lock();
+        if *known.cluster == *cluster {
+            return;
+        }
+        known.cluster = Arc::new(cluster.clone());
+        let both = known.nodes.len().min(cluster.nodes.len());
+        for (old, new) in known.nodes.splice(..both, cluster.nodes.clone()).zip(&cluster.nodes) {
             if old.frames != new.frames {
                 tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
             }
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, (Grid, Vec<NodeConfig>)> {
+    fn lock(&self) -> MutexGuard<'_, Known> {
         self.0.lock().expect("nothing panics while it holds the directory")
     }
 }

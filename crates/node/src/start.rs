@@ -68,7 +68,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         Arc::clone(&store),
         inbox.clone(),
     )?;
-    let bulletin = monitor::serve(ports.metrics, cluster, me, &credentials)?;
+    let bulletin = monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, &credentials, &inbox)?;
     let signs = datagrams.signs();

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use config::Cluster;
 use meter::{Exposition, Resolution};
 use protocol::{State, Status};
-use wire::{Class, NodeId, Outcome};
+use wire::{Class, Grid, NodeId, Outcome};
 
 use crate::admin::NodeReport;
 
@@ -61,7 +61,8 @@ impl Subject<'_> {
     }
 
     fn membership(&self, page: &mut Exposition) {
-        let (status, grid) = (self.status(), self.cluster.grid);
+        let status = self.status();
+        let grid = Grid { replicas: status.replicas, ..self.cluster.grid };
         page.gauge("epoch", "The newest epoch known", status.epoch);
         page.gauges("epoch_info", "Why that epoch began").sample(&[("reason", &status.reason)], 1);
         page.gauge("members", "Members of that epoch", status.members.len());

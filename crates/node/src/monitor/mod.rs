@@ -22,10 +22,13 @@ pub(crate) use self::bulletin::Poster;
 use self::lookout::Lookout;
 use self::metrics::Subject;
 use crate::admin::NodeReport;
+use crate::directory::Directory;
 use crate::{NodeError, threads};
 
 struct Monitor {
+    /// As it was when this node started.
     cluster: Cluster,
+    directory: Directory,
     me: NodeId,
     credentials: Credentials,
     bulletin: Bulletin,
@@ -36,13 +39,20 @@ struct Monitor {
 pub(crate) fn serve(
     listener: TcpListener,
     cluster: &Cluster,
+    directory: Directory,
     me: NodeId,
     credentials: &Credentials,
 ) -> Result<Poster, NodeError> {
     let (bulletin, poster) = Bulletin::new();
     let lookout = Lookout::start(cluster, credentials.clone())?;
-    let monitor =
-        Monitor { cluster: cluster.clone(), me, credentials: credentials.clone(), bulletin, lookout };
+    let monitor = Monitor {
+        cluster: cluster.clone(),
+        directory,
+        me,
+        credentials: credentials.clone(),
+        bulletin,
+        lookout,
+    };
     threads::spawn("monitor", Priority::Normal, move || http::serve(&listener, |path| monitor.get(path)))?;
     Ok(poster)
 }
@@ -55,7 +65,7 @@ impl Monitor {
             ("/healthz", Some(report)) => check(true, &report),
             ("/readyz", Some(report)) => check(report.is_serving, &report),
             ("/metrics" | "/healthz" | "/readyz", None) => Response::text(Response::UNAVAILABLE, "stuck"),
-            _ => page::get(path, &self.cluster).unwrap_or_else(|| {
+            _ => page::get(path, &self.directory.cluster()).unwrap_or_else(|| {
                 Response::text(Response::NOT_FOUND, "try /, /metrics, /healthz or /readyz")
             }),
         }
