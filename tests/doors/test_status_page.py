@@ -82,6 +82,14 @@ def test_a_frozen_node_does_not_freeze_the_page_and_a_dead_cluster_is_not_shown_
     assert browser.text("#rate") == "–"
 
 
+def test_a_node_that_only_the_browser_cannot_reach_is_not_called_down(cluster, browser):
+    nodes = cluster.nodes()
+    browser.call("Network.setBlockedURLs", urls=[nodes[1]["metrics_url"]])
+    browser.visit(nodes[0]["metrics_url"].removesuffix("metrics"))
+    browser.wait_for("#r0s1 .state", "out of reach")
+    browser.wait_for("#verdict", "1 missing from the totals")
+
+
 def test_the_open_port_tells_nothing_of_an_account(cluster):
     card = Curl(cluster.http).open(73_519_846_207)
     for node in cluster.nodes():

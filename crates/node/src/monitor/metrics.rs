@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use config::Cluster;
 use meter::{Exposition, Resolution};
 use protocol::{State, Status};
-use wire::{Class, Grid, NodeId, Outcome};
+use wire::{Class, Grid, NodeId, NodeSet, Outcome};
 
 use crate::admin::NodeReport;
 
@@ -68,8 +68,10 @@ impl Subject<'_> {
         page.gauge("members", "Members of that epoch", status.members.len());
         page.gauge("replicas", "How many copies each shard should have", grid.replicas);
         page.gauges("shard_copies", "The shard's copies that are members, and that this node hears");
+        // The record that a joiner knows may still list the very processes that have since restarted.
+        let members = if status.state == State::Joining { NodeSet::EMPTY } else { status.members };
         for shard in grid.shard_ids() {
-            let copies = grid.copies_of(shard) & status.members & status.hears;
+            let copies = grid.copies_of(shard) & members & status.hears;
             page.sample(&[("shard", &shard.0.to_string())], copies.len());
         }
         page.gauges("peer_heard", "1 if the peer's frames arrive");

@@ -5,6 +5,7 @@ import { Node, quantile, sum } from "./nodes.js";
 
 const ROUND_MILLIS = 500;
 const EPOCHS_SHOWN = 6;
+const MOST_LARGE_CARDS = 3;
 const TONES = { serving: "good", joining: "busy", sealed: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
@@ -48,7 +49,9 @@ function verdict(states, scrapes) {
   if (states.includes("diverged")) return ["Copies disagree", "bad"];
   if (scrapes.some((scrape) => scrape.value("stuck"))) return ["No epoch can begin", "bad"];
   if (!scrapes.some((scrape) => scrape.value("ready"))) return ["Not serving", "bad"];
-  if (serving < states.length) return [`${serving} of ${states.length} nodes serving`, "busy"];
+  const unseen = states.filter((state) => state === "out of reach").length;
+  const caveat = unseen ? `, and ${unseen} missing from the totals` : "";
+  if (serving < states.length) return [`${serving} of ${states.length} nodes serving${caveat}`, "busy"];
   return [`All ${serving} nodes serving`, "good"];
 }
 
@@ -119,6 +122,7 @@ function layOut(cluster, nodes) {
   const replicas = Map.groupBy(nodes, (node) => node.replica);
   const shards = nodes.length / replicas.size;
   find("#cluster").textContent = `cluster ${cluster} · ${replicas.size} × ${shards} nodes`;
+  document.body.classList.toggle("wide", shards > MOST_LARGE_CARDS);
   for (const [replica, members] of replicas) {
     const row = find("#grid").appendChild(copyOf("#replica"));
     find("h2", row).textContent = `Replica ${replica}`;
