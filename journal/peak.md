@@ -138,3 +138,25 @@ accounts were opened, which may have lengthened it. After it, 95% of all tenths 
 figure for each window; from the tenths, 31 of 60 surely held 10 ms and 7 surely did not.
 
 So on a calm disk the peak is held with about 2 ms to spare, through a failover too. We have not had ten calm minutes.
+
+## The rows that had no usable figure, again
+
+Commit `22a2ae6`, on a third AMD VM, with the rest after the opening. These are all the runs, in their order, with the columns of the final
+runs. Every check was clean. The host was short of cores in five of the six, though less than before, and the load tool kept up in all.
+
+| Run | Seed | Host | Decided | Waits | Worst 10 s | Sync p99, longest | Tool late, p99 | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3M/s, 600 s | 3762087524 | **557** of 753 | 3.00M | 7.1, 29, 54, 158 | 71 | 3.1, 61 | 1.6 | 10.2 |
+| 1M to 5M/s, 10 s each | 970978138 | **114** of 218 | All | p99 10.3, 16, 15, 16, 19, 23, 20, 21, 105 | | 2.3 to 4.6, 21 | 0.8 to 1.6 | 8.4 to 11 |
+| Overload: 3M/s before | 3281186406 | **111** of 165 | 3.00M | 15, 57, 75, 95 | 65 | 9.2, 37 | 2.9 | 9.9 |
+| 6M/s | | | 5.92M | 124, -, -, 318 | - | 27, 66 | 3.5 | 10.7 |
+| 3M/s after | | | 3.00M | 13, 42, 71, 84 | 48 | 13, 29 | 1.4 | 9.9 |
+| 4M/s, 60 s | 2063164176 | **82** of 160 | 4.00M | 11.6, 34, 43, 72 | 40 | 5.6, 15 | 2.7 | 10.3 |
+| Three replicas, kill | 3501055731 | 1 of 93 | 3.00M | 7.9, 24, 90, 134 | 42 | 2.3, 12 | 3.0 | 10.7 |
+| Three replicas, 600 s | 3961663340 | **2,041** of 739 | 2.995M | 26, 127, -, 393 | - | 23, 123 | 11 | 11.7 |
+
+- No window of either long run held 10 ms: the best had 10.5 with two replicas and 21 with three. Neither evicted a node. Three replicas
+  refused 0.16%, where they had refused 2.6% and evicted seven times.
+- In the overload 1.3% was refused, at a p99 of 12 ms, and memory stayed at 56.3 GB. It was normal again after 0.1 s, and 661 more were
+  refused in that time. Gateways had 91 to 145% of a fair share, by the measure and the door that [rations.md](rations.md) then replaced.
+- After one of three replicas was killed, the other two carried 3.0M/s at p99 12.4 ms.
