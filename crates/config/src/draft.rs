@@ -84,6 +84,16 @@ impl Draft {
         self
     }
 
+    /// Gives the node the `data_dir` that `model` has, if any, with its own name in place of that one's.
+    #[must_use]
+    pub fn with_folder_like(mut self, name: &str, model: &str) -> Self {
+        let theirs = self.0.get("nodes").and_then(|nodes| nodes.get(model)?.get("data_dir")?.as_str());
+        if let Some(folder) = theirs.map(|folder| folder.replace(model, name)) {
+            self.insert(&format!("nodes.{name}.data_dir"), folder.into());
+        }
+        self
+    }
+
     /// Takes out the node's table.
     #[must_use]
     pub fn without_node(mut self, name: &str) -> Self {

@@ -1,5 +1,7 @@
 //! Following a cluster file while running: where the nodes are, and how many replicas there are.
 
+use std::path::Path;
+
 use wire::Grid;
 
 use crate::{Cluster, ConfigError, Mistake, invalid, read};
@@ -28,10 +30,7 @@ impl Follower {
             return Ok(());
         }
         self.text = text.as_ref().ok().cloned();
-        let Cluster { id, settings, grid, nodes, .. } = Cluster::parse(&text?, path)?;
-        if (id, settings) != (self.cluster.id, self.cluster.settings) {
-            return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
-        }
+        let Cluster { grid, nodes, .. } = self.cluster.successor(&text?, path)?;
         (self.cluster.grid, self.cluster.nodes) = (grid, nodes);
         Ok(())
     }
@@ -41,6 +40,19 @@ impl Cluster {
     /// Begins to follow its file.
     pub fn follow(&self) -> Follower {
         Follower { cluster: self.clone(), text: Some(String::new()) }
+    }
+
+    /// Whether its file, as it is now, is still one of this cluster.
+    pub fn check_file(&self) -> Result<(), ConfigError> {
+        self.file.iter().try_for_each(|path| self.successor(&read(path)?, path).map(drop))
+    }
+
+    fn successor(&self, text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let next = Self::parse(text, path)?;
+        if (next.id, next.settings) != (self.id, self.settings) {
+            return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
+        }
+        Ok(next)
     }
 
     /// For a gateway: each call gives the grid and its nodes' addresses for gateways, as the file has them then.

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 
 use config::{Address, Cluster};
-use local::{LocalEdge, Process};
+use local::{Layout, LocalEdge, Process};
 use trust::{Identity, Role, Session};
 use wire::Digest;
 use wire::gateway::{self, Outbox, ToNode};
@@ -122,4 +122,25 @@ fn a_running_edge_finds_nodes_that_have_all_moved() {
         fixture.run("wait --seconds 90").exits(0);
     }
     eventually("the edge's answer from the new hosts", reads_balance);
+}
+
+#[test]
+fn a_node_serves_on_and_refuses_a_restart_while_its_file_has_a_mistake() {
+    let fixture = Fixture::serving();
+    let good = fs::read_to_string(fixture.local.file()).unwrap();
+    fs::write(fixture.path().join("good.toml"), &good).unwrap();
+    fs::write(fixture.local.file(), format!("retry_window_millis = 5\n{good}")).unwrap();
+    eventually("a warning", || fixture.local.log(R0S0).contains("a fixed setting has changed").then_some(()));
+    fixture.run("restart --cluster good.toml").fails_with("r0s0 refused: it would not start again");
+    fs::write(fixture.local.file(), good).unwrap();
+    assert_eq!(fixture.balance(), 1000);
+}
+
+#[test]
+fn a_new_replica_keeps_its_files_where_the_others_do() {
+    let fixture = Fixture::laid_out(&Layout::small(PAIR).set("nodes.r0s0.data_dir", "/srv/ledger/r0s0"));
+    fixture.run("replica add --hosts a,b").fails_with("give --hosts one for each");
+    fixture.run("replica add --hosts 127.0.1.1").exits(0).says("clockwork node --name r2s0");
+    let cluster = Cluster::load(&fixture.local.file()).unwrap();
+    assert_eq!(cluster.nodes[2].data_dir.to_str(), Some("/srv/ledger/r2s0"));
 }

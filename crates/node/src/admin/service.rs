@@ -8,17 +8,15 @@ use host::Priority;
 use net::Server;
 use storage::{DiskFaults, FileDisk, Store};
 use trust::{Credentials, Identity};
-use wire::Grid;
 
-use super::{CALL_TIMEOUT, Reply, Request, TERMS};
+use super::{Afterward, CALL_TIMEOUT, Reply, Request, TERMS};
 use crate::inbox::{Inbox, Input, Responder};
 use crate::{NodeError, feed, threads};
 
 const SEATS: usize = 32;
 
 struct Desk {
-    grid: Grid,
-    allow_faults: bool,
+    cluster: Cluster,
     disk_faults: DiskFaults,
     inbox: Inbox,
 }
@@ -33,7 +31,7 @@ pub(crate) fn serve(
 ) -> Result<(), NodeError> {
     let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
     let server = feed::add_to(server, store, inbox.clone());
-    let desk = Desk { grid: cluster.grid, allow_faults: cluster.allow_faults, disk_faults, inbox };
+    let desk = Desk { cluster: cluster.clone(), disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| desk.answer(session.peer().identity(), request))
     })
@@ -74,13 +72,17 @@ impl Desk {
 
     fn check(&self, request: &Request) -> Result<(), String> {
         match request {
-            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.allow_faults => {
+            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => {
                 Err("faults are off; set allow_faults = true in its cluster file and start it again".into())
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
-            Request::AcceptLoss(_, shard) if shard.0 >= self.grid.shards => {
-                Err(format!("there is no shard {}; give a number below {}", shard.0, self.grid.shards))
+            Request::Drain(Afterward::Restart) => {
+                self.cluster.check_file().map_err(|error| format!("it would not start again: {error}"))
             }
+            Request::AcceptLoss(_, shard) if shard.0 >= self.cluster.grid.shards => Err(format!(
+                "there is no shard {}; give a number below {}",
+                shard.0, self.cluster.grid.shards
+            )),
             _ => Ok(()),
         }
     }

@@ -82,7 +82,8 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16) -> anyhow::Result<()> {
     let added = grid.nodes() - before.grid.nodes();
     let mut draft = with_replicas(file, &before, grid.replicas)?;
     for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
-        draft = draft.with_node(&grid.name(node), &addresses);
+        let (name, sibling) = (grid.name(node), grid.name(grid.node(0, grid.shard_of(node))));
+        draft = draft.with_node(&name, &addresses).with_folder_like(&name, &sibling);
     }
     draft
         .check(&file.path)
