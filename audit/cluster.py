@@ -46,7 +46,7 @@ class Cluster:
     def __init__(self, binary, folder):
         self.binary, self.folder = binary, folder
         self.environment = {**os.environ, "CLOCKWORK_CLUSTER": str(folder / "cluster.toml")}
-        self.children, self.edges = [], {}
+        self.children, self.gateways, self.edges = [], [], {}
         # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
         self.running = {}
 
@@ -201,8 +201,9 @@ class Cluster:
 
     def close(self):
         self.signal(signal.SIGKILL, self.running)
-        for child in self.children:
-            child.terminate()
+        for child in [*self.children, *self.gateways]:
+            with contextlib.suppress(ProcessLookupError):
+                child.terminate()
         for child in self.children:
             try:
                 child.wait(5)

@@ -19,6 +19,7 @@ class RustDoor:
         self.program = await asyncio.create_subprocess_exec(
             cluster.binary.with_name("audit-gateway"), *map(str, words), stdin=PIPE, stdout=PIPE, stderr=PIPE
         )
+        cluster.gateways.append(self.program)
         if await self.program.stdout.readline() != b"ready\n":
             raise Stuck(f"the gateway did not start: {await self.program.stderr.read()}")
         self.listener = asyncio.create_task(self.listen())
@@ -34,14 +35,14 @@ class RustDoor:
 
     async def listen(self):
         async for line in self.program.stdout:
-            tag, *fields = line.decode().split()
+            tag, number, *fields = line.decode().split()
             if tag == "ballast":
-                self.record.ballast += int(fields[0])
+                self.record.ballast += int(number)
                 continue
             request, sent = self.unanswered.pop(int(tag))
             outcome, slot, place, balance = map(int, fields[1:5])
             self.note(Attempt(request, None, sent, now(), outcome, (slot, place), balance,
-                              bytes.fromhex(fields[5][1:]), RUST, wording=(fields[0],)))
+                              bytes.fromhex(fields[5][1:]), RUST, wording=(fields[0],), took=int(number)))
 
     async def close(self):
         self.program.stdin.close()

@@ -43,7 +43,7 @@ def ledger_forgeries(record, door):
         *doors.through_doors(record), payment._replace(sent=outage.start, answered=outage.end)]
     if door == RUST:
         yield "a call without end", doors.the_client_ends_calls_by_their_deadline, [
-            payment._replace(answered=payment.sent + 6 * SECOND)]
+            payment._replace(took=6 * SECOND)]
 
 
 def clock_forgeries(record):

@@ -88,6 +88,8 @@ class Attempt(NamedTuple):
     # How the door put its answer, and whether the caller had only a gateway's certificate.
     wording: tuple = ()
     as_gateway: bool = False
+    # How long a call of the Rust client took, by the program that made it. The recorder itself may stall.
+    took: int = 0
 
     def clock(self):
         """The load tool ties a clock of its own to Unix time."""

@@ -3,15 +3,15 @@
 //!     audit-gateway CERTIFICATES NUMBER BALLAST REPLICAS ADDRESS...
 //!
 //! Each line of input is a call, `tag kind account id amount payload`, and each line of output its reply,
-//! `tag class outcome slot place balance payload`. Kinds and payloads are those of docs/wire.md, in hexadecimal
-//! after an `x`. The same client also carries BALLAST payments a second: see [`ballast`].
+//! `tag nanoseconds class outcome slot place balance payload`. Kinds and payloads are those of docs/wire.md,
+//! in hexadecimal after an `x`. The same client also carries BALLAST payments a second: see [`ballast`].
 
 mod ballast;
 
 use std::io::stdin;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clockwork_client::{
@@ -43,7 +43,7 @@ fn relay(client: &Client) -> Result<()> {
     for line in stdin().lines() {
         let line = line?;
         let (tag, request) = line.split_once(' ').context("a call has no tag")?;
-        calls.send((tag.into(), call(client, request)?))?;
+        calls.send((tag.into(), Instant::now(), call(client, request)?))?;
     }
     drop(calls);
     writer.join().expect("the writer only prints");
@@ -51,7 +51,7 @@ fn relay(client: &Client) -> Result<()> {
 }
 
 /// Writes replies as they end, so that a slow one does not make the others look late.
-fn write_replies(calls: &Receiver<(String, Pending)>) {
+fn write_replies(calls: &Receiver<(String, Instant, Pending)>) {
     let mut open = Vec::new();
     loop {
         match calls.recv_timeout(Duration::from_micros(250)) {
@@ -59,8 +59,9 @@ fn write_replies(calls: &Receiver<(String, Pending)>) {
             Err(RecvTimeoutError::Disconnected) if open.is_empty() => return,
             Err(_) => {}
         }
-        for (tag, pending) in open.extract_if(.., |(_, pending)| pending.is_ready()) {
-            println!("{tag} {}", describe(pending.wait()));
+        for (tag, called, pending) in open.extract_if(.., |(.., pending)| pending.is_ready()) {
+            let took = called.elapsed().as_nanos();
+            println!("{tag} {took} {}", describe(pending.wait()));
         }
     }
 }
