@@ -161,3 +161,37 @@ async def etcd_random_blows(trial):
         else:
             await trial.pause(random.uniform(0.02, 0.4), *victims)
         await sleep(random.uniform(0, 0.6))
+
+
+async def answer_a_swap_late(trial, seconds):
+    """The arbiter freezes between the survivor's seal and its proposal, which so waits in a socket."""
+    await trial.expect_everybody()
+    with open(trial.cluster.folder / "r2s0.log") as log:
+        log.read()
+        trial.freeze("r0s0", "r1s0")
+        deadline = now() + 10 * SECOND
+        # It spins, as the proposal follows within some tens of milliseconds.
+        while "sealed epoch" not in log.read():
+            if now() > deadline:
+                raise Stuck("the survivor never sealed")
+        trial.freeze("arbiter")
+        await trial.kill("r0s0", "r1s0")
+        await sleep(seconds)
+        if "adopted epoch" in log.read():
+            raise Stuck("the arbiter was frozen too late for this story to show anything")
+    trial.wake("arbiter")
+    await trial.expect_service("r2s0")
+    await sleep(2)
+    trial.start("r0s0", "r1s0")
+
+
+@story("3x1", extras="cards", **PATIENT)
+async def swap_answered_late(trial):
+    """Holds must have expired, though the epoch was proposed before the outage."""
+    await answer_a_swap_late(trial, 10)
+
+
+@story("3x1", id_memory="256MiB", **PATIENT)
+async def swap_answered_after_a_minute(trial):
+    """New IDs must not be taken for the future's."""
+    await answer_a_swap_late(trial, 65)
