@@ -351,3 +351,8 @@ whole. The directory is now synced for each new segment.
 Found by reading, and then shown by the same test. If a power cut lost the rename that closed a segment, that one passed for the
 growing one whenever the real one was being replaced, and once it was the oldest nothing was removed again. The growing segment is
 now named by whoever holds it.
+## A late ISO 8583 reversal that overtook its hold left the hold standing
+
+A full reversal dated over 60 s after its hold only closed the hold. If it came first it got `25`, which says not to repeat it, and the
+hold was then approved for a week. Found by the outside audit. When there is no hold to close, the edge now also sends the ledger's
+`reverse` before it responds, so the hold is declined if it still comes.

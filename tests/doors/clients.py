@@ -1,7 +1,9 @@
 """Calling the doors with curl and pyiso8583, by what the documents say."""
 
+import http.client
 import itertools
 import json
+import re
 import secrets
 import socket
 import struct
@@ -24,6 +26,19 @@ traces = itertools.count(1)
 def new_key(offset_seconds=0):
     millis = int((time.time() + offset_seconds) * 1000)
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)))
+
+
+def page(edge, path):
+    """The status and the text of one of an edge's monitoring pages."""
+    connection = http.client.HTTPConnection(edge.monitor, timeout=PATIENCE)
+    connection.request("GET", path)
+    response = connection.getresponse()
+    return response.status, response.read().decode().strip()
+
+
+def metric(edge, name):
+    found = re.search(rf"(?m)^clockwork_edge_{re.escape(name)} (\S+)$", page(edge, "/metrics")[1])
+    return float(found[1]) if found else 0
 
 
 @dataclass

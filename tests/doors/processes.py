@@ -26,11 +26,12 @@ def eventually(what, found):
 class Background:
     """A command that keeps running, with all that it prints in a file."""
 
-    def __init__(self, folder, words, log):
+    def __init__(self, folder, words, log, through):
         self.output = folder / f"{words[0]}-{uuid.uuid4().hex}.out"
         with self.output.open("w") as file:
             environment = {"PATH": os.environ["PATH"], "CLOCKWORK_LOG": log}
-            self.process = subprocess.Popen([BINARY, *words], cwd=folder, env=environment, stdout=file, stderr=file)
+            command = [*through, BINARY, *words]
+            self.process = subprocess.Popen(command, cwd=folder, env=environment, stdout=file, stderr=file)
 
     def wait_for(self, pattern):
         def found():
@@ -67,12 +68,14 @@ class Cluster:
         for background in self.started:
             background.kill()
 
-    def start(self, line, log="info"):
-        self.started.append(Background(self.folder, line.split(), log))
+    def start(self, line, log="info", through=()):
+        self.started.append(Background(self.folder, line.split(), log, through))
         return self.started[-1]
 
-    def start_edge(self, options=""):
-        edge = self.start(f"edge --http 127.0.0.1:0 --iso8583 127.0.0.1:0 {options}", log="trace")
+    def start_edge(self, options="", through=()):
+        ports = "--http 127.0.0.1:0 --iso8583 127.0.0.1:0 --metrics 127.0.0.1:0"
+        edge = self.start(f"edge {ports} {options}", "trace", through)
+        edge.monitor = edge.wait_for(r"metrics at http://(\S+)/metrics\n")[1]
         edge.http, edge.iso8583 = edge.wait_for(r"(?s)HTTP at (\S+)\n.*ISO 8583 [^\n]*at (\S+)\n").groups()
         return edge
 

@@ -16,6 +16,7 @@ def blocks(document, language):
 
 def run(cluster, *command):
     environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    environment |= {name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"}
     ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=PATIENCE)
     assert ran.returncode == 0, ran.stdout + ran.stderr
     return ran.stdout

@@ -27,6 +27,14 @@ def test_a_reversal_that_overtakes_its_original_has_it_declined(line, card):
     assert (response["39"], response["44"], balances(response)) == ("05", "already_reversed", {"02": 10_000})
 
 
+@pytest.mark.parametrize("age", [0, 59, 62, 110])
+def test_a_reversal_that_overtakes_a_hold_of_any_age_has_it_declined(curl, line, card, age):
+    hold = message("0100", card, 700, -age, f25="06")
+    reversal = about("0400", hold, f25="06")
+    assert [line.ask(each)["39"] for each in (reversal, hold, reversal)] == ["25", "05", "25"]
+    assert curl.balance(card) == 10_000
+
+
 def test_declines_have_the_standard_codes(curl, line, card):
     assert line.ask(message("0100", card, 10_001))["39"] == "51"
     assert line.ask(message("0100", "4000000000000002", 1))["39"] == "14"

@@ -1,7 +1,8 @@
+import contextlib
 import ssl
 
 import pytest
-from clients import Curl, Line, message, new_key
+from clients import Curl, Line, message, metric, new_key
 from processes import eventually
 
 
@@ -12,10 +13,10 @@ def callers(cluster, edge, name):
     return Curl(edge.http, "--cacert", cluster.authorities, "--cert", cluster.holder(name)), Line(edge.iso8583, context)
 
 
-def secure_edge(cluster, name, role):
+def secure_edge(cluster, name, role, through=()):
     cluster.run(f"certificate issue {name} --role {role} --host 127.0.0.1")
     cluster.run(f"certificate renew {name}")
-    return cluster.start_edge(f"--tls --identity {cluster.holder(name)}")
+    return cluster.start_edge(f"--tls --identity {cluster.holder(name)}", through)
 
 
 @pytest.mark.parametrize(
@@ -36,6 +37,25 @@ def test_a_caller_gets_the_lesser_of_its_role_and_the_edges(cluster, card, edge_
     credit = {"kind": "credit", "account": card, "id": new_key(), "amount": 1}
     [answer] = curl.call("POST", "/v1/batch", {"requests": [credit]}).body["answers"]
     assert (answer["outcome"] == "forbidden") != may_credit
+
+
+def test_one_certificate_cannot_take_every_connection(cluster):
+    # A door takes a third as many connections as the process may have files: 40, and 30 for one certificate.
+    edge = secure_edge(cluster, "crowded", "issuer", through=["prlimit", "--nofile=120"])
+    kept = []
+
+    def seats_won(name):
+        before = len(kept)
+        with contextlib.suppress(OSError):
+            while len(kept) < 100:
+                _, line = callers(cluster, edge, name)
+                line.ask({"t": "0800", "70": "301"})
+                kept.append(line)
+        return len(kept) - before
+
+    assert (seats_won("gateway"), seats_won("issuer")) == (30, 10)
+    turned_away = [metric(edge, f'turned_away_total{{door="iso8583",reason="{why}"}}') for why in ("share", "full")]
+    assert turned_away == [1, 1]
 
 
 def test_strangers_and_revoked_callers_get_no_answer(cluster):

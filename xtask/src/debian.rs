@@ -4,7 +4,7 @@
 
 use std::ffi::OsString;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
@@ -16,54 +16,76 @@ pub struct Program {
     name: &'static str,
     /// Names the program to the tests, and lets a person name another.
     variable: &'static str,
-    /// What `apt-get` is told, to fetch it.
-    fetch: &'static [&'static str],
+    fetch: Fetch,
     /// Where it is in its package.
     path: &'static str,
+}
+
+#[derive(Clone, Copy)]
+enum Fetch {
+    /// This package and no other.
+    Alone(&'static str),
+    /// These packages, and whatever they need that this machine lacks.
+    WithNeeds(&'static [&'static str]),
 }
 
 pub const ETCD: Program = Program {
     name: "etcd",
     variable: "CLOCKWORK_ETCD",
-    fetch: &["download", "etcd-server"],
+    fetch: Fetch::Alone("etcd-server"),
     path: "usr/bin/etcd",
 };
 
 pub const PROMTOOL: Program = Program {
     name: "promtool",
     variable: "CLOCKWORK_PROMTOOL",
-    fetch: &["download", "prometheus"],
+    fetch: Fetch::Alone("prometheus"),
     path: "usr/bin/promtool",
 };
 
-/// It comes with a font, and with whichever of its libraries this machine lacks.
 pub const CHROMIUM: Program = Program {
     name: "chromium",
     variable: "CLOCKWORK_CHROMIUM",
-    fetch: &[
-        "install",
-        "--download-only",
-        "--no-install-recommends",
-        "chromium-headless-shell",
-        "fonts-dejavu-core",
-    ],
+    fetch: Fetch::WithNeeds(&["chromium-headless-shell", "fonts-dejavu-core"]),
     path: "usr/lib/chromium/chromium-headless-shell",
 };
 
-/// Starts a program with the libraries and fonts that were unpacked beside it.
+pub const CURL: Program = Program {
+    name: "curl",
+    variable: "CLOCKWORK_CURL",
+    fetch: Fetch::WithNeeds(&["curl"]),
+    path: "usr/bin/curl",
+};
+
+pub const PYTHON: Program = Program {
+    name: "python3",
+    variable: "CLOCKWORK_PYTHON",
+    fetch: Fetch::WithNeeds(&["python3"]),
+    path: "usr/bin/python3",
+};
+
+pub const SYSTEMD_ANALYZE: Program = Program {
+    name: "systemd-analyze",
+    variable: "CLOCKWORK_SYSTEMD_ANALYZE",
+    fetch: Fetch::WithNeeds(&["systemd"]),
+    path: "usr/bin/systemd-analyze",
+};
+
+/// Starts a program with the libraries, fonts and units that were unpacked beside it.
 const LAUNCHER: &str = r#"#!/bin/sh
 here=$(dirname "$0")
-export LD_LIBRARY_PATH="$(printf '%s:' "$here"/lib/*-linux-gnu "$here"/usr/lib/*-linux-gnu "$here"/usr/lib/*-linux-gnu/pulseaudio)$here/usr/lib"
+export LD_LIBRARY_PATH="$(printf '%s:' "$here"/lib/*-linux-gnu "$here"/usr/lib/*-linux-gnu "$here"/usr/lib/*-linux-gnu/pulseaudio "$here"/usr/lib/*-linux-gnu/systemd)$here/usr/lib"
 export XDG_DATA_HOME="$here/usr/share"
 [ -e /etc/fonts/fonts.conf ] || export FONTCONFIG_PATH="$here/etc/fonts"
+export SYSTEMD_UNIT_PATH="$here/lib/systemd/system:$here/usr/lib/systemd/system:"
 "#;
 
 impl Program {
     /// Returns the variable to set for the tests, and its value.
     pub fn obtain(&self) -> anyhow::Result<(&'static str, OsString)> {
         let Self { name, variable, .. } = *self;
-        let folder = root().join("target").join(name);
-        let launcher = folder.join("launch");
+        let folder = self.folder();
+        let launcher = folder.join(name);
         let known = env::var_os(variable).into_iter().chain([name.into(), launcher.clone().into()]);
         let runs = |program: &OsString| {
             Command::new(program).arg("--version").output().is_ok_and(|it| it.status.success())
@@ -71,14 +93,30 @@ impl Program {
         if let Some(program) = known.into_iter().find(runs) {
             return Ok((variable, program));
         }
-        self.unpack(&folder)
+        self.fetch
+            .unpack(&folder)
             .with_context(|| format!("cannot fetch {name}; install it, or name it in {variable}"))?;
         fs::write(&launcher, format!("{LAUNCHER}exec \"$here/{}\" \"$@\"\n", self.path))?;
         fs::set_permissions(&launcher, fs::Permissions::from_mode(0o755))?;
         Ok((variable, launcher.into()))
     }
 
-    fn unpack(&self, folder: &Path) -> anyhow::Result<()> {
+    /// Where it is unpacked if need be, with a launcher that has its name.
+    pub fn folder(&self) -> PathBuf {
+        root().join("target").join(self.name)
+    }
+}
+
+/// The archive from which pip can run, for a Python that comes without it.
+pub fn pip_wheel() -> anyhow::Result<PathBuf> {
+    let folder = root().join("target/pip");
+    Fetch::Alone("python3-pip-whl").unpack(&folder).context("cannot fetch pip; install python3-venv")?;
+    let wheel = fs::read_dir(folder.join("usr/share/python-wheels"))?.next().context("no pip came")?;
+    Ok(wheel?.path())
+}
+
+impl Fetch {
+    fn unpack(self, folder: &Path) -> anyhow::Result<()> {
         let scratch = folder.join("apt");
         _ = fs::remove_dir_all(folder);
         fs::create_dir_all(scratch.join("lists/partial"))?;
@@ -91,7 +129,12 @@ impl Program {
             finish(apt.args(words).current_dir(&scratch))
         };
         apt(&["update"])?;
-        apt(self.fetch)?;
+        match self {
+            Self::Alone(package) => apt(&["download", package])?,
+            Self::WithNeeds(packages) => {
+                apt(&[&["install", "--download-only", "--no-install-recommends"], packages].concat())?;
+            }
+        }
         let files = fs::read_dir(&scratch)?.flatten().map(|file| file.path());
         for package in files.filter(|path| path.extension().is_some_and(|it| it == "deb")) {
             finish(Command::new("dpkg").arg("-x").arg(package).arg(folder))?;

@@ -1,42 +1,80 @@
 //! The Python in which our package, and clients that we did not write, are run against a cluster.
 
-use std::path::{Path, PathBuf};
+use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
 use anyhow::Context;
 
-use crate::{finish, root};
+use crate::{debian, finish, root};
 
 const REQUIREMENTS: &str = "tests/doors/requirements.txt";
 
-/// The interpreter of a virtual environment under `target`, which is made again when the requirements change.
-pub fn obtain() -> anyhow::Result<PathBuf> {
-    let folder = root().join("target/python");
-    let (python, installed) = (folder.join("bin/python"), folder.join("requirements.txt"));
-    let wanted = fs::read(root().join(REQUIREMENTS))?;
-    if !python.exists() || fs::read(&installed).ok().as_ref() != Some(&wanted) {
-        finish(Command::new("python3").args(["-m", "venv", "--clear"]).arg(&folder))
-            .context("the tests need Python 3.11 or later, with venv (on Debian: python3-venv)")?;
-        finish(pip_install(&python).arg("--requirement").arg(root().join(REQUIREMENTS)))?;
-        fs::write(installed, wanted)?;
+/// A virtual environment under `target`.
+pub struct Python(PathBuf);
+
+impl Python {
+    /// It is made again when the requirements change.
+    pub fn obtain() -> anyhow::Result<Self> {
+        debian::CURL.obtain()?;
+        let python = Self(root().join("target/python"));
+        let installed = python.0.join("requirements.txt");
+        let wanted = fs::read(root().join(REQUIREMENTS))?;
+        if !python.program("python").exists() || fs::read(&installed).ok().as_ref() != Some(&wanted) {
+            python.create()?;
+            finish(python.pip_install()?.arg("--requirement").arg(root().join(REQUIREMENTS)))
+                .context("the tests need Python 3.11 or later; name one in CLOCKWORK_PYTHON")?;
+            fs::write(installed, wanted)?;
+        }
+        Ok(python)
     }
-    Ok(python)
-}
 
-/// Installs `clients/python` as a user would, but in the tests' profile, whose dependencies are mostly built.
-pub fn install_package(python: &Path) -> anyhow::Result<()> {
-    // Without build isolation, pip looks for maturin on the path.
-    let usual = env::var_os("PATH").unwrap_or_default();
-    let path =
-        env::join_paths(python.parent().map(PathBuf::from).into_iter().chain(env::split_paths(&usual)))?;
-    let mut pip = pip_install(python);
-    pip.args(["--force-reinstall", "--no-build-isolation", "--config-settings=build-args=--profile dev"]);
-    finish(pip.arg(root().join("clients/python")).env("PATH", path))
-}
+    fn create(&self) -> anyhow::Result<()> {
+        let (_, base) = debian::PYTHON.obtain()?;
+        finish(Command::new(base).args(["-m", "venv", "--clear", "--without-pip"]).arg(&self.0))?;
+        if self.command()?.args(["-m", "ensurepip"]).output()?.status.success() {
+            return Ok(());
+        }
+        let wheel = debian::pip_wheel()?;
+        finish(self.command()?.arg(wheel.join("pip")).args(["install", "--quiet", "--no-index"]).arg(&wheel))
+    }
 
-fn pip_install(python: &Path) -> Command {
-    let mut command = Command::new(python);
-    command.args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check"]);
-    command
+    /// Where one of the environment's programs is.
+    pub fn program(&self, name: &str) -> PathBuf {
+        self.0.join("bin").join(name)
+    }
+
+    /// The interpreter.
+    pub fn command(&self) -> anyhow::Result<Command> {
+        self.surround(Command::new(self.program("python")))
+    }
+
+    /// Lets `command` find the environment's programs, and a curl and libraries that had to be unpacked.
+    pub fn surround(&self, mut command: Command) -> anyhow::Result<Command> {
+        let unpacked = ["lib", "usr/lib"].map(|folder| {
+            debian::PYTHON.folder().join(folder).join(format!("{}-linux-gnu", env::consts::ARCH))
+        });
+        for (variable, folders) in
+            [("PATH", [self.0.join("bin"), debian::CURL.folder()]), ("LD_LIBRARY_PATH", unpacked)]
+        {
+            let usual = env::var_os(variable);
+            let usual = usual.as_deref().into_iter().flat_map(env::split_paths::<OsStr>);
+            command.env(variable, env::join_paths(folders.into_iter().chain(usual))?);
+        }
+        Ok(command)
+    }
+
+    /// Installs `clients/python` as a user would, but in the tests' profile, whose dependencies are mostly built.
+    pub fn install_package(&self) -> anyhow::Result<()> {
+        let mut pip = self.pip_install()?;
+        pip.args(["--force-reinstall", "--no-build-isolation", "--config-settings=build-args=--profile dev"]);
+        finish(pip.arg(root().join("clients/python")))
+    }
+
+    fn pip_install(&self) -> anyhow::Result<Command> {
+        let mut command = self.command()?;
+        command.args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check"]);
+        Ok(command)
+    }
 }

@@ -2,10 +2,9 @@
 
 use std::env;
 use std::num::NonZero;
-use std::path::Path;
-use std::process::Command;
 
-use crate::{cargo, debian, finish, python, root};
+use crate::python::Python;
+use crate::{cargo, debian, finish, root};
 
 /// A test of real processes keeps a whole cluster and its load on a 1 ms schedule.
 const CORES_PER_CLUSTER: usize = 4;
@@ -24,13 +23,13 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let etcd = [debian::ETCD.obtain()?];
-    let python = python::obtain()?;
+    let programs = [debian::ETCD.obtain()?, debian::SYSTEMD_ANALYZE.obtain()?];
+    let python = Python::obtain()?;
     let test = |packages: &[&str], threads: usize| {
-        let mut command = cargo();
+        let mut command = python.surround(cargo())?;
         command.args(["test", "--no-fail-fast"]).args(packages).args(&args.filter);
-        command.env(RCLONE_VARIABLE, python.with_file_name("rclone"));
-        finish(command.envs(etcd.clone()).env("RUST_TEST_THREADS", threads.to_string()))
+        command.env(RCLONE_VARIABLE, python.program("rclone"));
+        finish(command.envs(programs.clone()).env("RUST_TEST_THREADS", threads.to_string()))
     };
     let libraries = test(&["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"], cores);
     let processes = test(&["--package", BINARY], (cores / CORES_PER_CLUSTER).max(1));
@@ -40,10 +39,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
 /// metrics with promtool and Chromium. The binary's own tests have just built it.
-fn test_doors(python: &Path, filter: Option<&str>) -> anyhow::Result<()> {
+fn test_doors(python: &Python, filter: Option<&str>) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
-    python::install_package(python)?;
-    let mut pytest = Command::new(python);
+    python.install_package()?;
+    let mut pytest = python.command()?;
     // A filter may be a Rust path, which is no expression to pytest.
     let keyword = filter.unwrap_or_default().replace("::", " and ");
     pytest

@@ -15,7 +15,7 @@
 //! let folder = Folder("/etc/clockwork/certificates".into());
 //! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch()?;
 //! let grid = Grid { replicas: 2, shards: 1 };
-//! let endpoints = Endpoints::resolve(credentials, grid, ["ledger-a:7400", "ledger-b:7400"])?;
+//! let endpoints = Endpoints::resolve(credentials, grid, ["ledger-a:7401", "ledger-b:7401"])?;
 //! let client = Client::connect(endpoints, Options::default())?;
 //!
 //! let (account, id) = (AccountId(42), client.new_id());

@@ -52,6 +52,17 @@ pub enum Reply {
     Unknown,
 }
 
+impl Reply {
+    /// How it ended, whatever the class.
+    pub fn outcome(&self) -> Outcome {
+        match self {
+            Self::Decided(decision) => decision.outcome,
+            Self::Refused(outcome) => *outcome,
+            Self::Unknown => Outcome::UNKNOWN,
+        }
+    }
+}
+
 /// What the ledger decided. A retry gets the same outcome, position, balance and amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decision {

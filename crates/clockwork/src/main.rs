@@ -13,10 +13,10 @@ mod survey;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use commands::{
-    arbiter, backup, bench, bench_edge, certificate, change, demo, dev, edge, fault, feed, init, inspect,
-    node, recover, request, restore, status,
+    arbiter, backup, bench, bench_edge, certificate, change, completions, demo, dev, doctor, edge, fault,
+    feed, import, init, inspect, node, recover, request, restore, status,
 };
 
 /// A replicated ledger for card authorizations. Start with `clockwork demo`.
@@ -29,6 +29,8 @@ enum Command {
     Dev(dev::Args),
     /// Write a cluster file for given hosts, and create the certificates and the arbiter's record
     Init(init::Args),
+    /// Measure this host and its links, and recommend the timing
+    Doctor(doctor::Args),
     /// Issue, renew and revoke certificates
     Certificate(certificate::Args),
     /// Run one node
@@ -45,6 +47,8 @@ enum Command {
     Request(request::Command),
     /// Stream every decided change in the one total order, for settlement
     Feed(feed::Args),
+    /// Open the accounts of a CSV file
+    Import(import::Args),
     /// Send a trace or generated traffic, and report the waits
     Load(load::command::Args),
     /// Merge the reports of a load that ran in parts
@@ -68,6 +72,8 @@ enum Command {
     /// Go on after more has been lost than the cluster can repair by itself
     #[command(subcommand)]
     Recover(recover::Command),
+    /// Print the script with which a shell completes these commands
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
@@ -95,6 +101,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo => demo::run(),
         Command::Dev(args) => dev::run(&args),
         Command::Init(args) => init::run(&args),
+        Command::Doctor(args) => doctor::run(&args),
         Command::Certificate(args) => certificate::run(&args),
         Command::Node(args) => node::run(&args),
         Command::Arbiter(args) => arbiter::run(&args),
@@ -103,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Change(command) => change::run(&command),
         Command::Request(command) => request::run(&command),
         Command::Feed(args) => feed::run(&args),
+        Command::Import(args) => import::run(&args),
         Command::Load(args) => load::command::run(args),
         Command::Merge(args) => load::merge::run(&args),
         Command::Check(args) => check::command::run(args),
@@ -114,5 +122,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => restore::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(command) => recover::run(&command),
+        Command::Completions(args) => completions::run(&args, Command::command()),
     }
 }

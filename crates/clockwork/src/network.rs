@@ -13,15 +13,15 @@ const MOST_NODES_FOR_SHORT_SLOTS: usize = 8;
 
 /// It outlasts most silences of a healthy link. At the peak a failover takes nearly three times as long, because what
 /// has piled up must cross the network too.
-const CRASHED_AFTER: Duration = Duration::from_millis(70);
+pub const CRASHED_AFTER: Duration = Duration::from_millis(70);
 
 /// A survivor that takes over the gateways of a lost replica doubles their turns, and so gets no more packets.
 const TURN_BUDGET_PER_S: u64 = 35_000;
 const LONGEST_TURN: Duration = Duration::from_millis(8);
 
-pub fn slot_for(grid: Grid) -> Override {
-    let usual = Settings::default().slot_micros;
-    Override::new("slot_micros", if grid.size() > MOST_NODES_FOR_SHORT_SLOTS { 2 * usual } else { usual })
+pub fn slot(grid: Grid) -> Duration {
+    let usual = Settings::default().slot();
+    if grid.size() > MOST_NODES_FOR_SHORT_SLOTS { 2 * usual } else { usual }
 }
 
 pub fn tuning_for(slot: Duration) -> [Override; 3] {

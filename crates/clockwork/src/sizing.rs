@@ -53,6 +53,12 @@ pub struct Demand {
     /// The size of each account's profile
     #[arg(long, value_name = "K", default_value_t = 0)]
     profile_bytes: u16,
+    /// The most holds that will be open at once
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    holds: u64,
+    /// How many of the accounts will ever get a cap or a freeze
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    controlled_accounts: u64,
     /// Requests a second at the peak
     #[arg(long, value_name = "R", required = false)]
     rate: u64,
@@ -114,10 +120,7 @@ impl Demand {
 
     /// Each node's budgets, unless they do not fit its machine.
     pub fn budgets(&self, spread: Spread) -> anyhow::Result<Budgets> {
-        let shards = f64::from(spread.shards);
-        let profile =
-            if self.profile_bytes == 0 { 0 } else { u64::from(self.profile_bytes) + ledger::LABEL_BYTES };
-        let accounts = self.accounts as f64 / shards * (ledger::ACCOUNT_BYTES + profile) as f64;
+        let accounts = self.account_bytes() / f64::from(spread.shards);
         let rate = self.busiest_rate(spread.shards);
         let ids = rate * spread.retry_window.as_secs_f64() * REMEMBERED_BYTES;
         let [account_memory, id_memory] =
@@ -159,6 +162,16 @@ impl Demand {
         })
     }
 
+    /// What all shards together need of `account_memory`, of which holds may take only a part.
+    fn account_bytes(&self) -> f64 {
+        let profile =
+            if self.profile_bytes == 0 { 0 } else { u64::from(self.profile_bytes) + ledger::LABEL_BYTES };
+        let accounts = self.accounts as f64 * (ledger::ACCOUNT_BYTES + profile) as f64;
+        let controls = self.controlled_accounts as f64 * ledger::CONTROLS_BYTES as f64;
+        let holds = self.holds as f64 * ledger::HOLD_BYTES as f64;
+        (accounts + controls + holds).max(holds * ledger::HOLDS_PART_OF_MEMORY as f64)
+    }
+
     fn busiest_rate(&self, shards: u8) -> f64 {
         self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / f64::from(shards))
     }
@@ -176,6 +189,8 @@ mod tests {
     const KESTREL: Demand = Demand {
         accounts: 80_000_000,
         profile_bytes: 750,
+        holds: 0,
+        controlled_accounts: 0,
         rate: 3_000_000,
         cores: 8,
         memory: ByteSize::gib(32),
@@ -190,6 +205,13 @@ mod tests {
         assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 17);
         assert_eq!(shards(Demand { disk: ByteSize::gib(16), ..KESTREL }), 12);
         assert_eq!(shards(Demand { accounts: 1_000, rate: 10, ..KESTREL }), 1);
+    }
+
+    #[test]
+    fn holds_get_room_beside_the_accounts_and_within_their_quarter() {
+        assert_eq!(Demand { holds: 1_000, ..KESTREL }.account_bytes() - KESTREL.account_bytes(), 240_000.0);
+        assert_eq!(Demand { accounts: 10, holds: 1_000, ..KESTREL }.account_bytes(), 960_000.0);
+        assert_eq!(Demand { holds: 200_000_000, ..KESTREL }.fewest_shards(2, RETRY_WINDOW).unwrap(), 12);
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! Ctrl-C and SIGTERM, for commands that have something to clean up.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{io, thread};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -29,6 +30,13 @@ impl Stop {
             flag::register(signal, Arc::clone(&asked))?;
         }
         Ok(Self(asked))
+    }
+
+    /// Returns soon after the user has asked.
+    pub fn wait(&self) {
+        while !self.is_asked() {
+            thread::sleep(Duration::from_millis(20));
+        }
     }
 
     pub fn is_asked(&self) -> bool {

@@ -1,22 +1,41 @@
 //! The way from one connection to the ledger.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use client::{Client, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
+
+use crate::Door;
+use crate::metrics::Metrics;
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
 #[derive(Clone, Debug)]
 pub struct Caller {
     client: Client,
     role: Role,
+    door: Door,
+    metrics: Arc<Metrics>,
 }
 
 impl Caller {
-    pub fn new(client: Client, role: Role) -> Self {
-        Self { client, role }
+    pub fn new(client: Client, role: Role, door: Door, metrics: Arc<Metrics>) -> Self {
+        Self { client, role, door, metrics }
+    }
+
+    /// Counts something that it sent, and that was no request.
+    pub fn count_malformed(&self) {
+        self.metrics.of(self.door).malformed.increment();
     }
 
     /// As [`Client::submit`].
     pub fn submit(&self, request: Request<'_>, done: impl FnOnce(Reply) + Send + 'static) {
+        let (door, metrics, began) = (self.door, Arc::clone(&self.metrics), Instant::now());
+        metrics.request_began(door);
+        let done = move |reply: Reply| {
+            metrics.request_ended(door, reply.outcome(), began.elapsed());
+            done(reply);
+        };
         if self.role.may_request(request.kind) {
             self.client.submit(request, done);
         } else {

@@ -6,32 +6,83 @@
 //!
 //! An edge only translates. Each request brings its own ID, in a header or in its fields, and the ledger
 //! remembers that. So an edge keeps nothing, may be killed at any moment, and any other can take the retry.
+//! Draining it first only spares its callers those retries.
 //!
 //! Account numbers are card numbers, so nothing that a caller sends is ever logged.
 
 mod caller;
+mod closing;
 pub mod http;
 pub mod iso8583;
+mod metrics;
+mod monitor;
 mod order;
 mod port;
 mod stream;
 
-use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use client::{Client, Credentials};
+use tokio::runtime::Runtime;
 
+use closing::Closing;
+use metrics::Metrics;
 pub use order::Order;
 pub use port::{Door, Port, PortError};
 pub use stream::Stream;
 
-/// Serves the `ports` for good, on a thread for each core. `credentials` are those of `client`.
-pub fn serve(ports: Vec<Port>, client: &Client, credentials: &Credentials) -> io::Result<Infallible> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("edge").enable_all().build()?;
-    runtime.block_on(async {
+/// Enough for a call that has just begun: ten seconds for its body, and two for the ledger.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
+
+/// An edge, with a thread for each core.
+#[derive(Debug)]
+pub struct Edge {
+    runtime: Runtime,
+    credentials: Credentials,
+    metrics: Arc<Metrics>,
+    closing: Closing,
+    readiness: Arc<monitor::Readiness>,
+    ports: Vec<port::OpenPort>,
+}
+
+impl Edge {
+    /// An edge that serves nothing yet.
+    pub fn new(credentials: Credentials) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("edge").enable_all().build()?;
+        let (metrics, closing, readiness) = Default::default();
+        Ok(Self { runtime, credentials, metrics, closing, readiness, ports: Vec::new() })
+    }
+
+    /// Answers `/metrics`, `/healthz` and `/readyz` from now on.
+    pub fn monitor(&self, listener: std::net::TcpListener) -> io::Result<()> {
+        monitor::serve(listener, self)
+    }
+
+    /// Lets callers in. `client` speaks with the edge's credentials.
+    pub fn open(&mut self, ports: Vec<Port>, client: &Client) -> io::Result<()> {
         for port in ports {
-            port.open(client, credentials)?;
+            self.ports.push(port.open(self, client)?);
         }
-        std::future::pending().await
-    })
+        self.readiness.follow(client.clone());
+        Ok(())
+    }
+
+    /// Refuses new connections, and closes each open one once it has the answers that it is owed.
+    pub fn drain(self) {
+        self.closing.announce();
+        self.ports.iter().for_each(port::OpenPort::stop_listening);
+        let emptied = async {
+            for port in &self.ports {
+                port.emptied().await;
+            }
+        };
+        match self.runtime.block_on(async { tokio::time::timeout(DRAIN_PATIENCE, emptied).await }) {
+            Ok(()) => tracing::info!("drained: every request that was taken has been answered"),
+            Err(_) => {
+                tracing::warn!("hanging up on the callers that are still busy after {DRAIN_PATIENCE:?}")
+            }
+        }
+    }
 }

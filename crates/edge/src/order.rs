@@ -35,6 +35,12 @@ impl Order {
         Self { payload, ..self }
     }
 
+    /// If it closes a hold, the reversal that has that hold declined should it still arrive.
+    pub(crate) fn forestalling(&self) -> Option<Self> {
+        let Some(Instruction::CloseHold(hold)) = Instruction::parse(&self.request()) else { return None };
+        Some(Self::new(Kind::REVERSE, self.head.account, hold, 0))
+    }
+
     /// As the client takes it.
     pub fn request(&self) -> Request<'_> {
         Request { payload: &self.payload, ..self.head }

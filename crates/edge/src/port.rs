@@ -1,6 +1,6 @@
 //! Listening, and letting callers in.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io, thread};
@@ -13,7 +13,9 @@ use tokio::sync::Semaphore;
 use trust::Session;
 
 use crate::caller::Caller;
-use crate::{Stream, http, iso8583};
+use crate::closing::Closing;
+use crate::metrics::Metrics;
+use crate::{Edge, Stream, http, iso8583};
 
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_HANDSHAKES: usize = 1_024;
@@ -66,28 +68,34 @@ impl Port {
         bind().map_err(|error| PortError::Bind(address, error))
     }
 
-    /// Starts the thread that lets callers in. They are served on the current runtime.
-    pub(crate) fn open(self, client: &Client, credentials: &Credentials) -> io::Result<()> {
+    /// Starts the thread that lets callers in.
+    pub(crate) fn open(self, edge: &Edge, client: &Client) -> io::Result<OpenPort> {
         // There can be two ports, and each leaves a share for the client and for the files.
         let descriptors = net::descriptor_limit();
+        let capacity = MAX_CONNECTIONS.min(descriptors / 3);
+        let seats = Arc::new(Semaphore::new(capacity));
+        let port = OpenPort { listener: self.listener.try_clone()?, seats: Arc::clone(&seats), capacity };
         let usher = Usher {
             door: self.door,
             client: client.clone(),
-            credentials: credentials.clone(),
-            seats: Arc::new(Semaphore::new(MAX_CONNECTIONS.min(descriptors / 3))),
+            credentials: edge.credentials.clone(),
+            seats,
+            share: capacity - capacity / 4,
             server: http::Server::new(),
-            runtime: Handle::current(),
+            runtime: edge.runtime.handle().clone(),
+            metrics: Arc::clone(&edge.metrics),
+            closing: edge.closing.clone(),
         };
         let thread = thread::Builder::new().name("usher".into());
         if self.is_secure {
             let places = MAX_HANDSHAKES.min(descriptors / 8);
             let limits = LobbyLimits { places, patience: HANDSHAKE_PATIENCE };
-            let lobby = Lobby::new(self.listener, credentials.clone(), limits)?;
+            let lobby = Lobby::new(self.listener, edge.credentials.clone(), limits)?;
             thread.spawn(move || usher.admit_holders(lobby))?;
         } else {
             thread.spawn(move || usher.admit_anybody(&self.listener))?;
         }
-        Ok(())
+        Ok(port)
     }
 }
 
@@ -102,24 +110,47 @@ impl fmt::Display for Port {
     }
 }
 
+/// A port that is being served.
+#[derive(Debug)]
+pub(crate) struct OpenPort {
+    listener: TcpListener,
+    seats: Arc<Semaphore>,
+    capacity: usize,
+}
+
+impl OpenPort {
+    /// The kernel refuses callers from now on, so they know at once that nothing was sent.
+    pub(crate) fn stop_listening(&self) {
+        _ = SockRef::from(&self.listener).shutdown(Shutdown::Read);
+    }
+
+    pub(crate) async fn emptied(&self) {
+        _ = self.seats.acquire_many(self.capacity as u32).await;
+    }
+}
+
 struct Usher {
     door: Door,
     client: Client,
     credentials: Credentials,
     seats: Arc<Semaphore>,
+    /// The most connections for one certificate, so that one caller gone wrong cannot lock out the rest.
+    share: usize,
     server: http::Server,
     runtime: Handle,
+    metrics: Arc<Metrics>,
+    closing: Closing,
 }
 
 impl Usher {
     fn admit_holders(&self, mut lobby: Lobby) {
-        loop {
+        while !self.closing.is_announced() {
             lobby.round(|socket, session| _ = self.seat(socket.into(), Some(session)));
         }
     }
 
     fn admit_anybody(&self, listener: &TcpListener) {
-        for socket in listener.incoming() {
+        for socket in listener.incoming().take_while(|_| !self.closing.is_announced()) {
             match socket {
                 Ok(socket) => _ = self.seat(socket, None),
                 Err(_) => thread::sleep(RETRY_AFTER),
@@ -129,20 +160,30 @@ impl Usher {
 
     /// Closes the socket if there is no seat. An error means that the caller has left already.
     fn seat(&self, socket: TcpStream, session: Option<Session>) -> io::Result<()> {
-        let Ok(seat) = Arc::clone(&self.seats).try_acquire_owned() else { return Ok(()) };
+        if session.as_ref().is_some_and(|session| session.peer().sessions() > self.share) {
+            self.metrics.of(self.door).turned_away_for_share.increment();
+            return Ok(());
+        }
+        let Ok(seat) = Arc::clone(&self.seats).try_acquire_owned() else {
+            self.metrics.of(self.door).turned_away_as_full.increment();
+            return Ok(());
+        };
         let holder = session.as_ref().map_or(self.credentials.identity(), |it| it.peer().identity());
-        let caller = Caller::new(self.client.clone(), holder.role());
+        let caller = Caller::new(self.client.clone(), holder.role(), self.door, Arc::clone(&self.metrics));
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_PATIENCE))?;
         options.set_tcp_user_timeout(Some(SILENCE_PATIENCE))?;
 
         let _runtime = self.runtime.enter();
         let (stream, door, server) = (Stream::new(socket, session)?, self.door, self.server.clone());
+        let (metrics, closing) = (Arc::clone(&self.metrics), self.closing.clone());
         tokio::spawn(async move {
+            metrics.of(door).connections.increment();
             match door {
-                Door::Http => server.converse(stream, caller).await,
-                Door::Iso8583 => iso8583::converse(stream, caller).await,
+                Door::Http => server.converse(stream, caller, &closing).await,
+                Door::Iso8583 => iso8583::converse(stream, caller, &closing).await,
             }
+            metrics.of(door).connections.decrement();
             drop(seat);
         });
         Ok(())

@@ -20,7 +20,7 @@ pub fn iso8583(input: &[u8]) {
                 assert_valid(&order);
                 draft.complete(&reply)
             }
-            Step::Respond(response) => response,
+            Step::Respond(response) | Step::Object(response) => response,
             Step::Ignore | Step::HangUp => return,
         };
         assert!(response.get(Field::RESPONSE_CODE).is_some());

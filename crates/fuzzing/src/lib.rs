@@ -22,6 +22,7 @@ mod gateway;
 mod ledgers;
 mod script;
 mod shortcut;
+mod tools;
 
 use arbitrary::{Arbitrary, Unstructured};
 
@@ -31,7 +32,7 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 16] = [
+pub const TARGETS: [(&str, Target); 18] = [
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
     ("shortcut", |input| run(input, shortcut::exchange)),
@@ -44,6 +45,8 @@ pub const TARGETS: [(&str, Target); 16] = [
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("feed", |input| run(input, feed::read)),
+    ("accounts", tools::accounts),
+    ("probes", tools::probes),
     ("files", |input| run(input, files::read)),
     ("backup", |input| run(input, backups::read)),
     ("http", doors::http),

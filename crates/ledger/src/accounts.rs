@@ -80,7 +80,7 @@ impl Account {
     }
 
     #[inline]
-    fn digest_with_annex(&self, annexes: &Annexes) -> Sum {
+    pub fn digest_with_annex(&self, annexes: &Annexes) -> Sum {
         self.digest()
             + if self.is_plain() { Sum::default() } else { self.write_annex(annexes, &mut Vec::new()) }
     }

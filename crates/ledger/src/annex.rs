@@ -17,7 +17,7 @@ pub const HOLD_BYTES: u64 = 240;
 /// What an account is charged, for good, when it first gets a control.
 pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
 /// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
-const HOLDS_PART_OF_MEMORY: u64 = 4;
+pub const HOLDS_PART_OF_MEMORY: u64 = 4;
 
 /// Tells one stretch of counting against an account's daily cap from the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wire::planted::Bug;
-use wire::{Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId, Slot};
+use wire::{AccountId, Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId, Slot};
 
 use crate::image::{Sums, Totals};
 use crate::index::SEARCH_LINES;
@@ -320,6 +320,18 @@ impl Ledger {
             accounts: accounts.sum(),
             profiles: profiles.sum(),
             pages: remembered.pages.sum(),
+        })
+    }
+
+    /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.
+    pub fn list_accounts(&self) -> impl Iterator<Item = (AccountId, i64, i64, Digest)> {
+        let State { accounts, profiles, .. } = &self.state;
+        let mut all: Vec<_> = accounts.iter().collect();
+        all.sort_unstable_by_key(|account| account.number());
+        all.into_iter().map(|account| {
+            let digest = Digest(account.digest_with_annex(accounts.annexes()).0)
+                .then(profiles.read(account.profile()));
+            (account.number(), account.balance, account.limit, digest)
         })
     }
 

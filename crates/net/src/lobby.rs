@@ -155,6 +155,8 @@ impl Lobby {
             match self.listener.accept().and_then(|(socket, _)| self.let_in(socket, now)) {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
+                // Its owner has shut the listener down.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => return None,
                 Err(error) => {
                     self.log_now_and_then(format_args!(
                         "cannot accept: {error}; if this lasts, raise `ulimit -n`"

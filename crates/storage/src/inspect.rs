@@ -5,14 +5,16 @@
 
 use std::path::Path;
 
+use ledger::{Ledger, Memory};
 use serde::Serialize;
 use wire::{Digest, Entry, Epoch, Point, Record};
 
-use crate::error::survive;
+use crate::error::{ReadError, survive};
 use crate::folder::{Folder, ROOT};
 use crate::log::{LogFile, Stored};
 use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
+use crate::recovery::LedgerTerms;
 use crate::{Disk, FileDisk, Identity, LogPosition, StoreError, recovery};
 
 /// What a data folder holds.
@@ -106,6 +108,22 @@ pub fn folder(
     visit: impl FnMut(&Entry, Standing),
 ) -> Result<Report, StoreError> {
     disk(FileDisk::read_only(path), verify, visit)
+}
+
+/// Loads the checkpoint of the folder at `path`, or says why there is none to load.
+pub fn ledger(path: &Path) -> Result<Result<Ledger, String>, StoreError> {
+    let folder = Folder::new(FileDisk::read_only(path));
+    survive(Manifest::read(&folder).and_then(|manifest| {
+        let Some(Manifest { identity, published: Some(published) }) = manifest else {
+            return Err(ReadError::Damage("it is blank".into()));
+        };
+        let terms = LedgerTerms {
+            shard: identity.shard,
+            settings: published.record.settings,
+            memory: Memory::default(),
+        };
+        recovery::load(&folder, &Parts::default(), &terms, &published.checkpoint)
+    }))
 }
 
 /// Like [`folder`], on any disk.

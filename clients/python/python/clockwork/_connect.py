@@ -28,7 +28,7 @@ class Endpoints:
 
     def __post_init__(self) -> None:
         if any(isinstance(replica, str) for replica in self.addresses):
-            raise TypeError('addresses must have one list for each replica, as in [["a:7400"], ["b:7400"]]')
+            raise TypeError('addresses must have one list for each replica, as in [["a:7401"], ["b:7401"]]')
         sizes = [len(replica) for replica in self.addresses]
         if len(set(sizes)) != 1 or not 1 <= sum(sizes) <= _MOST_NODES:
             raise ValueError(f"addresses must be lists of one length, with 1 to {_MOST_NODES} in all, not {sizes}")

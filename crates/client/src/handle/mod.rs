@@ -39,6 +39,11 @@ impl Client {
         Self { worker: Arc::clone(&self.worker), timeout }
     }
 
+    /// Whether some node takes its requests just now.
+    pub fn is_served(&self) -> bool {
+        self.worker.is_served()
+    }
+
     /// A fresh ID. Keep it for as long as the request may have to be retried or reversed.
     pub fn new_id(&self) -> RequestId {
         RequestId::new(wall_clock().millis(), rand::random())

@@ -28,6 +28,7 @@ pub struct Job {
 pub struct Worker {
     jobs: Sender<Job>,
     bell: Bell,
+    is_served: Arc<AtomicBool>,
 }
 
 /// Wakes the thread once for any number of jobs, and when dropped.
@@ -51,8 +52,15 @@ impl Worker {
         let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
         let has_rung = Arc::<AtomicBool>::default();
         let bell = Bell { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
-        thread::Builder::new().name("gateway".into()).spawn(move || run(driver, index, &taken, &has_rung))?;
-        Ok(Self { jobs, bell })
+        let is_served = Arc::new(AtomicBool::new(true));
+        let worker = Self { jobs, bell, is_served: Arc::clone(&is_served) };
+        let thread = thread::Builder::new().name("gateway".into());
+        thread.spawn(move || run(driver, index, &taken, &has_rung, &is_served))?;
+        Ok(worker)
+    }
+
+    pub fn is_served(&self) -> bool {
+        self.is_served.load(Ordering::Relaxed)
     }
 
     pub fn hand_over(&self, job: Job) {
@@ -67,7 +75,13 @@ impl Worker {
     }
 }
 
-fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, has_rung: &AtomicBool) {
+fn run(
+    mut driver: Driver<Callback>,
+    index: GatewayIndex,
+    jobs: &Receiver<Job>,
+    has_rung: &AtomicBool,
+    is_served: &AtomicBool,
+) {
     loop {
         // A swap, not a store: it makes visible the jobs of everyone who found the bell already rung.
         has_rung.swap(false, Ordering::AcqRel);
@@ -84,6 +98,7 @@ fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, 
             }
         }
         driver.poll(Moment(u64::MAX), |_, completion| deliver(completion)).expect("an open poll can be read");
+        is_served.store(driver.gateway(index).active().is_some(), Ordering::Relaxed);
     }
 }
 

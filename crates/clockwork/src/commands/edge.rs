@@ -1,20 +1,23 @@
 //! `clockwork edge`.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use client::{Client, Credentials, Endpoints, Options, Role};
 use config::Cluster;
-use edge::{Door, Port};
+use edge::{Door, Edge, Port};
 
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
+use crate::stop::Stop;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
+#[command(after_help = "SIGTERM or Ctrl-C ends it once the requests in flight are answered, within 15 s.")]
 #[command(group = clap::ArgGroup::new("doors").required(true).multiple(true))]
 pub struct Args {
     #[command(flatten)]
@@ -25,6 +28,9 @@ pub struct Args {
     /// Serve ISO 8583 here, such as 127.0.0.1:8583
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "doors")]
     iso8583: Option<SocketAddr>,
+    /// Serve /metrics, /healthz and /readyz here, as plain HTTP for anybody, such as 0.0.0.0:7405
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    metrics: Option<SocketAddr>,
     /// Speak TLS, and hold each caller to the role in its certificate. Without it, only loopback addresses are
     /// allowed, and callers have the edge's own role
     #[arg(long)]
@@ -50,10 +56,20 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let bind = |(door, address): (_, Option<_>)| Some(Port::bind(door, address?, args.tls));
     let doors = [(Door::Http, args.http), (Door::Iso8583, args.iso8583)];
     let ports = doors.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
+    let mut edge = Edge::new(credentials.clone())?;
+    if let Some(address) = args.metrics {
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
+        edge.monitor(listener)?;
+    }
     let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
     let client = connect_in_time(&cluster, &credentials, options)?;
+    let stop = Stop::on_signals()?;
     ports.iter().for_each(|port| say!("Serving {port}"));
-    match edge::serve(ports, &client, &credentials)? {}
+    edge.open(ports, &client)?;
+    stop.wait();
+    edge.drain();
+    Ok(ExitCode::SUCCESS)
 }
 
 /// An edge may start before the nodes, or before their names are published.

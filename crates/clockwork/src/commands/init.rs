@@ -1,6 +1,7 @@
 //! `clockwork init`.
 
 use std::net::UdpSocket;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
@@ -37,6 +38,9 @@ pub struct Args {
     /// The first port on each host. A node takes five
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
+    /// Where each process has its folder, such as /var/lib/clockwork for the systemd units [default: beside the file]
+    #[arg(long, value_name = "DIR", requires = "hosts")]
+    data_dir: Option<PathBuf>,
     /// Set any key of the cluster file, such as `disk_budget=20GiB`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -136,7 +140,8 @@ impl Args {
         let placement = Placement::of(&cluster);
         let mut warnings = placement.warnings();
         if placement.spans_machines() {
-            draft = draft.with(&[network::slot_for(cluster.grid)]).with(&self.overrides);
+            let slot = Override::new("slot_micros", network::slot(cluster.grid).as_micros());
+            draft = draft.with(&[slot]).with(&self.overrides);
             let slot = draft.check(path)?.settings.slot();
             draft = draft.with(&network::tuning_for(slot)).with(&self.overrides);
         }
@@ -172,6 +177,17 @@ impl Args {
         let by_process = addresses_on(all, self.port)?;
         let arbiter = self.etcd.first().map_or_else(|| &by_process[hosts][0], EtcdUrl::address);
         let draft = Draft::new(grid, arbiter, |node| by_process[node.index()].clone());
+        let folders = self.data_dir.iter().flat_map(|folder| {
+            let names = grid
+                .nodes()
+                .iter()
+                .map(move |node| ("nodes.", grid.name(node)))
+                .chain([("", "arbiter".into())]);
+            names.map(|(table, name)| {
+                Override::new(&format!("{table}{name}.data_dir"), folder.join(name).display())
+            })
+        });
+        let draft = draft.with(&folders.collect::<Vec<_>>());
         Ok(if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) })
     }
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
 use wire::{Digest, Entry, Grid, Point, Position, Record, Request, Requests, ShardId, Slot};
 
@@ -23,13 +23,16 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// List the commands since the checkpoint instead, in order, to compare two copies with `diff`
-    #[arg(long, conflicts_with_all = ["verify", "json"])]
+    #[arg(long, group = "listing", conflicts_with_all = ["verify", "json"])]
     commands: bool,
+    /// Replay the log and list the accounts instead, for the same purpose. It takes as much memory as the node
+    #[arg(long, group = "listing", conflicts_with_all = ["verify", "json", "from"])]
+    accounts: bool,
     /// The first slot to list
     #[arg(long, value_name = "SLOT", requires = "commands")]
     from: Option<u64>,
-    /// The last slot to list
-    #[arg(long, value_name = "SLOT", requires = "commands")]
+    /// The last slot to list, or to replay
+    #[arg(long, value_name = "SLOT", requires = "listing")]
     to: Option<u64>,
 }
 
@@ -49,6 +52,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         }
         list_commands(&args.folder, identity.shard, &slots)?;
         report.damage.iter().for_each(|damage| eprintln!("error: the list may be cut short: {damage}"));
+    } else if args.accounts {
+        list_accounts(&args.folder, Slot(args.to.unwrap_or(u64::MAX)))?;
     } else if args.json {
         say!("{}", serde_json::to_string(&report)?);
     } else {
@@ -123,7 +128,45 @@ fn list_commands(folder: &Path, shard: ShardId, slots: &RangeInclusive<Slot>) ->
             written = out.write_all(notice.as_bytes()).and_then(|()| write_entry(&mut out, entry, shard));
         }
     })?;
-    match written.and_then(|()| out.flush()) {
+    finish_listing(written.and_then(|()| out.flush()))
+}
+
+/// What a restart would make of the folder, which is not what the node has now if its memory is faulty.
+fn list_accounts(folder: &Path, last: Slot) -> anyhow::Result<()> {
+    let unusable = |reason| anyhow!("cannot replay {}: {reason}", folder.display());
+    let mut ledger = inspect::ledger(folder)?.map_err(unusable)?;
+    let start = ledger.applied();
+    ensure!(start.slot <= last, "the checkpoint is at slot {}; give that or a later one", start.slot);
+    let report = inspect::folder(folder, Verify::LogOnly, |entry, _| {
+        if entry.point.slot <= last {
+            ledger.apply(entry, |_, _| {});
+        }
+    })?;
+    report.damage.into_iter().next().map_or(Ok(()), |damage| Err(unusable(damage)))?;
+    ensure!(
+        report.checkpoint.is_some_and(|checkpoint| checkpoint.applied == start),
+        "its node took a checkpoint meanwhile; run this again, or on a copy of the folder"
+    );
+
+    let mut out = BufWriter::new(io::stdout().lock());
+    let mut write = || {
+        writeln!(
+            out,
+            "# at {} the state's digest is {}",
+            describe_point(ledger.applied()),
+            ledger.state_digest()
+        )?;
+        writeln!(out, "# account available limit digest")?;
+        for (account, balance, limit, digest) in ledger.list_accounts() {
+            writeln!(out, "{} {balance} {limit} {digest}", account.0)?;
+        }
+        out.flush()
+    };
+    finish_listing(write())
+}
+
+fn finish_listing(written: io::Result<()>) -> anyhow::Result<()> {
+    match written {
         // Such as `head`, which has seen enough.
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.context("cannot write the list"),

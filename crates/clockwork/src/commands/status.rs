@@ -204,7 +204,7 @@ impl<'a> Overview<'a> {
             (state == State::Stalled)
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
             (state == State::Diverged)
-                .then(|| "copies disagree; compare them with `clockwork inspect`".into()),
+                .then(|| "copies disagree; follow \"Copies disagree\" in docs/runbook.md".into()),
             (!forked.is_empty()).then(|| {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")

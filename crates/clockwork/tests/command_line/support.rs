@@ -143,7 +143,8 @@ impl Background {
         Self::spawn(folder, command(folder, line).env(name, value), None)
     }
 
-    fn spawn(folder: &Path, command: &mut Command, log: Option<OwnedFd>) -> Self {
+    /// Any command, with its output kept in `folder`.
+    pub fn spawn(folder: &Path, command: &mut Command, log: Option<OwnedFd>) -> Self {
         let output = folder.join(format!("output-{:x}", rand::random::<u32>()));
         let file = File::create(&output).unwrap();
         let log = log.unwrap_or_else(|| file.try_clone().unwrap().into());
@@ -155,18 +156,23 @@ impl Background {
         fs::read_to_string(&self.output).unwrap()
     }
 
+    /// Returns all of the output so far.
     #[track_caller]
-    pub fn wait_for(&mut self, words: &str) {
+    pub fn wait_for(&mut self, words: &str) -> String {
         eventually(words, || {
             let has_ended = self.child.try_wait().unwrap().is_some();
             let output = self.output();
             assert!(output.contains(words) || !has_ended, "it ended without `{words}`:\n{output}");
-            output.contains(words).then_some(())
-        });
+            output.contains(words).then_some(output)
+        })
+    }
+
+    pub fn signal(&self, how: Signal) {
+        signal(self.child.id().into(), how);
     }
 
     pub fn end_with(&mut self, how: Signal) -> ExitStatus {
-        signal(self.child.id().into(), how);
+        self.signal(how);
         self.child.wait().unwrap()
     }
 }
@@ -175,6 +181,23 @@ impl Drop for Background {
     fn drop(&mut self) {
         self.child.kill().unwrap();
         self.child.wait().unwrap();
+    }
+}
+
+/// Traffic on accounts 1 to 2,000 whose every answer is checked.
+pub struct CheckedLoad {
+    load: Background,
+    folder: PathBuf,
+}
+
+impl CheckedLoad {
+    const LEDGER: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
+
+    #[track_caller]
+    pub fn passes(mut self) {
+        let exit = eventually("the load to end", || self.load.child.try_wait().unwrap());
+        assert!(exit.success(), "{}", self.load.output());
+        clockwork(&self.folder, &format!("check history {}", Self::LEDGER)).exits(0);
     }
 }
 
@@ -190,11 +213,17 @@ impl Fixture {
         Self { local: LocalCluster::create(Path::new(BINARY), folder.path(), layout).unwrap(), folder }
     }
 
+    /// A cluster whose nodes all serve, and that has no accounts.
+    pub fn started(layout: &Layout) -> Self {
+        let mut fixture = Self::laid_out(layout);
+        fixture.local.start_all().unwrap();
+        fixture.wait_until_serving(fixture.local.cluster().grid.nodes());
+        fixture
+    }
+
     /// Two serving replicas, on which account 1 has 1,000.
     pub fn serving() -> Self {
-        let mut fixture = Self::laid_out(&Layout::small(PAIR));
-        fixture.local.start_all().unwrap();
-        fixture.wait_until_serving(PAIR.nodes());
+        let fixture = Self::started(&Layout::small(PAIR));
         fixture.decide("open --account 1 --balance 1000").exits(0);
         fixture
     }
@@ -226,6 +255,17 @@ impl Fixture {
 
     pub fn decide(&self, request: &str) -> Ran {
         decide(self.path(), request)
+    }
+
+    /// Returns once the traffic has begun. Its accounts must not exist yet.
+    pub fn checked_load(&self, seconds: u32) -> CheckedLoad {
+        let line = format!(
+            "load {} --gateways 4 --rate 5000 --seconds {seconds} --history history",
+            CheckedLoad::LEDGER
+        );
+        let mut load = Background::start(self.path(), &line);
+        load.wait_for("load started");
+        CheckedLoad { load, folder: self.path().into() }
     }
 
     pub fn balance(&self) -> Value {

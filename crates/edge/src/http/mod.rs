@@ -13,13 +13,17 @@ mod problem;
 mod routes;
 mod value;
 
+use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, ORIGIN};
+use axum::response::Response;
 use axum::routing::get;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -27,14 +31,25 @@ use hyper_util::service::TowerToHyperService;
 pub use key::Key;
 pub use operation::Batch;
 pub use problem::Problem;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Stream;
 use crate::caller::Caller;
+use crate::closing::Closing;
 
 /// How long a connection may be idle, and then take over its headers.
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 /// The bound on a request's line and headers, and on what is buffered for a connection.
 const BUFFER_BYTES: usize = 32 << 10;
+/// The statuses of a call from which no request could be made.
+const MALFORMED: [StatusCode; 6] = [
+    StatusCode::BAD_REQUEST,
+    StatusCode::NOT_FOUND,
+    StatusCode::METHOD_NOT_ALLOWED,
+    StatusCode::REQUEST_TIMEOUT,
+    StatusCode::PAYLOAD_TOO_LARGE,
+    StatusCode::UNSUPPORTED_MEDIA_TYPE,
+];
 
 /// Serves any number of connections. Clones share the routes.
 #[derive(Clone)]
@@ -54,17 +69,59 @@ impl Server {
     }
 
     /// Serves a connection until it ends.
-    pub(crate) async fn converse(self, stream: Stream, caller: Caller) {
-        let service = service_fn(|mut request: Request<_>| {
+    pub(crate) async fn converse(self, stream: Stream, caller: Caller, closing: &Closing) {
+        let caller = &caller;
+        let service = service_fn(|mut request: Request<Incoming>| {
             // A browser on this machine would lend the edge's role to any page that it shows.
             if !request.headers().contains_key(ORIGIN) {
                 request.extensions_mut().insert(caller.clone());
             }
-            self.0.call(request)
+            let response = self.0.call(request);
+            async move {
+                let response = response.await;
+                if response.as_ref().is_ok_and(|response| MALFORMED.contains(&response.status())) {
+                    caller.count_malformed();
+                }
+                response
+            }
         });
-        let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
-        builder.max_buf_size(BUFFER_BYTES).half_close(true);
-        _ = builder.serve_connection(TokioIo::new(stream), service).await;
+        carry_calls(stream, service, closing).await;
+    }
+}
+
+/// When the edge closes, a call that has begun is still answered, with `Connection: close`.
+async fn carry_calls(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
+    closing: &Closing,
+) {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
+    builder.max_buf_size(BUFFER_BYTES).half_close(true);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        _ = connection.as_mut() => return,
+        () = closing.announced() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_is_idle_or_never_ends_its_headers_is_dropped_after_two_minutes() {
+        for sent in ["", "GET /openapi.json HTTP/1.1\r\nHost:", "GET /nothing HTTP/1.1\r\n\r\n"] {
+            let (mut caller, stream) = tokio::io::duplex(BUFFER_BYTES);
+            caller.write_all(sent.as_bytes()).await.unwrap();
+            let began = Instant::now();
+            carry_calls(stream, Server::new().0, &Closing::default()).await;
+            assert_eq!(began.elapsed().as_secs(), 120, "after {sent:?}");
+        }
     }
 }

@@ -11,10 +11,9 @@ use crate::order::{HOLD_SECONDS, Order};
 const PRE_AUTHORIZATION: &[u8] = b"06";
 const PARTIAL_APPROVAL: &[u8] = b"PARTIAL";
 
-/// A reversal this soon after its hold may have overtaken it, and only the ledger's `reverse` handles that. A
-/// later one may find the hold's ID forgotten, and closes the hold instead. Both times are in the message, so a
-/// repeat goes the same way.
-const OVERTAKING_MILLIS: u64 = 60_000;
+/// A reversal this soon after its hold is the ledger's `reverse`. A later one may find the hold's ID forgotten, and
+/// closes the hold instead. Both times are in the message, so a repeat goes the same way.
+const RECENT_MILLIS: u64 = 60_000;
 
 pub(super) enum Meaning {
     Order(Order),
@@ -88,7 +87,7 @@ fn reversal(message: &Message, now: UnixTime) -> Result<Order, Objection> {
         let released = amount(message)?.checked_sub(standing).filter(|&released| released > 0);
         let release = Instruction::Release(id, released.ok_or(Objection::Amount(Field::REPLACEMENT))?);
         Order::instruct(account, own_id, release)
-    } else if own_id.millis() > id.millis() + OVERTAKING_MILLIS {
+    } else if own_id.millis() > id.millis() + RECENT_MILLIS {
         Order::instruct(account, own_id, Instruction::CloseHold(id))
     } else {
         reverse

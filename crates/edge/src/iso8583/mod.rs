@@ -28,6 +28,8 @@ pub enum Step {
     Ask(Order, Draft),
     /// The ledger is not needed.
     Respond(Message),
+    /// No request can be made of it, and the response says why.
+    Object(Message),
     /// It is a response, or the empty message with which some switches keep a line open.
     Ignore,
     /// It is not ISO 8583, or its sender has lost count of the bytes.
@@ -44,6 +46,6 @@ pub fn receive(bytes: &[u8], now: UnixTime) -> Step {
     match meaning {
         Ok(Meaning::Order(order)) => Step::Ask(order, draft),
         Ok(Meaning::NetworkManagement) => Step::Respond(draft.acknowledge()),
-        Err(objection) => Step::Respond(draft.object(objection)),
+        Err(objection) => Step::Object(draft.object(objection)),
     }
 }

@@ -1,0 +1,112 @@
+//! `clockwork doctor`. It succeeds whatever it finds.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use config::Cluster;
+use doctor::{Advice, Baseline, Examination, Findings, LinkFindings, Spread, millis};
+use serde_json::json;
+use wire::{NodeId, Settings, Tuning};
+
+use crate::cluster_file::ClusterFile;
+use crate::network;
+use crate::output::{say, size, table};
+use crate::placement::Placement;
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "To measure links, start it with --name on every node's host within a minute. It may run \
+    beside a node, and takes a third of a core. Of the hosts' recommendations, take the largest."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The node whose host this is. Without it no cluster file is read, and no link is measured
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to measure syncs [default: the node's data folder, or else the current one]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// How long to measure. Rare stalls take longer to show
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// How long to wait for the doctors on the other hosts
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+    /// Print everything as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let cluster = args.name.as_ref().map(|_| args.cluster.load()).transpose()?;
+    let place = cluster.as_ref().zip(args.name.as_ref());
+    let place = place.map(|(cluster, name)| cluster.find(name).map(|node| (cluster, node))).transpose()?;
+    let data_dir = place.map(|(cluster, node)| cluster.node(node).data_dir.clone());
+    let folder = args.dir.clone().or(data_dir).unwrap_or_else(|| ".".into());
+    let (address, peers) = match place {
+        Some((cluster, node)) => (cluster.node(node).transfer.listen_on()?, peers_of(cluster, node)?),
+        None => ((Ipv4Addr::LOCALHOST, 0).into(), Vec::new()),
+    };
+    let [patience, length] = [args.wait, args.seconds].map(|seconds| Duration::from_secs(seconds.into()));
+    if peers.is_empty() {
+        eprintln!("Measuring for {length:?}.");
+    } else {
+        eprintln!(
+            "Waiting up to {patience:?} for the other hosts' doctors, and then measuring for {length:?}."
+        );
+    }
+    let findings = Examination { folder: &folder, address, peers, patience, length }.run()?;
+    let advice = Advice::new(&findings, &baseline(cluster.as_ref()));
+    if args.json {
+        say!("{}", json!({ "findings": findings, "advice": advice }));
+    } else {
+        describe(&findings);
+        say!("\nRecommended: slot_micros = {}, crash_after = {}", advice.slot_micros, advice.crash_after);
+        advice.reasons.iter().for_each(|reason| say!("  {reason}"));
+        advice.warnings.iter().for_each(|warning| say!("\nwarning: {warning}"));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Doctors meet at the numbers of the `transfer` ports, which nodes use only for TCP.
+fn peers_of(cluster: &Cluster, me: NodeId) -> anyhow::Result<Vec<(String, SocketAddr)>> {
+    let others = cluster.grid.nodes().without(me).iter().map(|node| cluster.node(node));
+    others.map(|node| Ok((node.name.clone(), node.transfer.resolve()?))).collect()
+}
+
+fn baseline(cluster: Option<&Cluster>) -> Baseline {
+    let (slot, tuning) = (Settings::default().slot(), Tuning::default());
+    let usual =
+        Baseline { slot, crashed_after: slot * tuning.crash_after, present_slot: slot, tuning, mtu: None };
+    let Some(cluster) = cluster else { return usual };
+    let (present_slot, tuning, mtu) = (cluster.settings.slot(), cluster.tuning, cluster.mtu);
+    if Placement::of(cluster).spans_machines() {
+        let (slot, crashed_after) = (network::slot(cluster.grid), network::CRASHED_AFTER);
+        Baseline { slot, crashed_after, present_slot, tuning, mtu }
+    } else {
+        Baseline { present_slot, tuning, mtu, ..usual }
+    }
+}
+
+fn describe(findings: &Findings) {
+    let row = |what: String, Spread { p50_micros, p99_micros, max_micros }, remark: String| {
+        [what, millis(p50_micros), millis(p99_micros), millis(max_micros), remark]
+    };
+    let host = [("wake-up, late by", findings.wake_up), ("sync", findings.sync)];
+    let host = host.map(|(what, spread)| row(what.into(), spread, String::new()));
+    let links = findings.links.iter().filter_map(|LinkFindings { name, traffic, .. }| {
+        let traffic = traffic.as_ref()?;
+        let remark = format!(
+            "{:.2}% lost, silent for up to {}, MTU {}",
+            traffic.loss_percent,
+            millis(traffic.longest_silence_micros),
+            traffic.mtu
+        );
+        Some(row(format!("round trip to {name}"), traffic.round_trip, remark))
+    });
+    say!("{}", table(["", "P50", "P99", "MAX", ""], host.into_iter().chain(links)));
+    say!("Socket buffers: {}", size(findings.socket_buffer_bytes as u64));
+}

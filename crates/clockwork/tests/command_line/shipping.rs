@@ -1,0 +1,108 @@
+//! The systemd units in `deploy/`, and the shell completions.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use local::Layout;
+use rustix::process::Signal;
+
+use crate::support::{BINARY, Background, Fixture, PAIR, clockwork, decide, states, status_when};
+
+const NODE: &str = "clockwork-node@.service";
+const ARBITER: &str = "clockwork-arbiter.service";
+const EDGE: &str = "clockwork-edge.service";
+
+/// The unit, with this build for its program and `etc` for its configuration.
+fn unit(name: &str, etc: &Path) -> String {
+    let text =
+        fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(name)).unwrap();
+    text.replace("/usr/local/bin/clockwork", BINARY).replace("/etc/clockwork", etc.to_str().unwrap())
+}
+
+/// Runs the unit's `ExecStart` as systemd would: from the root folder, with the unit's environment alone.
+fn start(name: &str, instance: &str, etc: &Path) -> Background {
+    // Tests listen on loopback alone, at any free port.
+    let text = unit(name, etc).replace("%i", instance);
+    let text = ["8443", "8583", "7405"]
+        .iter()
+        .fold(text, |text, port| text.replace(&format!("0.0.0.0:{port}"), "127.0.0.1:0"));
+    let values = |key: &'static str| text.lines().filter_map(move |line| line.strip_prefix(key));
+    let environment: BTreeMap<_, _> =
+        values("Environment=").map(|pair| pair.trim_matches('"').split_once('=').unwrap()).collect();
+    let words = values("ExecStart=").flat_map(str::split_whitespace);
+    let mut words =
+        words.flat_map(|word| word.strip_prefix('$').map_or(word, |name| environment[name]).split(' '));
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).env_clear().envs(&environment).current_dir("/");
+    Background::spawn(etc, &mut command, None)
+}
+
+#[test]
+fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in [NODE, ARBITER, EDGE] {
+        let file = folder.path().join(name.replace('@', "@r0s0"));
+        fs::write(&file, unit(name, folder.path())).unwrap();
+        let analyze = |words: &[&str]| {
+            let program = std::env::var_os("CLOCKWORK_SYSTEMD_ANALYZE").unwrap_or("systemd-analyze".into());
+            let ran = Command::new(program).args(words).arg(&file).output();
+            ran.expect("`cargo xtask test` obtains systemd-analyze")
+        };
+        let Output { status, stderr, .. } = analyze(&["verify"]);
+        let remarks = String::from_utf8(stderr).unwrap();
+        assert!(status.success() && !remarks.contains("clockwork"), "{name}: {remarks}");
+        let rating = analyze(&["security", "--offline=true", "--threshold=20"]);
+        assert!(rating.status.success(), "{}", String::from_utf8_lossy(&rating.stdout));
+    }
+}
+
+#[test]
+fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
+    let fixture = Fixture::laid_out(&Layout::small(PAIR));
+    let etc = fixture.path();
+    fixture.run("certificate issue edge --role issuer --host 127.0.0.1").exits(0);
+    let mut edge = start(EDGE, "", etc);
+    let [_first, mut second] = ["r0s0", "r1s0"].map(|name| start(NODE, name, etc));
+    let mut arbiter = start(ARBITER, "", etc);
+    edge.wait_for("Serving HTTP at https://");
+    decide(etc, "open --account 1 --balance 1000").exits(0);
+    status_when(etc, "both nodes", |status| states(status) == ["serving", "serving"]);
+
+    assert!(edge.end_with(Signal::TERM).success());
+    second.end_with(Signal::TERM);
+    assert_eq!(decide(etc, "authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+    arbiter.end_with(Signal::TERM);
+}
+
+#[test]
+fn init_puts_the_data_where_the_units_may_write() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = "init --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --data-dir /var/lib/clockwork";
+    clockwork(folder.path(), init).exits(0);
+    let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
+    for (name, data_dir) in [(NODE, &cluster.nodes[1].data_dir), (ARBITER, &cluster.arbiter.data_dir)] {
+        let line = format!("\nStateDirectory={}\n", data_dir.strip_prefix("/var/lib").unwrap().display());
+        assert!(unit(name, folder.path()).replace("%i", "r1s0").contains(&line), "{name} lacks {line}");
+    }
+}
+
+#[test]
+fn bash_completes_commands_options_and_values() {
+    let complete = |line: &str| {
+        let script = r#"source <("$0" completions bash)
+            COMP_WORDS=($1); COMP_CWORD=$((${#COMP_WORDS[@]} - 1))
+            $(complete -p clockwork | sed 's/.*-F \([^ ]*\).*/\1/') clockwork "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"
+            echo -n "${COMPREPLY[*]}""#;
+        let ran = Command::new("bash").args(["--norc", "-c", script, BINARY, line]).output().unwrap();
+        String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap()
+    };
+    assert_eq!(complete("clockwork doc"), "doctor");
+    assert_eq!(complete("clockwork import --dr"), "--dry-run");
+    assert_eq!(complete("clockwork recover accept-loss --lose"), "--lose-acknowledged-answers");
+    assert_eq!(complete("clockwork completions z"), "zsh");
+    for shell in ["zsh", "fish"] {
+        clockwork(Path::new("/"), &format!("completions {shell}")).exits(0).says("accept-loss");
+    }
+}

@@ -1,0 +1,65 @@
+//! What a monitoring system or a load balancer sees: `/metrics`, `/healthz` and `/readyz`.
+
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use client::Client;
+use meter::Exposition;
+use net::http::{self, Response};
+use tokio::runtime::Handle;
+
+use crate::Edge;
+use crate::closing::Closing;
+
+/// Threads that leave a task waiting this long are stuck.
+const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Whether the cluster takes this edge's requests.
+#[derive(Debug, Default)]
+pub struct Readiness(OnceLock<Client>);
+
+impl Readiness {
+    pub fn follow(&self, client: Client) {
+        _ = self.0.set(client);
+    }
+
+    /// Why callers should use another edge, if they should.
+    fn objection(&self, closing: &Closing) -> Option<&'static str> {
+        if closing.is_announced() {
+            return Some("draining");
+        }
+        (!self.0.get().is_some_and(Client::is_served)).then_some("no node serves")
+    }
+}
+
+pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
+    let (metrics, readiness) = (Arc::clone(&edge.metrics), Arc::clone(&edge.readiness));
+    let (runtime, closing, credentials) =
+        (edge.runtime.handle().clone(), edge.closing.clone(), edge.credentials.clone());
+    let get = move |path: &str| match path {
+        "/metrics" => Response {
+            status: Response::OK,
+            content_type: Exposition::CONTENT_TYPE,
+            body: metrics.render(readiness.objection(&closing).is_none(), credentials.certificate().expires),
+        },
+        // A restart cures nothing that is wrong with the cluster, so this asks only about the edge.
+        "/healthz" => verdict("running", (!runs_tasks(&runtime)).then_some("stuck")),
+        "/readyz" => verdict("serving", readiness.objection(&closing)),
+        _ => Response::text(Response::NOT_FOUND, "try /metrics, /healthz or /readyz"),
+    };
+    thread::Builder::new().name("monitor".into()).spawn(move || http::serve(&listener, get))?;
+    Ok(())
+}
+
+fn runs_tasks(runtime: &Handle) -> bool {
+    let (done, has_run) = mpsc::sync_channel(1);
+    runtime.spawn(async move { done.send(()) });
+    has_run.recv_timeout(HEALTH_PATIENCE).is_ok()
+}
+
+fn verdict(if_well: &str, objection: Option<&str>) -> Response {
+    objection
+        .map_or_else(|| Response::text(Response::OK, if_well), |it| Response::text(Response::UNAVAILABLE, it))
+}
