@@ -49,6 +49,9 @@ pub struct Advice {
 impl Advice {
     /// The advice for a host with these findings.
     pub fn new(findings: &Findings, baseline: &Baseline) -> Self {
+        if findings.wake_up.p50_micros > SLOW_MICROS {
+            return Self::for_starved_host(findings, baseline);
+        }
         let (slot_micros, why_slot) = choose_slot(findings, baseline);
         let (silence_micros, why_silence) = choose_silence(findings, baseline);
         let slots = |slot| silence_micros.div_ceil(slot).max(u64::from(baseline.tuning.loss_bound) + 1);
@@ -71,6 +74,27 @@ impl Advice {
         }
         advice.warnings.extend(findings.links.iter().flat_map(|link| link_warnings(link, baseline)));
         advice
+    }
+
+    /// Patience would keep such a node in the cluster, where every request waits for it. Its other figures mean
+    /// nothing, since they include the wait for a core.
+    fn for_starved_host(findings: &Findings, baseline: &Baseline) -> Self {
+        let slots = |slot: Duration| baseline.crashed_after.as_micros().div_ceil(slot.as_micros()) as u64;
+        Self {
+            slot_micros: baseline.slot.as_micros() as u64,
+            crash_after: slots(baseline.slot),
+            crash_after_for_present_slot: slots(baseline.present_slot),
+            reasons: vec![
+                "These are the usual values. With longer ones the cluster would wait for this host instead of going \
+                 on without it."
+                    .into(),
+            ],
+            warnings: vec![format!(
+                "DO NOT RUN A NODE HERE: the host is starved, and a wake-up is usually {} late. Give it cores of its \
+                 own, without a CPU quota, and run all the doctors again.",
+                millis(findings.wake_up.p50_micros)
+            )],
+        }
     }
 }
 
@@ -232,6 +256,14 @@ mod tests {
         let advice = advise(|_, traffic| traffic.longest_silence_micros = 83_000);
         assert_eq!((advice.slot_micros, advice.crash_after), (1_000, 170));
         assert!(advice.reasons[1].contains("r1s0 was once silent for 83 ms"), "{advice:?}");
+    }
+
+    #[test]
+    fn a_starved_host_is_not_accommodated() {
+        let late = Spread { p50_micros: 28_000, p99_micros: 72_000, max_micros: 83_000 };
+        let advice = advise(|findings, _| (findings.wake_up, findings.sync) = (late, late));
+        assert_eq!((advice.slot_micros, advice.crash_after), (1_000, 50));
+        assert!(matches!(&advice.warnings[..], [only] if only.contains("starved")), "{advice:?}");
     }
 
     #[test]
