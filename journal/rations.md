@@ -50,6 +50,19 @@ Now a request is timed through the queue, the ration is scaled from what was hel
 longer wait, which pulls all lanes together (`door/src/rationer.rs`). At first a lane with no refusals gave up its ration while the
 others were still overloaded, and then took twice its share for a second and more. It now keeps it while there is a queue.
 
+**At the real ceiling** the gain is small. These ran in turn on a quiet machine: 2 × 2, 2,000 gateways,
+2M accounts, data in memory, and 8M/s for 4 s between two spans of 3M/s. A tenth of the accounts were checked, clean.
+
+| | Decided | p50 | Normal after | Share, by second | Of the whole | Tool late, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 7.1M/s | 141 ms | 1.3 s | 89-161% | 83-214% | 181 ms |
+| Now | 6.9M/s | 90 ms | 0.1 s | 92-148% | 85-210% | 58 ms |
+| Before (hardly overloaded) | 8.0M/s | 14 ms | at once | 99-104% | 99-109% | 0.3 ms |
+| Now | 7.4M/s | 61 ms | 0.1 s | 91-121% | 85-204% | 0.5 ms |
+
+So real runs do not yet show the model's fairness. That the onset is to blame is a guess from the smaller runs; a longer overload would tell.
+Both new runs also decided less than the old one before them. Two pairs cannot say whether that is the ration or the ceiling's own swing.
+
 A lane that never saw the overload begin still has no ration until its own queue grows. Only reasoned about: rationing whenever the wait
 is long would cure that, and would refuse requests for a slow disk or a starved host, which today only wait. Telling rations
 to other lanes would be exact, at the price of a new field in every frame.
