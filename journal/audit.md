@@ -3,9 +3,10 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
 public documents, and uses none of the project's checking code.
 
-**Result, at commit 06aae46: 54 of 54 stories pass, and no promise was found broken within f failures.** That run checked
-6,264,210 attempts. It repeats the seed of the run before it, in which the audit itself was at fault (finding 9).
-Earlier, two promises about what happens beyond f were found false as written, and the documents have been corrected.
+**Result: no answer was lost, doubled or contradicted, but one finding is open.** After a swap that is answered late, ledger time is
+the whole outage behind for a moment, and valid requests can be refused as `invalid` (finding 15). On one machine, at 8b4afdb, 72 of 75 stories passed.
+On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18).
+The audit must be repeated after the fix. Backups, the feed, draining and the other changes of a running cluster are not audited yet.
 
 ## The promises, and how each was checked
 
@@ -47,16 +48,38 @@ Another auditor added these, from the documents and before reading any source. T
 | What was applied ahead and then cut off leaves no trace. | `applied_and_then_cut_off`, `applied_and_never_synced`. A build that never undoes failed 4 of their 6. |
 | A flooding gateway is refused, to no effect, and the others are served. | `flood`. It does not judge how fair the ration is. |
 
-`tamper.py` plants 28 faults in real records in each run, at least one for each check. All are noticed.
+A third auditor added these, from the documents and the client's rustdoc alone. In the `doors_` stories and on separate machines, all
+the checks above also judge what came through the Rust client, HTTP and ISO 8583.
 
-**Promised, and not checked here:** throughput, waits and failover time; 60 GB of state and 2,000 gateways; the true 120 s
-window; power cuts (a killed process keeps its unsynced writes); faults of the wall clock; diverged copies (Rule 4); the
-scrub; disk and memory budgets; the Rust client's timing; and in SECURITY.md the other ports, frame encryption, renewal
-and floods. Of what guarantees.md says beyond f: `accept-loss` from an evicted copy, the loss of every disk of a shard, a
-pause while the arbiter is down, and the refusal of a rolled-back record. With those, the list covers README.md and
-guarantees.md as of 463adcb. Of what came later: the HTTP, ISO 8583 and Python doors; `ledger_full`; removing a daily cap, moving
-its midnight, or increasing a hold under one; and replacing or cutting off a member of etcd. Stories that need certain members use `crash_after` 600,
-because the machine was busy.
+| Promise | Check, and the stories aimed at it |
+| --- | --- |
+| All doors lead to one ledger. A request is applied once and gets its first answer, whichever door, edge or machine repeats it. | The checks above. Every ID is made from a name of ISO 8583 by the documented hash, and keys are spelled all three ways. `retries_crossed_every_pair_of_doors` |
+| The client, and so an edge, never reports a refusal if an attempt may have landed. | The replay and the real-time check. `doors_through_an_outage`, `doors_random_blows` |
+| Each status, class, response code and `Reply` says what the documents say, in batches too. | `doors_word_their_answers_as_documented`; fields 4, 54 and 63 and HTTP's statements go into the replay. |
+| Every call of the client ends, once, by its deadline. | `the_client_ends_calls_by_their_deadline`, which allows 5 s for 2. |
+| The client and the edges fail over by themselves. An edge keeps nothing, and may die at any time. | `every_door_serves_when_it_must`, `no_door_decides_in_an_outage`; `doors_lose_their_edges` |
+| A caller of an edge has only its own role. Strangers are kept out, and a revocation ends open connections. | `refusals_have_their_reasons`; `doors_keep_strangers_out` |
+| A malformed call, a batch with one, or a call with an `Origin` has no effect. No log holds an account number. | `doors_refuse_bad_calls` |
+| By ISO 8583 a hold is reversed at any age, and a reversal that comes first has its original declined. | `doors_reverse_holds`, `doors_late_reversal_overtakes` |
+| An ID is remembered for the true 120 s. | `refusals_have_their_reasons`, on separate machines: 1,513 were `too_old`, none early. |
+| Answers survive power cuts, of all machines too, and a machine can be replaced by a blank one. | On separate machines, where the replaced one then answers alone. |
+| A wall clock may be stepped. | On separate machines: one node's by an hour, through a failover that left it its shard's only copy. |
+| Positions follow real time across machines. | `order_follows_real_time`, beyond the measured error of both clocks. |
+| Under more load than can be recorded, money is conserved. | The gateway's ballast: each balance against the count of its approvals. |
+| A paused node needs no arbiter. A node refuses a record older than its own. | `pause_without_the_arbiter`, `old_record_is_refused` |
+| Ledger time is within 5 s, and `invalid` is only for IDs in the future, after an outage of the arbiter too. | `swap_answered_late`, `swap_answered_after_a_minute` |
+
+`tamper.py` plants 28 faults in real records in each run, and `door_tamper.py` 43, at least one for each check. On separate machines it
+also plants, for each pair of recorders, a stale read just beyond their clocks' error, which must be noticed, and one just within it, which
+must not. All came out right. The ballast's count and the rules of `door_rules.py` have no forgeries.
+
+**Promised, and not checked here:** throughput, waits and failover time; 60 GB of state and 2,000 gateways; diverged copies (Rule 4); the
+scrub; disk and memory budgets, and `ledger_full`; how soon the client fails over, or leaves a slow node; and in SECURITY.md the other
+ports, frame encryption, renewal and floods. Of what guarantees.md says beyond f: `accept-loss` from an evicted copy, and the loss of every
+disk of a shard. Removing a daily cap, moving its midnight, or increasing a hold under one; and replacing a member of etcd. Of the doors:
+Python; profiles and daily caps by HTTP; raw bitmaps, and New Year; the limits on connections, sizes and time. Backups, the feed, drains,
+moves, changes of replicas and versions, imports and monitoring came during this audit. Stories that need certain members use
+`crash_after` 600, because the machine was busy.
 
 ## Runs
 
@@ -80,6 +103,25 @@ was about 30 to 50 in the later ones.
 | 06aae46 | 10,000 | 518385037 | 53 of 54 (finding 9) | 5,575,903 | 670,843 | 39,295 |
 | 06aae46, with the replay tightened | 10,000 | 518385037 | 54 of 54 | 5,572,548 | 653,769 | 37,893 |
 | 3ed2e10, the seed that had first failed | 10,000 | 2098720275 | 54 of 54 | 5,526,142 | 609,484 | 38,937 |
+| 22a2ae6, the first 12 of the doors | 10,000 | 2333997573 | 12 of 12 | 2,106,027 | 44,207 | 20,617 |
+| 8b4afdb, with the client of 22a2ae6 by mistake | 10,000 | 1701 | 72 of 73 (finding 10) | 8,818,690 | 926,393 | 79,003 |
+| The same, the doors alone | 10,000 | 1701 | 15 of 16 (finding 10) | 2,804,121 | 205,880 | 44,052 |
+| 8b4afdb, the doors, at a load average of 130 | 10,000 | 1701 | 13 of 16 (findings 10, 17) | 3,271,226 | 271,247 | 43,223 |
+| 8b4afdb, the two late swaps | 10,000 | 1701 | 0 of 2 (finding 15) | 166,311 | 881,387 | 21,258 |
+| 88a8296, the first 57 | 10,000 | 1701 | 57 of 57 | 5,787,830 | 495,136 | 29,968 |
+
+The doors' stories also carry a ballast of 50,000 a second, which is not in these counts. One more run was spoiled by a build that replaced
+the binary under it: 25 of its 26 stories passed, and in the other the new `status` could not read the old nodes.
+
+### On separate machines
+
+Eleven virtual machines, at 8b4afdb: a node on each of three or four, the arbiter or three of etcd, two edges, and three recorders. The
+ballast was 150,000 a second, and about 11,000 a second were recorded. The recorders' clocks were known to within 1.7 ms. One run each.
+
+| Cluster | Faults | Decided by Rust, HTTP, ISO 8583 | All attempts | Ballast approved | Result |
+| --- | --- | --- | --- | --- | --- |
+| 2x2, 190 s, 29 epochs | Pauses of 24 to 276 ms; partitions, one way too, and of an edge and a recorder; a frozen node that wakes alone; power cuts of a survivor, both edges, and everything; a kill without the arbiter; loss and jitter; a wall clock an hour ahead; a machine replaced | 140,785, 139,651, 108,529 | 2,260,743 | 25,428,300 | Every check passed. |
+| 3x1 and etcd, 160 s, 18 epochs | Partitions of two, of all three, and of etcd; two replicas lost, then the third; a frozen edge; a slow disk, then a power cut of all nodes and two of etcd; a machine replaced | 109,163, 110,178, 87,586 | 1,852,942 | 19,738,464 | **Two checks failed:** findings 15 and 18. |
 
 ## Findings
 
@@ -113,6 +155,32 @@ was about 30 to 50 in the later ones.
 
 Somebody else read these changes to the audit. The older stories are judged as strictly as before, and no change excuses the system. The
 reason given in finding 7 for the missed forgery is unproven: the audit lets an expiry be 5 s late or 250 ms early, and is blind within that.
+
+### From the audit of the doors
+
+10. **By ISO 8583, a reversal that overtook a hold of over 60 s ago did not stop it.** It got `25`, which says not to repeat it, and the hold
+    was then approved for a week. Found by trying the document's sentences at several ages. `doors_late_reversal_overtakes` holds it.
+    It is said to be fixed by 9deafc6, which the audit has yet to confirm.
+11. A *partial* reversal that overtakes its hold gets `25` too, and the hold is then approved in full. The document made no exception.
+12. It said that a name is remembered for 120 s from its own field 7. A full reversal is forgotten with its original. And with a retry window
+    under 60 s, a hold could not be reversed between the horizon and 60 s.
+13. It did not say how a capture is reversed.
+14. python.md and the client's rustdoc dialled port 7400, which deploy.md gives to frames. **Findings 11 to 14 are closed** in iso8583.md and python.md.
+15. **After a swap that is answered late, requests are decided at a ledger time that is the whole outage behind. Open.** Found on separate
+    machines, where a swap won just as a partition began, and its reply came 10 s later. The epoch began with the proposal's time, and holds that had
+    expired up to 10 s before still counted. The replay objected on 32 accounts, and with a lag of 10.5 s allowed it explains the whole record, so nothing else was
+    wrong. gateways.md says that ledger time "can lag for a moment", and not by how much; load.md gives its error as 5 s.
+    `audit/run.py swap_answered` makes it happen on one machine, by freezing the arbiter between a survivor's seal and its proposal. The survivor
+    serves for about 215 ms before it seals again for the time. **After 65 s, valid requests, and retries of unknown ones, are refused as `invalid`,**
+    which tells a gateway to fix itself, and the load tool leaves those unknowns unsettled.
+16. In that partition nobody served for its 10 s. The two replicas that had won could not learn it, and the third, which could reach etcd,
+    was evicted. guarantees.md allows this, as the members could not reach the arbiter. But "survive the loss of any two machines" (README.md) does not
+    warn that one partition can be both an eviction and the loss of the survivors.
+17. **The audit's own, and a changed test that needs review.** The check of the client's deadline first went by the recorder's times, and failed two
+    stories with calls of 7.5 s. In both the recorder itself had stood still for over 5 s: its other connections show the same gap, and the load tool's none.
+    The gateway now times each call itself. The limit is still 5 s.
+18. **The audit's own, and a change that needs review.** Because of finding 16, a demand for service failed. The plan had taken a partition to begin everywhere
+    at once, and so to decide who wins. It now cuts the losers off from the arbiter a second earlier, with the same demands. That has not been run.
 
 ## Fault tests that their authors changed
 
