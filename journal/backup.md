@@ -60,3 +60,16 @@ By that ratio a shard of Kestrel's eight takes about 13 GiB. The full 60 GB was 
 
 `s3s-fs` would add some tens of crates to every test build, and moto checks signatures only when set up for it. `rclone serve s3` is
 one program from PyPI. object_store's own folders were left aside because their files are not private.
+
+## What it costs the main job
+
+Two replicas of two shards on 32 cores at `e3a9671`, 2 million accounts with profiles of 254 bytes, 500 gateways, a retry window of 10 s, and 1 million/s for
+10 s. The answers were not checked. Each backup began with the load, at the default rate, took 11 to 12 s for 1.4 GB, and never had to start again. No run had a
+refusal or an unknown.
+
+| Backup to | p99 of each run | p99.9 |
+| --- | --- | --- |
+| None | 3.0, 3.1 ms | 4.4, 3.7 ms |
+| A folder in memory, standing for another disk | 3.7, 5.3 ms | 4.6, 8.3 ms |
+| A folder on the nodes' disk | 4.6, 4.4 ms | 29, 5.6 ms |
+| rclone on the same machine, storing in memory | **94 ms** | 124 ms |
