@@ -200,6 +200,11 @@ impl LocalCluster {
 
     /// Starts the process, and does not wait for it.
     pub fn start(&mut self, process: impl Into<Process>) -> Result<(), LocalError> {
+        self.start_from(process, &self.file())
+    }
+
+    /// The same, with a cluster file of its own.
+    pub fn start_from(&mut self, process: impl Into<Process>, file: &Path) -> Result<(), LocalError> {
         let process = process.into();
         if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
             return Ok(());
@@ -208,7 +213,7 @@ impl LocalCluster {
         command.env_remove(config::IDENTITY_VARIABLE);
         let path = self.log_file(process);
         let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
-        command.arg("--cluster").arg(self.file()).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        command.arg("--cluster").arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         let child = spawner::spawn(command).map_err(|error| LocalError::Start(self.binary.clone(), error))?;
         self.children.insert(process, child);
         Ok(())

@@ -1,5 +1,6 @@
 //! What a story can do to processes, links and clocks.
 
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -38,9 +39,13 @@ impl Trial {
     }
 
     pub(super) fn start_process(&mut self, process: Process) -> Result<()> {
+        self.start_process_from(process, &self.local.file())
+    }
+
+    pub(super) fn start_process_from(&mut self, process: Process, file: &Path) -> Result<()> {
         if self.local.pid(process).is_none() {
             self.lives.insert(process, Life { log_start: self.local.log(process).len(), ..Life::default() });
-            self.local.start(process)?;
+            self.local.start_from(process, file)?;
         }
         Ok(())
     }

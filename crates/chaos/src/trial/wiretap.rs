@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use anyhow::Result;
 use config::{Draft, Override};
@@ -44,11 +44,11 @@ impl Trial {
             (Arc::downgrade(&wiretap), postcard::to_stdvec(&self.cluster().id)?, self.seed);
         thread::spawn(move || Wiretap::run(&running, &plaintext, seed));
 
-        let (path, original) = (self.local.file(), fs::read(self.local.file())?);
-        Draft::read(&path)?.with(&[detour]).write(&path)?;
-        self.start(from)?;
+        let tapped = self.local.file().with_file_name("tapped.toml");
+        Draft::read(&self.local.file())?.with(&[detour]).write(&tapped)?;
+        self.note(format_args!("start {from}"));
+        self.start_process_from(self.process(from), &tapped)?;
         self.status(from)?;
-        fs::write(path, original)?;
         self.note_fault(format_args!(
             "frames from {from} to {to} are altered, forged, replayed and reflected"
         ));
