@@ -59,3 +59,8 @@ schemathesis found two places where the door and its document disagreed, before 
 
 pyiso8583 found nothing, with all 127 fields present in either of its encodings. Nor did 45 s of fuzzing for each decoder (1.2 million inputs
 for ISO 8583 and 1.9 million for HTTP), which is a short run.
+
+## With metrics
+
+Counting each request costs a few atomic additions and two readings of the clock. One quiet run of 4 s for each door at 50,000 a second gave
+p99 4.5 ms on 1.79 cores for HTTP, and 3.8 ms on 1.04 cores for ISO 8583. The code before it was not run beside it.

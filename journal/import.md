@@ -32,4 +32,11 @@ figures are the p99 of each second, in one run of 52 s with nothing refused or u
 | 32 to 42 | 150,000 with profiles of 750 bytes | 10.0 s | 5.5 to 62, and over 10 in five of eleven |
 | 43 to 51 | Four doctors, for five of those seconds | | 3.2 to 7.8, and once 30 |
 
-So 80 million rows take about 15 minutes, or 90 with such profiles. That is extrapolated: 2 million is the most that was run.
+In a second run of 46 s, only the profiles were imported, from second 4 to 13. The p99 was 5.1 to 8.3 before the import began, 6.0, 6.8 and 29 in
+its first three seconds, and 3.4 to 3.9 in its other seven. Afterwards it was 2.9 to 4.7.
+
+Over the whole runs the p99 was 7.5 and 5.3 ms. Both had a spell of about 6 ms with single bad seconds, which began before the import in one
+and outlasted it in the other. We suspect the shared disk, but did not establish that. **So bare accounts kept 10 ms in every second, and
+profiles are not shown to.**
+
+At this pace 80 million rows take about 15 minutes, or 90 with such profiles. That is extrapolated: 2 million is the most that was run.
