@@ -41,7 +41,7 @@ const NUMBERS: [fn(&Change) -> i64; 8] = [
     |change| change.balance,
 ];
 
-const GROUP_RECORDS: usize = 1 << 17;
+const GROUP_RECORDS: usize = 1 << 16;
 
 pub struct Table {
     writer: SerializedFileWriter<File>,
@@ -92,7 +92,9 @@ impl Table {
         write_ids(&mut group, changes.iter().filter_map(|change| change.hold), Some(&has_hold))?;
         group.close()?;
         self.group.clear();
-        Ok(())
+        // One sync of a whole file would hold up the log of a node that shares the disk.
+        self.writer.flush()?;
+        Ok(self.writer.inner().sync_data()?)
     }
 }
 
