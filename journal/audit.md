@@ -4,7 +4,7 @@ The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) wa
 public documents, and uses none of the project's checking code.
 
 **Result: no answer was lost, doubled or contradicted, but one finding is open.** After a swap that is answered late, ledger time is
-the whole outage behind for a moment, and valid requests can be refused as `invalid` (finding 15). On one machine, at 8b4afdb, 72 of 75 stories passed.
+the whole outage behind for a moment, and valid requests can be refused as `invalid` (finding 15). On one machine, at 88a8296, 72 of 75 stories passed (findings 10 and 15).
 On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18).
 The audit must be repeated after the fix. Backups, the feed, draining and the other changes of a running cluster are not audited yet.
 
@@ -108,7 +108,7 @@ was about 30 to 50 in the later ones.
 | The same, the doors alone | 10,000 | 1701 | 15 of 16 (finding 10) | 2,804,121 | 205,880 | 44,052 |
 | 8b4afdb, the doors, at a load average of 130 | 10,000 | 1701 | 13 of 16 (findings 10, 17) | 3,271,226 | 271,247 | 43,223 |
 | 8b4afdb, the two late swaps | 10,000 | 1701 | 0 of 2 (finding 15) | 166,311 | 881,387 | 21,258 |
-| 88a8296, the first 57 | 10,000 | 1701 | 57 of 57 | 5,787,830 | 495,136 | 29,968 |
+| 88a8296 | 10,000 | 1701 | 72 of 75 (findings 10, 15) | 8,224,650 | 1,488,425 | 82,514 |
 
 The doors' stories also carry a ballast of 50,000 a second, which is not in these counts. One more run was spoiled by a build that replaced
 the binary under it: 25 of its 26 stories passed, and in the other the new `status` could not read the old nodes.
@@ -160,7 +160,7 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
 
 10. **By ISO 8583, a reversal that overtook a hold of over 60 s ago did not stop it.** It got `25`, which says not to repeat it, and the hold
     was then approved for a week. Found by trying the document's sentences at several ages. `doors_late_reversal_overtakes` holds it.
-    It is said to be fixed by 9deafc6, which the audit has yet to confirm.
+    **Closed** by 9deafc6: the story passes at cf8b429.
 11. A *partial* reversal that overtakes its hold gets `25` too, and the hold is then approved in full. The document made no exception.
 12. It said that a name is remembered for 120 s from its own field 7. A full reversal is forgotten with its original. And with a retry window
     under 60 s, a hold could not be reversed between the horizon and 60 s.
