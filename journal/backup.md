@@ -69,7 +69,9 @@ refusal or an unknown.
 
 | Backup to | p99 of each run | p99.9 |
 | --- | --- | --- |
-| None | 3.0, 3.1 ms | 4.4, 3.7 ms |
+| None | 3.0, 3.1, 3.5 ms | 4.4, 3.7, 13 ms |
 | A folder in memory, standing for another disk | 3.7, 5.3 ms | 4.6, 8.3 ms |
 | A folder on the nodes' disk | 4.6, 4.4 ms | 29, 5.6 ms |
-| rclone on the same machine, storing in memory | **94 ms** | 124 ms |
+| rclone on the same machine, storing in memory | **94**, 3.4 ms | 124, 5.0 ms |
+
+The cause of the 94 ms was not found. It was the first load after the cluster started, which no other run with a backup was.
