@@ -1,0 +1,82 @@
+# The journal
+
+One file for each decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Entries tell
+what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [arbiter](arbiter.md),
+[peak](peak.md) and [bugs](bugs.md).
+
+## The protocol
+
+| | |
+| --- | --- |
+| [main-job](main-job.md) | What is measured, and what each word of it rules out. |
+| [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
+| [arbiter](arbiter.md) | Why two replicas need a third process. |
+| [etcd](etcd.md) | Keeping the record where it outlives a machine. |
+| [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
+| [masking-losses](masking-losses.md) | Repair on request, against repeats ahead of need. |
+| [when-to-apply](when-to-apply.md) | After the commit, against on arrival with undo. |
+| [pauses](pauses.md) | Waiting out 40 ms, against evicting at once. |
+| [slot-length](slot-length.md) | Short slots and turns, against long ones. |
+| [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
+
+## State
+
+| | |
+| --- | --- |
+| [remembering-requests](remembering-requests.md) | 360 million IDs in bounded memory. |
+| [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
+| [holds](holds.md) | Holds and card controls, at no cost to the main job. |
+| [log-format](log-format.md) | Telling a torn tail from corruption. |
+| [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
+| [coming-back](coming-back.md) | Copying a shard under load. |
+| [catching-up](catching-up.md) | Replaying the log over a real network. |
+
+## Gateways
+
+| | |
+| --- | --- |
+| [gateway-link](gateway-link.md) | Batches, turns and standbys. |
+| [gateway-datagrams](gateway-datagrams.md) | Datagrams beside the stream. |
+| [rations](rations.md) | Fair refusals, and one slow shard. |
+| [slow-home](slow-home.md) | Leaving a node that is slow but not silent. |
+| [two-of-three](two-of-three.md) | Losing two replicas at once. |
+| [encryption](encryption.md) | TLS and sealed frames, and their cost. |
+| [edge](edge.md) | HTTP and ISO 8583. |
+| [python](python.md) | Wrapping the client. |
+
+## Speed
+
+| | |
+| --- | --- |
+| [baseline](baseline.md) | The first whole version. |
+| [peak](peak.md) | The bottleneck as it moved, and every long run on one machine. |
+| [node-threads](node-threads.md) | What the core thread may wait for. |
+| [apply-speed](apply-speed.md) | How fast one shard applies. |
+| [disk-tails](disk-tails.md) | Where the slow syncs come from. |
+| [peak-faults](peak-faults.md) | Failover, a hot account and overload at the peak. |
+| [separate-machines](separate-machines.md) | What broke only at scale. |
+| [overloaded-links](overloaded-links.md) | Why a shard that was offered too much did less. |
+| [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
+
+## Operating
+
+| | |
+| --- | --- |
+| [monitoring](monitoring.md) | Metrics, alerts and the status page. |
+| [doctor](doctor.md) | Examining a host. |
+| [backup](backup.md) | One slot across shards, and restoring to other shards. |
+| [feed](feed.md) | Where settlement's outcomes come from. |
+| [changing](changing.md) | Drains, moves and the number of replicas. |
+| [import](import.md) | Resuming after IDs are forgotten. |
+| [shipping](shipping.md) | The units, under a real systemd. |
+
+## Evidence
+
+| | |
+| --- | --- |
+| [bugs](bugs.md) | Every real bug, and how it was found. |
+| [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
+| [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
+| [checker](checker.md) | Judging a history with none of the ledger's code. |
+| [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |
