@@ -3,8 +3,9 @@
 //! Everything else is instant and reliable. Bad timing is the simulator's subject; bad bytes are this one's.
 
 use ledger::Memory;
-use protocol::{Action, CallId, Config, Node, Now, TransferReply, TransferRequest};
+use protocol::{Action, CallId, Config, LoanRequest, Node, Now, TransferReply, TransferRequest};
 use storage::{Identity, MemoryDisk, Store};
+use wire::feed::{Call, Reply};
 use wire::{
     AccountId, ArbiterReply, ArbiterRequest, ClusterId, Digest, Entry, Grid, Kind, Moment, NodeId, Record,
     Request, RequestId, Settings, Ticket, Tuning, UnixTime,
@@ -14,6 +15,9 @@ use crate::edit::{Edit, edited, edited_message};
 
 pub const ID: ClusterId = ClusterId(7);
 pub const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
+
+/// Stands for the caller in the name of a backup's call. No node has this number.
+const BACKUP: NodeId = NodeId(u8::MAX);
 
 /// Where the edits land.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +55,8 @@ pub fn settings(shards: u8) -> Settings {
     }
 }
 
-fn tuning() -> Tuning {
+/// Limits so short that a few slots reach them.
+pub fn tuning() -> Tuning {
     Tuning { crash_after: 4, hung_after: 40, log_bytes: 128 << 10, part_bytes: 1 << 10, ..Tuning::default() }
 }
 
@@ -62,6 +67,7 @@ struct Process {
 
 pub struct Cluster {
     grid: Grid,
+    tuning: Tuning,
     record: Record,
     disks: Vec<MemoryDisk>,
     processes: Vec<Option<Process>>,
@@ -73,9 +79,10 @@ pub struct Cluster {
 
 impl Cluster {
     /// A cluster whose nodes are all members of an open epoch.
-    pub fn serving(grid: Grid) -> Self {
+    pub fn serving(grid: Grid, tuning: Tuning) -> Self {
         let mut cluster = Self {
             grid,
+            tuning,
             record: Record::genesis(ID, settings(grid.shards)),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
             processes: (0..grid.size()).map(|_| None).collect(),
@@ -111,13 +118,13 @@ impl Cluster {
             grid,
             me,
             settings,
-            tuning: tuning(),
+            tuning: self.tuning,
             datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; grid.size()],
             receive_buffer_bytes: 64 << 10,
             seed: self.next_serial(),
         };
         let identity = Identity { cluster: ID, node: me, shard: grid.shard_of(me) };
-        let store = Store::open(disk, identity, settings, tuning(), Memory::default()).ok();
+        let store = Store::open(disk, identity, settings, self.tuning, Memory::default()).ok();
         self.processes[me.index()] = store.map(|store| Process { node: Node::new(config, self.now), store });
     }
 
@@ -150,6 +157,20 @@ impl Cluster {
     /// Has every node describe itself, as an operator might.
     pub fn survey(&self) {
         self.processes.iter().flatten().for_each(|process| _ = process.node.status(self.now));
+    }
+
+    /// Calls a node as a backup would. Nobody reads the reply.
+    pub fn borrow(&mut self, lender: NodeId, request: LoanRequest) {
+        let call = CallId(self.next_serial() << 32 | u64::from(BACKUP.0));
+        if let Some(node) = self.node(lender) {
+            node.handle_loan(call, request);
+        }
+    }
+
+    /// Calls a node as a reader of the feed would. `None` if it is down, or cannot read its files.
+    pub fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
+        let Process { node, store } = self.processes[node.index()].as_ref()?;
+        store.answer_reader(call, node.frontier()).ok()
     }
 
     fn turn(&mut self, me: NodeId) {
@@ -243,7 +264,7 @@ impl Cluster {
     }
 
     fn node(&mut self, node: NodeId) -> Option<&mut Node> {
-        self.processes[node.index()].as_mut().map(|process| &mut process.node)
+        self.processes.get_mut(node.index())?.as_mut().map(|process| &mut process.node)
     }
 
     fn next_serial(&mut self) -> u64 {

@@ -13,7 +13,7 @@ use crate::edit::{Edit, edited};
 use crate::ledgers::{Slot, log};
 
 /// A block's length and checksum.
-const PREFIX_BYTES: usize = 12;
+pub const PREFIX_BYTES: usize = 12;
 
 /// Honest blocks sum to their balances, and a reader survives any others.
 pub fn read((edits, slots): (Vec<Edit>, Vec<Slot>)) {

@@ -2,9 +2,11 @@
 
 use arbitrary::Arbitrary;
 use storage::{Access, Disk, DiskFile, MemoryDisk};
+use wire::feed::Block;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::edit::{Edit, edited};
+use crate::feed::PREFIX_BYTES;
 
 const SECTOR: usize = 512;
 
@@ -32,6 +34,26 @@ pub fn forge(disk: &MemoryDisk, file: File, edits: &[Edit]) {
             }
         }),
     }
+}
+
+/// Edits one block of one of the feed's segments.
+pub fn forge_feed(disk: &MemoryDisk, segment: u8, block: u8, edits: &[Edit]) {
+    let segments = disk.list("feed").unwrap_or_default();
+    let Some(name) = segments.iter().cycle().nth(segment.into()) else { return };
+    rewrite(disk, &format!("feed/{name}"), |mut rest| {
+        let mut blocks = Vec::new();
+        while let Some(length) = Block::claimed_bytes(rest).filter(|&length| length > PREFIX_BYTES)
+            && let Some(block) = rest.split_off_mut(..length)
+        {
+            blocks.push(block);
+        }
+        let count = blocks.len().max(1);
+        if let Some(block) = blocks.get_mut(usize::from(block) % count) {
+            let (prefix, contents) = block.split_at_mut(PREFIX_BYTES);
+            edit_in_place(contents, contents.len(), edits);
+            prefix[size_of::<u32>()..].copy_from_slice(&xxh3_64(contents).to_le_bytes());
+        }
+    });
 }
 
 /// The log's salt is whatever the old checksum has beyond the old contents' CRC.

@@ -20,6 +20,8 @@ mod files;
 mod folder;
 mod gateway;
 mod ledgers;
+mod metrics;
+mod readers;
 mod script;
 mod shortcut;
 mod tools;
@@ -32,7 +34,7 @@ use crate::cluster::Channel;
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its corpus.
-pub const TARGETS: [(&str, Target); 18] = [
+pub const TARGETS: &[(&str, Target)] = &[
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
     ("shortcut", |input| run(input, shortcut::exchange)),
@@ -45,12 +47,15 @@ pub const TARGETS: [(&str, Target); 18] = [
     ("entries", |input| run(input, ledgers::entries)),
     ("checkpoint", |input| run(input, ledgers::checkpoint)),
     ("feed", |input| run(input, feed::read)),
+    ("readers", |input| run(input, readers::call)),
+    ("position", tools::position),
     ("accounts", tools::accounts),
     ("probes", tools::probes),
     ("files", |input| run(input, files::read)),
     ("backup", |input| run(input, backups::read)),
     ("http", doors::http),
     ("iso8583", doors::iso8583),
+    ("metrics", metrics::request),
 ];
 
 /// The target with this name.

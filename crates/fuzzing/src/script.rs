@@ -3,7 +3,7 @@
 use arbitrary::Arbitrary;
 use wire::Grid;
 
-use crate::cluster::{Ambush, Channel, Cluster};
+use crate::cluster::{Ambush, Channel, Cluster, tuning};
 use crate::edit::Edit;
 use crate::folder::{self, File};
 
@@ -43,7 +43,7 @@ struct Meddling {
 
 pub fn play(script: Script, channel: Channel) {
     let (replicas, shards) = GRIDS[usize::from(script.grid) % GRIDS.len()];
-    let mut cluster = Cluster::serving(Grid { replicas, shards });
+    let mut cluster = Cluster::serving(Grid { replicas, shards }, tuning());
     let chosen = script.steps.into_iter().take(MOST_STEPS);
     for step in [PRELUDE, Step::Meddle(script.meddling)].into_iter().chain(chosen).chain([AFTERMATH]) {
         match step {

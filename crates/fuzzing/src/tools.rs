@@ -1,7 +1,8 @@
-//! What the operator's tools read: a file of accounts, and another doctor's probes.
+//! What the operator's tools read: a file of accounts, another doctor's probes, and a position in the feed.
 
 use std::time::Duration;
 
+use client::feed::FeedPosition;
 use doctor::Link;
 use import::{Line, Rows};
 use wire::Request;
@@ -28,4 +29,10 @@ pub fn probes(input: &[u8]) {
         assert!(link.padded_probe(now, MOST).is_none_or(|probe| probe.len() <= MOST));
     }
     assert!(link.traffic(28).is_none_or(|traffic| (0.0..=100.0).contains(&traffic.loss_percent)));
+}
+
+pub fn position(input: &[u8]) {
+    if let Ok(position) = String::from_utf8_lossy(input).parse::<FeedPosition>() {
+        assert_eq!(position.to_string().parse(), Ok(position));
+    }
 }

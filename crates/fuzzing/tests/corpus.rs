@@ -36,7 +36,7 @@ fn every_input_that_once_failed_now_passes() {
 
 #[test]
 fn the_corpus_passes() {
-    for (name, target) in TARGETS {
+    for &(name, target) in TARGETS {
         corpus(name).iter().for_each(|input| survive(name, target, input));
     }
 }
@@ -44,7 +44,7 @@ fn the_corpus_passes() {
 #[test]
 fn the_corpus_passes_with_a_few_bytes_changed() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
-    for (name, target) in TARGETS {
+    for &(name, target) in TARGETS {
         for mut input in corpus(name).into_iter().filter(|input| !input.is_empty()) {
             for _ in 0..random.random_range(1..4) {
                 let at = random.random_range(..input.len());

@@ -70,6 +70,19 @@ pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
     }
 }
 
+/// The response to what a caller has sent so far, or `None` while more must come.
+pub fn answer(received: &[u8], get: impl Fn(&str) -> Response) -> Option<Response> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let mut request = httparse::Request::new(&mut headers);
+    match (request.parse(received), request.method, request.path) {
+        (Ok(httparse::Status::Partial), ..) => None,
+        (Ok(_), Some("GET"), Some(target)) => {
+            Some(get(target.split_once('?').map_or(target, |(path, _)| path)))
+        }
+        _ => Some(Response::text("400 Bad Request", "send an HTTP GET")),
+    }
+}
+
 struct Visitor {
     stream: TcpStream,
     request: Vec<u8>,
@@ -85,15 +98,7 @@ impl Visitor {
     fn attend(&mut self, get: impl Fn(&str) -> Response) -> io::Result<()> {
         let room = MAX_REQUEST_BYTES - self.request.len();
         let read = (&self.stream).take(room as u64).read_to_end(&mut self.request);
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-        let mut request = httparse::Request::new(&mut headers);
-        let response = match (request.parse(&self.request), request.method, request.path) {
-            (Ok(httparse::Status::Partial), ..) => return read.map(drop),
-            (Ok(_), Some("GET"), Some(target)) => {
-                get(target.split_once('?').map_or(target, |(path, _)| path))
-            }
-            _ => Response::text("400 Bad Request", "send an HTTP GET"),
-        };
+        let Some(response) = answer(&self.request, get) else { return read.map(drop) };
         self.respond(&response).map_err(io::Error::other)
     }
 
