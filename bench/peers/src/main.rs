@@ -50,7 +50,7 @@ impl Backend {
 }
 
 fn main() -> anyhow::Result<()> {
-    node::raise_descriptor_limit();
+    host::raise_descriptor_limit();
     match Command::parse() {
         Command::Compare(args) => compare::run(&args),
         Command::Node { name, cluster } => run_node(&name, &cluster),

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use check::{HistoryFile, Packed, Record, Terms};
 
 use crate::Args;
-use crate::machine::{Machine, free_bytes};
+use crate::machine::Machine;
 use crate::setup::Setup;
 use crate::units::Bytes;
 
@@ -53,8 +53,9 @@ impl History {
             Bytes(packed as f64),
             Bytes(spare_memory as f64)
         );
-        let in_memory =
-            (spare_memory - packed).min(free_bytes(Path::new(MEMORY_FOLDER)).unwrap_or(0)).min(checkable);
+        let in_memory = (spare_memory - packed)
+            .min(host::free_disk(Path::new(MEMORY_FOLDER)).unwrap_or(0))
+            .min(checkable);
         let on_disk = (machine.disk / 2).saturating_sub(setup.state_bytes()).min(checkable);
 
         let is_in_memory = in_memory >= most.min(on_disk / 2);

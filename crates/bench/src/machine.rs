@@ -1,7 +1,7 @@
 //! What this machine has to give.
 
 use std::path::Path;
-use std::{fmt, fs, io};
+use std::{fmt, fs};
 
 use anyhow::Context;
 
@@ -17,7 +17,7 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub fn inspect(folder: &Path) -> anyhow::Result<Self> {
-        let disk = fs::create_dir_all(folder).and_then(|()| free_bytes(folder));
+        let disk = fs::create_dir_all(folder).and_then(|()| host::free_disk(folder));
         Ok(Self {
             cores: host::usable_cores(),
             memory: host::usable_memory(),
@@ -31,9 +31,4 @@ impl fmt::Display for Machine {
         let [memory, disk] = [self.memory, self.disk].map(|bytes| Bytes(bytes as f64));
         write!(f, "{} cores, {memory} of memory and {disk} of free disk", self.cores)
     }
-}
-
-pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let system = rustix::fs::statvfs(folder)?;
-    Ok(system.f_bavail * system.f_frsize)
 }

@@ -1,8 +1,10 @@
-//! How many cores and how much memory there are.
+//! How much a process may use: cores, memory, disk and open files.
 
 use std::num::NonZero;
-use std::thread;
+use std::path::Path;
+use std::{io, thread};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// The cores that the calling thread may use.
@@ -22,4 +24,18 @@ fn control_group_memory() -> Option<u64> {
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, ProcessRefreshKind::nothing());
     Some(system.process(me)?.cgroup_limits()?.total_memory)
+}
+
+/// The bytes that are free on the disk under `folder`.
+pub fn free_disk(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail * disk.f_frsize)
+}
+
+/// Lets the process open as many files as it may. Each connection takes one, and the usual soft limit is 1,024.
+pub fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!("cannot raise the limit on open files ({error}); raise it with `ulimit -n`");
+    }
 }

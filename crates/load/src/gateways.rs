@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use client::{Completion, Driver, Endpoints, GatewayIndex, Options};
 use rustix::io::fcntl_dupfd_cloexec;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use wire::{Moment, Request, UnixTime};
 
 use crate::clock::Clock;
@@ -15,9 +15,7 @@ use crate::progress::Control;
 /// Raises the limit on open files as far as it may go, and checks that it is enough for `gateways`.
 pub(crate) fn make_room_for(gateways: u32, replicas: u8) -> anyhow::Result<()> {
     const OTHER_FILES: u64 = 128;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, the limit may still do.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    host::raise_descriptor_limit();
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     // Each connection has a socket for its stream and one for its datagrams.
     let needed = 2 * u64::from(gateways) * u64::from(replicas.max(2)) + OTHER_FILES;

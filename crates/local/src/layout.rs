@@ -41,10 +41,9 @@ impl Layout {
 
     /// As large as `memory` and the disk under the existing `folder` allow. Memory is touched only as it fills.
     pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
-        let disk =
-            rustix::fs::statvfs(folder).map_err(|error| LocalError::File(folder.into(), error.into()))?;
+        let disk = host::free_disk(folder).map_err(|error| LocalError::File(folder.into(), error))?;
         let cores = host::usable_cores();
-        Ok(Self::sharing(grid, memory, disk.f_bavail * disk.f_frsize).sharing_cores(cores))
+        Ok(Self::sharing(grid, memory, disk).sharing_cores(cores))
     }
 
     /// The shards that suit a machine of so many `cores`. One shard's thread cannot keep up with the bursts of

@@ -33,5 +33,4 @@ mod threads;
 
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
-pub use machine::raise_descriptor_limit;
 pub use start::run;

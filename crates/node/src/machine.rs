@@ -1,6 +1,5 @@
 //! What this machine has, and how much of it a node takes.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use wire::{Grid, Settings};
 
 use crate::NodeError;
@@ -38,14 +37,6 @@ impl Machine {
     /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.
     pub(crate) fn warmer_threads(self) -> usize {
         (self.cores / 4).clamp(1, 4)
-    }
-}
-
-/// Each gateway takes a descriptor, and the usual soft limit is 1,024.
-pub fn raise_descriptor_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::warn!("cannot raise the limit on open files ({error}); raise it with `ulimit -n`");
     }
 }
 

@@ -42,7 +42,7 @@ const BUSY_ID_MEMORY: u64 = 1 << 30;
 pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
     host::keep_freed_memory();
     threads::stop_process_on_panic();
-    machine::raise_descriptor_limit();
+    host::raise_descriptor_limit();
     let machine = Machine::inspect();
     machine.check_memory(&cluster.settings)?;
     if cluster.settings.id_memory >= BUSY_ID_MEMORY {

@@ -64,7 +64,7 @@ enum Door {
 
 /// Runs the benchmark on processes of the `clockwork` at `binary`.
 pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
-    node::raise_descriptor_limit();
+    host::raise_descriptor_limit();
     let folder = tempfile::tempdir()?;
     let layout = Layout::filling(GRID, host::usable_memory().min(8 << 30), folder.path())?;
     let mut local = LocalCluster::create(binary, folder.path(), &layout.set("log_bytes", "256MiB"))?;

@@ -23,7 +23,7 @@ pub(super) fn examine(
     control: &Control,
 ) -> anyhow::Result<(Report, Outline)> {
     control.begin(Stage::Checking, Some(part.among(BUCKETS).len() as u64));
-    let cores = host::usable_cores();
+    let (cores, most) = (host::usable_cores(), host::usable_memory() / 2 / BYTES_PER_RECORD);
     let found = Mutex::new((Report::default(), Outline::default()));
     // Twice the cores, because a hand spends half of its time waiting for the network.
     Crew::of((2 * cores).min(MOST_LINES)).work(|hand| {
@@ -34,7 +34,10 @@ pub(super) fn examine(
             // Each bucket begins with another part, or all would call the same one at once.
             let (later, first) =
                 lines.split_at_mut(((bucket + bucket / part.count()) % part.count()) as usize);
-            first.iter_mut().chain(later).try_for_each(|line| fetch(line, bucket, &mut records, control))?;
+            first
+                .iter_mut()
+                .chain(later)
+                .try_for_each(|line| fetch(line, bucket, &mut records, most, control))?;
             report = report.merge(check::check_bucket(&records, terms, &mut outline)?);
             control.progress().done += 1;
         }
@@ -46,9 +49,14 @@ pub(super) fn examine(
     Ok(found.into_inner().expect("no hand panics"))
 }
 
-fn fetch(line: &mut Line, bucket: u32, records: &mut Vec<Record>, control: &Control) -> anyhow::Result<()> {
-    let system = rustix::system::sysinfo();
-    let most = system.totalram * u64::from(system.mem_unit) / 2 / BYTES_PER_RECORD;
+/// Adds one part's records of the bucket, unless that makes more than `most`.
+fn fetch(
+    line: &mut Line,
+    bucket: u32,
+    records: &mut Vec<Record>,
+    most: u64,
+    control: &Control,
+) -> anyhow::Result<()> {
     for piece in 0.. {
         let Reply::Records { bytes, has_more } = line.call(&Call::Records { bucket, piece }, control)? else {
             bail!("a part did not send its records");
