@@ -356,3 +356,10 @@ now named by whoever holds it.
 A full reversal dated over 60 s after its hold only closed the hold. If it came first it got `25`, which says not to repeat it, and the
 hold was then approved for a week. Found by the outside audit. When there is no hold to close, the edge now also sends the ledger's
 `reverse` before it responds, so the hold is declined if it still comes.
+
+## `bench` reported no new epoch after a freeze
+
+Seen in its summaries, and then in one of four 6 s runs of 3x2 that froze two replicas. The sampler saw in `/proc` that a node ran,
+and asked it a moment later, when it was frozen. The freeze is due at a whole number of sampling periods, so this was no rare race.
+Each frozen node then cost a second's timeout, and that run's samples covered 1.9 s of the 6, all before the fault. Its cores, bytes
+and timings were of that part too; its waits and its check, which come from the load, were right. The sampler is now told before the freeze.

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use config::Cluster;
 use node::admin::{self, NodeReport};
 use procfs::process::{Process, Stat};
 use walkdir::WalkDir;
-use wire::NodeId;
+use wire::{NodeId, NodeSet};
 
 /// Processor time since a thread or a process began.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +37,7 @@ pub(crate) struct NodeSample {
     pub threads: Threads,
     pub memory_bytes: u64,
     pub written_bytes: u64,
-    /// `None` if it is stopped, or did not answer.
+    /// `None` if it is frozen, or did not answer.
     pub report: Option<NodeReport>,
 }
 
@@ -58,31 +59,41 @@ impl Sample {
 /// The thread that takes the samples. It ends when this is dropped.
 pub(crate) struct Sampler {
     news: SyncSender<(NodeId, u32)>,
+    /// Locked for as long as nodes are being asked.
+    frozen: Arc<Mutex<NodeSet>>,
     thread: JoinHandle<Vec<Sample>>,
 }
 
 impl Sampler {
     pub fn start(cluster: Cluster, period: Duration) -> io::Result<Self> {
         let (news, started) = sync_channel(cluster.grid.size());
+        let frozen = Arc::<Mutex<NodeSet>>::default();
+        let spared = Arc::clone(&frozen);
         let thread = thread::Builder::new().name("sampler".into()).spawn(move || {
             let (mut pids, mut samples, mut due) = (BTreeMap::new(), Vec::new(), Instant::now() + period);
             loop {
                 match started.recv_timeout(due.saturating_duration_since(Instant::now())) {
                     Ok((node, pid)) => drop(pids.insert(node, pid)),
                     Err(RecvTimeoutError::Timeout) => {
-                        samples.push(sample(&cluster, &pids));
+                        samples.push(sample(&cluster, &pids, &spared));
                         due = (due + period).max(Instant::now());
                     }
                     Err(RecvTimeoutError::Disconnected) => return samples,
                 }
             }
         })?;
-        Ok(Self { news, thread })
+        Ok(Self { news, frozen, thread })
     }
 
     /// The node now runs as this process.
     pub fn follow(&self, node: NodeId, pid: u32) {
         self.news.send((node, pid)).expect("the sampler runs until it is finished");
+    }
+
+    /// From when this returns, these nodes are not asked, and all others are. Call it *before* they are frozen: a
+    /// frozen node keeps its caller waiting for a second, and a few of them would leave a short run without samples.
+    pub fn spare(&self, frozen: NodeSet) {
+        *self.frozen.lock().expect("the sampler does not panic") = frozen;
     }
 
     pub fn finish(self) -> Vec<Sample> {
@@ -92,31 +103,33 @@ impl Sampler {
 }
 
 /// The times come first, as they are quick to read and must match the instant.
-fn sample(cluster: &Cluster, pids: &BTreeMap<NodeId, u32>) -> Sample {
+fn sample(cluster: &Cluster, pids: &BTreeMap<NodeId, u32>, frozen: &Mutex<NodeSet>) -> Sample {
     let at = Instant::now();
     let mut load = Process::myself().map(|myself| threads(&myself)).unwrap_or_default();
     load.retain(|_, (name, _)| name.starts_with("load"));
     let running: Vec<_> = pids.iter().filter_map(|(&node, &pid)| Some((node, pid, look_at(pid)?))).collect();
-    let ask = |(node, pid, (sample, is_stopped)): (NodeId, u32, (NodeSample, bool))| {
-        let report = (!is_stopped).then(|| admin::status(cluster, node).ok()).flatten();
+
+    let frozen = frozen.lock().expect("nothing panics while it holds the set");
+    let ask = |(node, pid, sample): (NodeId, u32, NodeSample)| {
+        let report = (!frozen.contains(node)).then(|| admin::status(cluster, node).ok()).flatten();
         (pid, NodeSample { report: report.filter(|report| report.pid == pid), ..sample })
     };
     let nodes = running.into_iter().map(ask).collect();
+    drop(frozen);
+
     Sample { at, nodes, load, disk_bytes: cluster.nodes.iter().map(|node| disk_bytes(&node.data_dir)).sum() }
 }
 
-/// Also says whether the process is stopped.
-fn look_at(pid: u32) -> Option<(NodeSample, bool)> {
+fn look_at(pid: u32) -> Option<NodeSample> {
     let process = Process::new(pid as i32).ok()?;
     let stat = process.stat().ok()?;
-    let sample = NodeSample {
+    Some(NodeSample {
         spent: Spent::of(&stat),
         threads: threads(&process),
         memory_bytes: stat.rss * procfs::page_size(),
         written_bytes: process.io().map_or(0, |io| io.write_bytes),
         report: None,
-    };
-    Some((sample, stat.state == 'T'))
+    })
 }
 
 /// Numbered threads share a name. A node's first thread is its core thread.
@@ -134,4 +147,30 @@ fn disk_bytes(folder: &Path) -> u64 {
     const BLOCK_BYTES: u64 = 512;
     let files = WalkDir::new(folder).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
     files.map(|file| file.blocks() * BLOCK_BYTES).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use local::{Layout, LocalCluster};
+    use wire::Grid;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_about_to_be_frozen_is_measured_but_not_asked() {
+        let (folder, grid) = (tempfile::tempdir().unwrap(), Grid { replicas: 1, shards: 1 });
+        let local =
+            LocalCluster::create(Path::new("clockwork"), folder.path(), &Layout::small(grid)).unwrap();
+        let silent = TcpListener::bind(&local.cluster().node(NodeId(0)).admin).unwrap();
+        silent.set_nonblocking(true).unwrap();
+        let pids = BTreeMap::from([(NodeId(0), std::process::id())]);
+        let is_asked = |frozen| {
+            assert_eq!(sample(local.cluster(), &pids, &Mutex::new(frozen)).nodes.len(), 1);
+            silent.accept().is_ok()
+        };
+        assert!(!is_asked(grid.nodes()));
+        assert!(is_asked(NodeSet::default()));
+    }
 }

@@ -11,6 +11,7 @@ use load::{Figures, Wait};
 use local::Process;
 use node::admin;
 use serde::Serialize;
+use wire::NodeSet;
 
 use crate::comeback::Comeback;
 use crate::history::History;
@@ -146,6 +147,9 @@ fn take_away(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     let leader =
         trial.setup.with_etcd_leader.then(|| trial.local.etcd_leader().context("etcd has no leader"));
     let victims = leader.transpose()?.into_iter().chain(trial.setup.victims().iter().map(Process::Node));
+    if trial.setup.scenario == Scenario::Freeze {
+        trial.sampler().spare(trial.setup.victims());
+    }
     let at = Instant::now();
     match trial.setup.scenario {
         Scenario::Freeze => victims.for_each(|process| trial.local.pause(process)),
@@ -176,11 +180,13 @@ fn pause(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     let victims = trial.setup.victims();
     let before: Vec<_> =
         victims.iter().map(|node| admin::status(trial.local.cluster(), node)).collect::<Result<_, _>>()?;
+    trial.sampler().spare(victims);
     let stopped = Instant::now();
     victims.iter().for_each(|node| trial.local.pause(node));
     thread::sleep(trial.setup.pause.saturating_sub(stopped.elapsed()));
     victims.iter().for_each(|node| trial.local.unpause(node));
     let woken = Instant::now();
+    trial.sampler().spare(NodeSet::default());
     let comeback = Comeback::watch(trial, woken, &before)?;
 
     let run = trial.finish()?;

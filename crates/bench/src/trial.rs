@@ -133,9 +133,13 @@ impl<'a> Trial<'a> {
         for node in nodes.iter() {
             self.local.start(node)?;
             let pid = self.local.pid(node).expect("it has just been started");
-            self.sampler.as_ref().expect("the trial has started").follow(node, pid);
+            self.sampler().follow(node, pid);
         }
         Ok(())
+    }
+
+    pub fn sampler(&self) -> &Sampler {
+        self.sampler.as_ref().expect("the trial has started")
     }
 
     /// About when so much of the measured time will have passed.
