@@ -18,7 +18,7 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
-    /// Runs every test, doc tests included. It fetches what the machine lacks of Debian's etcd, promtool and Chromium, and clients from PyPI.
+    /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian and PyPI.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]

@@ -93,8 +93,7 @@ impl History {
         retry_window: Duration,
         packed: Option<&Packed>,
     ) -> anyhow::Result<check::Report> {
-        let load::Accounts { count, opening_balance, limit, .. } = setup.accounts();
-        let terms = Terms { retry_window, ..Terms::new(count.into(), opening_balance, limit) };
+        let terms = Terms { retry_window, ..setup.accounts().terms() };
         let history = self.read()?;
         Ok(match packed {
             Some(packed) => check::check_with_packed(history.records(), packed, &terms)?,

@@ -52,7 +52,8 @@ impl Overload {
         let normal_p99_ms = run.span(run.instants(&normal.measured)).figures.p99_ms.max(P99_LIMIT_MS);
         let unix = |time: Duration| run.load.summary.started_ns + time.as_nanos() as u64;
         let due_ns = unix(overload.measured.start)..unix(overload.measured.end);
-        let during = || history.iter().filter(|record| record.phase == 0 && due_ns.contains(&record.at_ns));
+        let during =
+            || history.iter().filter(|record| record.phase == Record::LOAD && due_ns.contains(&record.at_ns));
         let refused = during().filter(|record| record.class() == Class::Refused);
         let mut refusals: Vec<_> = refused.map(|record| record.answered_ns - record.sent_ns).collect();
         refusals.par_sort_unstable();

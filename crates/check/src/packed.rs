@@ -66,7 +66,7 @@ impl Packed {
         let is_ordinary = record.makes_sense() && record.id_millis() <= record.sent_ns / 1_000_000;
         let is_plain = record.kind.is_plain()
             && record.moved == 0
-            && (record.account, record.class(), record.phase) == (self.account, Class::Decided, 0);
+            && (record.account, record.class(), record.phase) == (self.account, Class::Decided, Record::LOAD);
         let [place @ .., 0, 0, 0] = record.place.to_le_bytes() else { return None };
         (is_ordinary && is_plain).then_some(Plain {
             sent_us: (record.sent_ns.checked_sub(self.origin_ns)? / MICROSECOND).try_into().ok()?,

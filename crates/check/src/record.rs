@@ -54,13 +54,17 @@ pub struct Record {
     pub node: u16,
     /// How it ended.
     pub outcome: Outcome,
-    /// 0 for the load, 1 for a retry that settles an `unknown`, then [`Record::FINAL_READ`] and [`Record::FIRST_READ`].
+    /// Why it was sent: [`Record::LOAD`], [`Record::SETTLING`], [`Record::FINAL_READ`] or [`Record::FIRST_READ`].
     pub phase: u8,
     /// The amount that the answer names, or what a summary or statement shows to be held, up to 2^32-1.
     pub moved: u32,
 }
 
 impl Record {
+    /// The phase of the requests in a trace or in generated traffic.
+    pub const LOAD: u8 = 0;
+    /// The phase of the retries that settle an `unknown`.
+    pub const SETTLING: u8 = 1;
     /// The phase of the reads that end a history.
     pub const FINAL_READ: u8 = 2;
     /// The phase of reads before a load. If one is an account's first answer, it stands for the opening balance.

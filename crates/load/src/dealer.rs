@@ -61,23 +61,23 @@ impl Supply {
     }
 }
 
-/// What the feed has to tell.
+/// What the dealer has to tell.
 #[derive(Debug, Default)]
 pub(crate) struct News {
-    /// When the load starts. The feed sets it before it deals the first arrival, unless it was agreed on.
+    /// When the load starts. The dealer sets it before it deals the first arrival, unless it was agreed on.
     pub start: OnceLock<UnixTime>,
     /// Set before the senders learn that nothing more will come.
     pub error: OnceLock<TraceError>,
 }
 
-pub(crate) struct Feed {
+pub(crate) struct Dealer {
     part: Part,
     /// They have the part's gateways in turn.
     senders: Vec<(Loader<Arrival>, Vec<Arrival>)>,
     news: Arc<News>,
 }
 
-impl Feed {
+impl Dealer {
     pub fn new(part: Part, senders: usize, news: Arc<News>) -> (Self, Vec<Unloader<Arrival>>) {
         let ends = (0..senders).map(|_| conveyor(QUEUED_RUNS));
         let (senders, queues) = ends.map(|(loader, queue)| ((loader, Vec::new()), queue)).unzip();

@@ -61,7 +61,7 @@ impl Kept {
     }
 }
 
-pub(crate) struct HistoryFile {
+pub(crate) struct HistoryWriter {
     block: Block,
     kept: Option<Kept>,
     full: Sender<Block>,
@@ -69,7 +69,7 @@ pub(crate) struct HistoryFile {
     writer: JoinHandle<io::Result<()>>,
 }
 
-impl HistoryFile {
+impl HistoryWriter {
     /// Replaces whatever is at `path`, and takes `reserve` bytes for it at once.
     pub fn create(path: &Path, reserve: u64) -> io::Result<Self> {
         let file = File::create(path)?;
@@ -90,7 +90,7 @@ impl HistoryFile {
         Ok(())
     }
 
-    /// After an error, [`HistoryFile::finish`] tells the cause.
+    /// After an error, [`HistoryWriter::finish`] tells the cause.
     #[inline]
     pub fn append_record(&mut self, record: &[u8; Exchange::BYTES]) -> io::Result<()> {
         if self.block.filled == BLOCK_BYTES {
@@ -124,7 +124,7 @@ impl HistoryFile {
 
 /// A history, and beside it perhaps the plain requests of one account of generated traffic.
 pub(crate) struct PackingHistory {
-    pub file: HistoryFile,
+    pub file: HistoryWriter,
     pub packed: Option<Packed>,
 }
 
@@ -184,7 +184,7 @@ mod tests {
         let path = folder.path().join("history");
         for (count, reserve) in [(20_001, 0), (20_001, 1_000), (8192, 0), (1, 1 << 20), (0, 0)] {
             let exchanges: Vec<_> = (0..count).map(|at| exchange(arrival(at), 1, Outcome::OK)).collect();
-            let mut file = HistoryFile::create(&path, reserve).unwrap();
+            let mut file = HistoryWriter::create(&path, reserve).unwrap();
             exchanges.iter().try_for_each(|exchange| file.append_record(&exchange.encode())).unwrap();
             file.finish().unwrap();
             let expected: Vec<_> = exchanges.iter().flat_map(Exchange::encode).collect();
@@ -198,7 +198,7 @@ mod tests {
         let path = folder.path().join("history");
         let mut records: Vec<_> =
             (0..40_000).map(|at| exchange(arrival(at), 1, Outcome::OK).encode()).collect();
-        let mut file = HistoryFile::create(&path, 0).unwrap();
+        let mut file = HistoryWriter::create(&path, 0).unwrap();
         file.keep_in_memory(2 * BLOCK_BYTES as u64, u64::MAX).unwrap();
         while !file.kept.as_ref().unwrap().fresh.is_full() {
             thread::yield_now();
@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     fn a_full_disk_is_reported() {
-        let mut file = HistoryFile::create(Path::new("/dev/full"), 0).unwrap();
+        let mut file = HistoryWriter::create(Path::new("/dev/full"), 0).unwrap();
         file.append_record(&exchange(arrival(0), 1, Outcome::OK).encode()).unwrap();
         assert_eq!(file.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
     }

@@ -1,7 +1,7 @@
 //! Drives a cluster as its gateways would, and reports what they saw. `docs/load.md` is the guide.
 //!
 //! ```text
-//!   trace or traffic -> feed -> senders (each with its own gateways) -> figures -> recorder -> history file
+//!   trace or traffic -> dealer -> senders (each with its own gateways) -> figures -> recorder -> history file
 //! ```
 //!
 //! Each arrow is a bounded queue between threads. The senders do nothing but send, receive and read the clock,
@@ -16,10 +16,10 @@ mod clock;
 pub mod command;
 mod conveyor;
 mod crew;
-mod feed;
+mod dealer;
 mod gateways;
 mod history;
-mod history_file;
+mod history_writer;
 pub mod merge;
 mod part;
 mod parts;

@@ -5,7 +5,9 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use wire::Request;
 
 use crate::part::Part;
 use crate::parts::Sharing;
@@ -22,6 +24,13 @@ pub struct Accounts {
     pub limit: i64,
     /// The size of each one's [`profile`](crate::profile).
     pub profile_bytes: u16,
+}
+
+impl Accounts {
+    /// What the check of their histories may assume, on a cluster with default settings.
+    pub fn terms(self) -> check::Terms {
+        check::Terms::new(self.count.into(), self.opening_balance, self.limit)
+    }
 }
 
 /// The choices for generated traffic. See [`Shape`], which adds what the rest of the plan says.
@@ -146,6 +155,31 @@ impl Plan {
             verify_profiles: 0,
             sharing: None,
         }
+    }
+
+    pub(crate) fn validate(&self, steps: &[Generated]) -> anyhow::Result<()> {
+        let Accounts { count, opening_balance, limit, profile_bytes } = self.accounts;
+        let most = Request::MAX_PROFILE_BYTES;
+        ensure!(self.gateways > 0, "--gateways must be at least 1");
+        ensure!(self.gateways >= self.part().count(), "--gateways must be at least the number of parts");
+        ensure!(
+            !self.audit || self.sharing.is_none(),
+            "with --part it is --history that audits every balance; drop --audit"
+        );
+        ensure!(opening_balance >= limit, "--opening-balance must not be below --limit");
+        ensure!(usize::from(profile_bytes) <= most, "--profile-bytes must be at most {most}");
+        ensure!(!self.deadline.is_zero(), "--deadline-ms must be at least 1");
+        ensure!((0.0..=1.0).contains(&self.history_share), "--history-share must be from 0 to 1");
+        for &Generated { rate, hot_share, mix, .. } in steps {
+            ensure!(
+                !self.audit || mix != Mix::Cards,
+                "--audit cannot follow holds; use --history and `clockwork check`"
+            );
+            ensure!(count > 0, "generated traffic needs --accounts of at least 1");
+            ensure!((0.01..=1e9).contains(&rate), "--rate must be from 0.01 to 1,000,000,000");
+            ensure!((0.0..=1.0).contains(&hot_share), "--hot-share must be from 0 to 1");
+        }
+        Ok(())
     }
 
     pub(crate) fn part(&self) -> Part {

@@ -7,7 +7,7 @@ use wire::{AccountId, Outcome};
 
 use crate::audit::{Audit, Audited};
 use crate::conveyor::{Loader, Unloader, conveyor};
-use crate::feed::News;
+use crate::dealer::News;
 use crate::history::{Exchange, Phase, Share};
 use crate::progress::Control;
 use crate::statistics::Statistics;

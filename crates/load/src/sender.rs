@@ -22,7 +22,7 @@ const MOST_PENDING: usize = 4 << 20;
 const BATCH: usize = 1024;
 /// The longest that a sender sleeps, or keeps answers from the recorder.
 const NAP: Duration = Duration::from_millis(10);
-/// How soon it looks again for arrivals when the feed has none at hand.
+/// How soon it looks again for arrivals when the dealer has none at hand.
 const HUNGRY_NAP: Duration = Duration::from_millis(1);
 /// A busy sender starts a round this often, and rests between. If it woke for each request and each answer
 /// instead, waking it would cost the nodes more than their writes do. The rest counts in every wait.

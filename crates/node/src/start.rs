@@ -19,7 +19,7 @@ use crate::directory::{Directory, Greeter};
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, Surroundings};
 use crate::inbox::Inbox;
-use crate::machine::{self, Machine};
+use crate::machine::Machine;
 use crate::ports::Ports;
 use crate::{NodeError, admin, monitor, threads};
 

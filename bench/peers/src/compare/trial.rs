@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
-use check::{HistoryFile, Record, Terms};
+use check::{HistoryFile, Record};
 use clap::ValueEnum;
 use load::traffic::Mix;
 use load::{Accounts, Generated, Load, Plan, Source, Stage, Wait};
@@ -85,9 +85,9 @@ impl Trial<'_> {
         let terms = system.elections().map(|count| format!(", {count} elected")).unwrap_or_default();
         drop(system);
 
-        let Accounts { count, opening_balance, limit, .. } = self.accounts();
+        
         let records = HistoryFile::open(history.path())?;
-        let report = check::check(records.records(), &Terms::new(count.into(), opening_balance, limit))?;
+        let report = check::check(records.records(), &self.accounts().terms())?;
         ensure!(report.is_clean(), "{} broke a promise at {rate}/s:\n{report}", self.name());
         let killed = if fault == Fault::Kill { ", one killed" } else { "" };
         eprintln!("{} {finding}{killed}{terms}, {} answers checked", self.name(), report.decided);

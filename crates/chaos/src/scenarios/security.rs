@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use client::{AccountId, Client, Outcome, Reply};
 use net::{Connection, NetError};
 use node::admin::{self, DatagramStats};
-use trust::{Credentials, DEFAULT_LIFETIME, Role};
+use trust::{Credentials, DEFAULT_LIFETIME};
 use wire::{ArbiterRequest, ClusterId, NodeId, Record};
 
 use crate::setup::grid;
@@ -241,11 +241,5 @@ fn expect_no_node(trial: &mut Trial, name: &str) -> Result<()> {
 }
 
 fn record(trial: &mut Trial) -> Result<Record> {
-    let mut arbiter = arbiter::connect(trial.cluster(), trial.cluster().credentials_for(Role::Operator)?);
-    let mut record = None;
-    trial.wait("the arbiter shows its record", |_| {
-        record = arbiter.report().ok().and_then(|report| report.record);
-        Ok(record.is_some())
-    })?;
-    Ok(record.expect("waited for above"))
+    trial.wait_for("the arbiter shows its record", |trial| Ok(trial.record()))
 }

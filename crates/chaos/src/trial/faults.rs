@@ -32,6 +32,14 @@ impl Trial {
         self.local.kill_all();
     }
 
+    /// Sends SIGTERM.
+    pub fn terminate(&mut self, name: &str) {
+        self.note_fault(format_args!("terminate {name}"));
+        let process = self.process(name);
+        self.life(process).is_terminated = true;
+        self.local.terminate(process);
+    }
+
     /// Starts the process, unless it is running.
     pub fn start(&mut self, name: &str) -> Result<()> {
         self.note(format_args!("start {name}"));
@@ -183,6 +191,6 @@ impl Trial {
     /// Repeats `call` until it works, as the node may be just starting. A dead or frozen node is passed over.
     fn tell(&mut self, node: NodeId, call: impl Fn(&config::Cluster) -> bool) -> Result<()> {
         let what = format!("{} takes a change of its faults", self.local.name(node));
-        self.wait(&what, |trial| Ok(!trial.is_awake(node) || call(trial.local.cluster())))
+        self.wait(&what, |trial| Ok(!trial.is_awake(node) || call(trial.cluster())))
     }
 }

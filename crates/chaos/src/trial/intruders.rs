@@ -22,11 +22,6 @@ use super::waits::PATIENCE;
 const ROLES: [Role; 3] = [Role::Issuer, Role::Operator, Role::Node];
 
 impl Trial {
-    /// What the cluster file says.
-    pub fn cluster(&self) -> &Cluster {
-        self.local.cluster()
-    }
-
     /// Has the cluster's own authority certify an issuer, an operator and a node of `cluster`. Returns their files.
     pub fn certify_intruders(&self, cluster: ClusterId, expires: SystemTime) -> Result<Vec<PathBuf>> {
         let folder = &self.cluster().certificates.folder;

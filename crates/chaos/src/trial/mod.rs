@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
 use anyhow::{Error, Result, anyhow, ensure};
+use config::Cluster;
 use layers::Faults;
 use local::{LocalCluster, Process};
 use node::admin::Line;
@@ -135,6 +136,11 @@ impl Trial {
     pub fn close(mut self) -> (Timeline, Option<check::Report>, Option<check::SecondOpinion>) {
         self.timeline.nodes = self.watch.finish();
         (self.timeline, self.check, self.second_opinion)
+    }
+
+    /// What the cluster file says.
+    pub fn cluster(&self) -> &Cluster {
+        self.local.cluster()
     }
 
     /// The name of every node.

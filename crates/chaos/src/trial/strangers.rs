@@ -19,7 +19,7 @@ impl Trial {
     /// Sends random bytes, zeros and ones to every port of every process.
     pub fn send_garbage_everywhere(&mut self) -> Result<()> {
         self.note_fault("send garbage to every port");
-        let (cluster, stranger) = (self.local.cluster(), UdpSocket::bind("127.0.0.1:0")?);
+        let (cluster, stranger) = (self.cluster(), UdpSocket::bind("127.0.0.1:0")?);
         for node in &cluster.nodes {
             self.send_datagrams(&stranger, node.frames.resolve()?)?;
             for address in [&node.gateways, &node.transfer, &node.admin, &node.metrics] {

@@ -50,7 +50,7 @@ impl Trial {
         let shard = self.setup.grid.shard_of(self.node(name));
         let witness =
             self.witnesses().into_iter().find(|&account| self.setup.grid.shard_for(account) == shard);
-        let silence = 2 * self.local.cluster().settings.slot() * self.local.cluster().tuning.crash_after;
+        let silence = 2 * self.cluster().settings.slot() * self.cluster().tuning.crash_after;
         let read = self.client()?.with_timeout(silence).balance(witness.expect("every shard has witnesses"));
         if let Reply::Decided(decision) = read.wait() {
             bail!("the shard of {name} must not serve now, but answered {decision:?}");
@@ -75,7 +75,7 @@ impl Trial {
 
     /// A gateway of its own for the holder of `credentials`.
     pub fn connect(&self, credentials: Credentials) -> Result<Client> {
-        let endpoints = Endpoints::follow(credentials, self.local.cluster().follow_gateways())?;
+        let endpoints = Endpoints::follow(credentials, self.cluster().follow_gateways())?;
         Ok(Client::connect(endpoints, client::Options::default())?.with_timeout(ATTEMPT))
     }
 
@@ -108,7 +108,7 @@ impl Trial {
         let generated =
             Generated::new(self.setup.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
         let generated = Generated { mix: self.setup.mix, ..generated };
-        let mut cluster = self.local.cluster().clone();
+        let mut cluster = self.cluster().clone();
         if let Some((node, detour)) = &self.traffic.detour {
             cluster.file = None;
             cluster.nodes[node.index()].gateways =
@@ -156,9 +156,8 @@ impl Trial {
     pub(super) fn check_histories(&mut self) -> Result<()> {
         let files = self.history_files()?;
         let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
-        let load::Accounts { count, opening_balance, limit, .. } = self.setup.accounts;
-        let terms =
-            Terms { retry_window: self.retry_window(), ..Terms::new(count.into(), opening_balance, limit) };
+
+        let terms = Terms { retry_window: self.retry_window(), ..self.setup.accounts.terms() };
 
         let report = self.check.insert(check::check_all(&histories, &terms)?);
         ensure!(report.is_clean(), "{report}");
@@ -174,7 +173,7 @@ impl Trial {
     }
 
     fn retry_window(&self) -> Duration {
-        Duration::from_millis(self.local.cluster().settings.retry_window_millis)
+        Duration::from_millis(self.cluster().settings.retry_window_millis)
     }
 
     /// Sends an even sample of the decided payments and reversals again. Returns how many.
@@ -261,6 +260,6 @@ impl Trial {
     }
 
     pub(super) fn connect_as_issuer(&self) -> Result<Client> {
-        self.connect(self.local.cluster().credentials_for(client::Role::Issuer)?.watch()?)
+        self.connect(self.cluster().credentials_for(client::Role::Issuer)?.watch()?)
     }
 }

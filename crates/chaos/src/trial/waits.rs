@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::process::ExitStatus;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,18 +27,27 @@ pub(crate) struct Calm {
 }
 
 impl Trial {
-    /// Waits until `is_so`. It fails at once if a process dies that had no reason to.
-    pub fn wait(&mut self, what: &str, mut is_so: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+    /// Waits until `look` finds something, and returns that. It fails at once if a process dies that had no reason to.
+    pub fn wait_for<T>(
+        &mut self,
+        what: &str,
+        mut look: impl FnMut(&mut Self) -> Result<Option<T>>,
+    ) -> Result<T> {
         let started = Instant::now();
         loop {
             self.look_for_deaths()?;
             self.expect_modest_history()?;
-            if is_so(self)? {
-                return Ok(());
+            if let Some(found) = look(self)? {
+                return Ok(found);
             }
             ensure!(started.elapsed() < PATIENCE, "waited in vain until {what}{}", self.describe_nodes());
             thread::sleep(LOOK_EVERY);
         }
+    }
+
+    /// The same, until `is_so`.
+    pub fn wait(&mut self, what: &str, mut is_so: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+        self.wait_for(what, |trial| Ok(is_so(trial)?.then_some(())))
     }
 
     /// Waits until the node's own account of itself satisfies `is_so`.
@@ -74,25 +84,20 @@ impl Trial {
 
     /// Waits until etcd has a leader, and names it.
     pub fn etcd_leader(&mut self) -> Result<String> {
-        let mut leader = None;
-        self.wait("etcd has a leader", |trial| {
-            leader = trial.local.etcd_leader();
-            Ok(leader.is_some())
-        })?;
-        Ok(self.local.name(leader.expect("waited for above")).to_owned())
+        let leader = self.wait_for("etcd has a leader", |trial| Ok(trial.local.etcd_leader()))?;
+        Ok(self.local.name(leader).to_owned())
     }
 
     /// Waits until the node has copied some of a checkpoint and has more to copy. Returns its source.
     pub fn wait_until_copying(&mut self, name: &str) -> Result<String> {
-        let (node, mut source) = (self.node(name), None);
-        self.wait(&format!("{name} is copying"), |trial| {
+        let node = self.node(name);
+        let source = self.wait_for(&format!("{name} is copying"), |trial| {
             let progress = trial.ask(node).and_then(|status| status.progress);
             let midway =
                 progress.filter(|it| it.stage == Stage::Copying && it.bytes_done > 0 && it.bytes_left > 0);
-            source = midway.and_then(|progress| progress.source);
-            Ok(source.is_some())
+            Ok(midway.and_then(|progress| progress.source))
         })?;
-        let source = self.local.name(source.expect("waited for above")).to_owned();
+        let source = self.local.name(source).to_owned();
         self.note(format_args!("{name} is copying from {source}"));
         Ok(source)
     }
@@ -111,6 +116,14 @@ impl Trial {
         self.wait(&format!("{name} logs {text:?}"), |trial| Ok(trial.recent_log(process).contains(text)))
     }
 
+    /// Waits until the process has ended by itself.
+    pub fn wait_until_ended(&mut self, name: &str) -> Result<ExitStatus> {
+        let process = self.process(name);
+        let exit = self.wait_for(&format!("{name} stops"), |trial| Ok(trial.life(process).exit))?;
+        self.note(format_args!("{name} has stopped"));
+        Ok(exit)
+    }
+
     /// Waits until the process has stopped by itself, with a failure and a message that has `text`.
     pub fn expect_exit(&mut self, name: &str, text: &str) -> Result<()> {
         let (exit, log) = (self.wait_until_ended(name)?, self.recent_log(self.process(name)));
@@ -119,6 +132,7 @@ impl Trial {
         Ok(())
     }
 
+    /// Where things stand now, for [`Trial::expect_undisturbed`].
     pub fn calm(&mut self) -> Result<Calm> {
         let statuses = self.nodes().iter().map(|name| self.status(name)).collect::<Result<Vec<_>>>()?;
         let load::Counts { refused, unknown, .. } = self.counts();
@@ -134,17 +148,21 @@ impl Trial {
         Ok(())
     }
 
+    /// Demands service, and that the load has had no refusal and no unknown since `before`.
+    pub fn expect_no_miss_since(&mut self, before: load::Counts) -> Result<()> {
+        self.expect_service()?;
+        let now = self.counts();
+        ensure!((now.refused, now.unknown) == (before.refused, before.unknown), "{before:?} became {now:?}");
+        Ok(())
+    }
+
     pub fn status(&mut self, name: &str) -> Result<Status> {
         Ok(self.report(name)?.status)
     }
 
     pub fn report(&mut self, name: &str) -> Result<NodeReport> {
-        let (node, mut report) = (self.node(name), None);
-        self.wait(&format!("{name} tells its status"), |trial| {
-            report = trial.ask_for_report(node);
-            Ok(report.is_some())
-        })?;
-        Ok(report.expect("waited for above"))
+        let node = self.node(name);
+        self.wait_for(&format!("{name} tells its status"), |trial| Ok(trial.ask_for_report(node)))
     }
 
     /// The members in the arbiter's record, if it can be read.
@@ -154,8 +172,8 @@ impl Trial {
 
     /// The arbiter's record, if it can be read.
     pub fn record(&self) -> Option<Record> {
-        let operator = self.local.cluster().credentials_for(trust::Role::Operator).ok()?;
-        arbiter::connect(self.local.cluster(), operator).report().ok()?.record
+        let operator = self.cluster().credentials_for(trust::Role::Operator).ok()?;
+        arbiter::connect(self.cluster(), operator).report().ok()?.record
     }
 
     pub fn is_left_out(&self, name: &str) -> bool {
@@ -194,7 +212,7 @@ impl Trial {
     }
 
     fn ask_for_report(&self, node: NodeId) -> Option<NodeReport> {
-        self.is_awake(node).then(|| node::admin::status(self.local.cluster(), node).ok())?
+        self.is_awake(node).then(|| node::admin::status(self.cluster(), node).ok())?
     }
 
     fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {

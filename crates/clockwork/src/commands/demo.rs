@@ -187,7 +187,7 @@ impl<'a> Demo<'a> {
 
     fn check_history(&self) -> anyhow::Result<()> {
         say!("\n8. Check every answer of the load against the promises");
-        let terms = check::Terms::new(ACCOUNTS.count.into(), ACCOUNTS.opening_balance, ACCOUNTS.limit);
+        let terms = ACCOUNTS.terms();
         let report = check::check(check::HistoryFile::open(&self.history)?.records(), &terms)?;
         for line in report.to_string().lines() {
             say!("   {line}");

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::history::Exchange;
-use crate::history_file::HistoryFile;
+use crate::history_writer::HistoryWriter;
 use crate::recorder::History;
 
 /// Of ten minutes at the peak, a bucket has two million records, which one small machine can judge.
@@ -27,7 +27,7 @@ struct Bucket {
 }
 
 pub(super) struct BucketWriter {
-    writer: HistoryFile,
+    writer: HistoryWriter,
     reader: File,
     buckets: Vec<Bucket>,
     written: u64,
@@ -36,7 +36,7 @@ pub(super) struct BucketWriter {
 impl BucketWriter {
     pub fn create(path: &Path) -> io::Result<Self> {
         let (writer, buckets) =
-            (HistoryFile::create(path, 0)?, (0..BUCKETS).map(|_| Bucket::default()).collect());
+            (HistoryWriter::create(path, 0)?, (0..BUCKETS).map(|_| Bucket::default()).collect());
         Ok(Self { writer, reader: File::open(path)?, buckets, written: 0 })
     }
 

@@ -15,7 +15,7 @@ use super::examination::examine;
 use super::report::{Fingerprint, PartReport};
 use crate::accounts::numbered;
 use crate::history::{Exchange, Phase, Share};
-use crate::plan::{Accounts, Source};
+use crate::plan::Source;
 use crate::progress::Stage;
 use crate::recorder::Recorder;
 use crate::report::Report;
@@ -162,12 +162,12 @@ impl PartRun<'_> {
         if run.plan.history.is_none() {
             return Ok(None);
         }
-        let Accounts { count, opening_balance, limit, .. } = run.plan.accounts;
+
         let terms = check::Terms {
             retry_window: run.retry_window,
             // Two parts may be wrong in opposite directions.
             clock_error: 2 * worst_error,
-            ..check::Terms::new(count.into(), opening_balance, limit)
+            ..run.plan.accounts.terms()
         };
         let mut found = None;
         company.meet(

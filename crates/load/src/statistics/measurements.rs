@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::Outcome;
 
-use super::{Span, Statistics, Summary, TICKS_PER_SECOND, Tally, worst_p99_ms};
+use super::tally::{Tally, worst_p99_ms};
+use super::{Span, Statistics, Summary, TICKS_PER_SECOND};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -83,7 +84,7 @@ impl Measurements {
     pub fn summary(&self, steps: &[Duration]) -> Summary {
         let offering = self.last_sent.max(steps.iter().sum());
         let whole = Tally::sum(&self.seconds);
-        let decided = whole.waits.nanoseconds.len();
+        let decided = whole.waits.count();
         // The last answers spill into a second in which nothing was due.
         let seconds = self.seconds_between(Duration::ZERO, self.last_due + Duration::from_nanos(1));
         let spans = steps.iter().filter(|_| steps.len() > 1).scan(Duration::ZERO, |end, &length| {

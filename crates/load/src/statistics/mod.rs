@@ -4,56 +4,26 @@
 //! makes the figures worse and never better. A refusal or an unknown is a wait without end.
 
 mod measurements;
+mod summary;
+mod tally;
+mod waits;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
-use serde::{Deserialize, Serialize};
 use wire::{Class, Kind, Outcome, UnixTime};
 
 pub(crate) use self::measurements::Measurements;
 pub use self::measurements::Tick;
+pub use self::summary::{Span, Summary, Timeline};
+pub use self::tally::Figures;
+use self::tally::Tally;
+pub use self::waits::MISSED_MS;
 use crate::history::{Exchange, Phase};
 
-/// Stands for a percentile that falls on a refusal or an unknown. It is a number, so that it fails any limit
-/// that it is compared with.
-pub const MISSED_MS: f64 = 1e9;
 /// The step of a time line.
 pub const TICK: Duration = Duration::from_millis(100);
 
 const TICKS_PER_SECOND: usize = (1000 / TICK.as_millis()) as usize;
-const WINDOW_SECONDS: usize = 10;
-/// Steps of 4 µs keep a tick's histogram to a few kilobytes.
-const GRAIN_NS: u64 = 4096;
-
-/// What became of the requests that were due in some span of time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Figures {
-    /// Requests that were due.
-    pub offered_per_s: f64,
-    /// Those that were decided, sooner or later.
-    pub decided_per_s: f64,
-    /// Authorizations among them that were answered `ok`, retries included.
-    pub approved_per_s: f64,
-    /// Decided answers that *arrived* in the span, whenever they were due. A stall shows here as a gap.
-    pub answered_per_s: f64,
-    /// How many were refused.
-    pub refused: u64,
-    /// How many had no answer by their deadline.
-    pub unknown: u64,
-    /// The median wait, or [`MISSED_MS`].
-    pub p50_ms: f64,
-    /// The 99th percentile, or [`MISSED_MS`].
-    pub p99_ms: f64,
-    /// The 99.9th percentile, or [`MISSED_MS`].
-    pub p999_ms: f64,
-    /// The longest wait, or [`MISSED_MS`] if anything was refused or unknown.
-    pub max_ms: f64,
-    /// The longest wait for a decided answer.
-    pub max_decided_ms: f64,
-}
 
 /// Counts of the requests that have ended so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,213 +40,7 @@ pub struct Counts {
     pub unknown: u64,
 }
 
-/// Spans of time, kept to within 1%, and rounded up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "PackedWaits", from = "PackedWaits")]
-struct Waits {
-    nanoseconds: Histogram<u64>,
-    longest_ns: u64,
-}
-
-/// Only the steps that were recorded, each as its distance from the one before, in grains, and its count.
-#[derive(Serialize, Deserialize)]
-struct PackedWaits {
-    steps: Vec<(u32, u64)>,
-    longest_ns: u64,
-}
-
-impl From<Waits> for PackedWaits {
-    fn from(Waits { nanoseconds, longest_ns }: Waits) -> Self {
-        let steps = nanoseconds.iter_recorded().scan(0, |before, step| {
-            let grains = step.value_iterated_to() / GRAIN_NS;
-            Some(((grains - std::mem::replace(before, grains)) as u32, step.count_at_value()))
-        });
-        Self { steps: steps.collect(), longest_ns }
-    }
-}
-
-impl From<PackedWaits> for Waits {
-    fn from(PackedWaits { steps, longest_ns }: PackedWaits) -> Self {
-        let (mut waits, mut nanoseconds) = (Self { longest_ns, ..Self::default() }, 0_u64);
-        for (distance, count) in steps {
-            nanoseconds = nanoseconds.saturating_add(u64::from(distance) * GRAIN_NS);
-            waits.nanoseconds.record_n(nanoseconds, count).expect("the histogram grows as needed");
-        }
-        waits
-    }
-}
-
-impl Default for Waits {
-    fn default() -> Self {
-        let mut nanoseconds =
-            Histogram::new_with_bounds(GRAIN_NS, 2 * GRAIN_NS, 2).expect("the bounds are valid");
-        nanoseconds.auto(true);
-        Self { nanoseconds, longest_ns: 0 }
-    }
-}
-
-impl Waits {
-    #[inline]
-    fn record(&mut self, nanoseconds: u64) {
-        self.nanoseconds.record(nanoseconds).expect("the histogram grows as needed");
-        self.longest_ns = self.longest_ns.max(nanoseconds);
-    }
-
-    fn add(&mut self, other: &Self) {
-        self.nanoseconds.add(&other.nanoseconds).expect("the histogram grows as needed");
-        self.longest_ns = self.longest_ns.max(other.longest_ns);
-    }
-
-    /// The wait that `thousandths` of `requests` kept within. Those that were never recorded missed.
-    fn percentile_ms(&self, thousandths: u64, requests: u64) -> f64 {
-        let rank = (requests * thousandths).div_ceil(1000);
-        if rank == 0 {
-            return 0.0;
-        }
-        let mut seen = 0;
-        let step = self.nanoseconds.iter_recorded().find(|step| {
-            seen += step.count_at_value();
-            seen >= rank
-        });
-        step.map_or(MISSED_MS, |step| step.value_iterated_to().min(self.longest_ns) as f64 / 1e6)
-    }
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Tally {
-    /// Of the decided requests.
-    waits: Waits,
-    /// Of all, from when they were due until they were sent.
-    lateness: Waits,
-    approved: u64,
-    answered: u64,
-    refused: u64,
-    unknown: u64,
-}
-
-impl Tally {
-    fn add(&mut self, other: &Self) {
-        self.waits.add(&other.waits);
-        self.lateness.add(&other.lateness);
-        self.approved += other.approved;
-        self.answered += other.answered;
-        self.refused += other.refused;
-        self.unknown += other.unknown;
-    }
-
-    fn sum(parts: &[Tally]) -> Self {
-        let mut sum = Self::default();
-        parts.iter().for_each(|part| sum.add(part));
-        sum
-    }
-
-    fn late_ms(&self, thousandths: u64) -> f64 {
-        self.lateness.percentile_ms(thousandths, self.lateness.nanoseconds.len())
-    }
-
-    fn figures(&self, offering: Duration, deciding: Duration) -> Figures {
-        let decided = self.waits.nanoseconds.len();
-        let offered = decided + self.refused + self.unknown;
-        let rate =
-            |count: u64, span: Duration| if span.is_zero() { 0.0 } else { count as f64 / span.as_secs_f64() };
-        Figures {
-            offered_per_s: rate(offered, offering),
-            decided_per_s: rate(decided, deciding),
-            approved_per_s: rate(self.approved, deciding),
-            answered_per_s: rate(self.answered, deciding),
-            refused: self.refused,
-            unknown: self.unknown,
-            p50_ms: self.waits.percentile_ms(500, offered),
-            p99_ms: self.waits.percentile_ms(990, offered),
-            p999_ms: self.waits.percentile_ms(999, offered),
-            max_ms: self.waits.percentile_ms(1000, offered),
-            max_decided_ms: self.waits.longest_ns as f64 / 1e6,
-        }
-    }
-}
-
-fn worst_p99_ms(seconds: &[Tally]) -> f64 {
-    let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()).max(1));
-    windows.map(|window| Tally::sum(window).figures(TICK, TICK).p99_ms).fold(0.0, f64::max)
-}
-
-/// Every wait of a run, kept so that any part of it can be summed up afterwards.
-#[derive(Clone, Debug, Default)]
-pub struct Timeline(Vec<Tally>);
-
-/// The figures of a part of a run. [`Summary`] explains each.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Span {
-    /// Its rates are over the whole span, even if the run ended within it.
-    #[serde(flatten)]
-    pub figures: Figures,
-    /// The worst `p99_ms` of any ten consecutive seconds.
-    pub worst_10s_p99_ms: f64,
-    /// The tool's own lateness, at the 99th percentile.
-    pub late_p99_ms: f64,
-    /// The same, at worst.
-    pub late_max_ms: f64,
-}
-
-impl Span {
-    fn of(seconds: &[Tally], length: Duration) -> Self {
-        let whole = Tally::sum(seconds);
-        Self {
-            figures: whole.figures(length, length),
-            worst_10s_p99_ms: worst_p99_ms(seconds),
-            late_p99_ms: whole.late_ms(990),
-            late_max_ms: whole.late_ms(1000),
-        }
-    }
-}
-
-impl Timeline {
-    /// The requests that were due between these times from the start, widened to whole [`TICK`]s.
-    pub fn span(&self, times: Range<Duration>) -> Span {
-        let first = (times.start.as_nanos() / TICK.as_nanos()) as usize;
-        let count = (times.end.as_nanos().div_ceil(TICK.as_nanos()) as usize).saturating_sub(first);
-        let ticks = self.0.get(first..self.0.len().min(first + count)).unwrap_or_default();
-        let seconds: Vec<_> = ticks.chunks(TICKS_PER_SECOND).map(Tally::sum).collect();
-        Span::of(&seconds, TICK * count as u32)
-    }
-}
-
-/// The figures of a whole run. They cover the load itself: neither settling nor the final reads.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Summary {
-    /// Over the whole run.
-    #[serde(flatten)]
-    pub figures: Figures,
-    /// How many requests were due.
-    pub offered: u64,
-    /// How many were decided.
-    pub decided: u64,
-    /// How many got each outcome, by its name.
-    pub outcomes: BTreeMap<String, u64>,
-    /// The worst `p99_ms` of any ten consecutive seconds.
-    pub worst_10s_p99_ms: f64,
-    /// How long after they were due the tool itself sent requests, at the 99th percentile. Waits include it.
-    pub late_p99_ms: f64,
-    /// The same, at worst.
-    pub late_max_ms: f64,
-    /// The Unix time from which the trace or the traffic counts.
-    pub started_ns: u64,
-    /// How long the requests took to offer.
-    pub duration_s: f64,
-    /// Each second from the start. Its rates are plain counts, even if the run ended partway through it.
-    pub seconds: Vec<Figures>,
-    /// Each step, if the load had several. They are widened to whole seconds.
-    pub steps: Vec<Span>,
-    /// Each [`TICK`] from the start, in brief: the time line of a failover.
-    pub each_100ms: Vec<Tick>,
-    /// Each [`TICK`] from the start, in full. A load in parts does not have this, nor the next.
-    #[serde(skip)]
-    pub ticks: Vec<Figures>,
-    /// For the figures of any other span.
-    #[serde(skip)]
-    pub timeline: Timeline,
-}
-
+/// The tallies of a load that is running, one for each [`TICK`].
 pub(crate) struct Statistics {
     start: UnixTime,
     ticks: Vec<Tally>,

@@ -28,7 +28,7 @@ impl Traffic {
             97 => (Kind::SET_DAILY_CAP, NO_CAP, 0),
             _ => (Kind::SET_LIMIT, self.random.random_range(-8..8_i64).wrapping_mul(usual as i64) as u64, 0),
         };
-        let gateway = self.senders.draw(&mut self.random);
+        let gateway = self.gateways.draw(&mut self.random);
         let first = Arrival { at_ns, id, account, amount, gateway, kind, detail: Detail::new(detail) };
         if matches!(kind, Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO) {
             (1..self.random.random_range(1..6)).for_each(|step| self.plan_use_of_hold(&first, step));

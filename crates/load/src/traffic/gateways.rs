@@ -9,7 +9,7 @@ const SIGNPOSTS_PER_GATEWAY: usize = 8;
 
 /// The gateways of one part.
 #[derive(Clone, Debug)]
-pub(super) struct Senders {
+pub(super) struct GatewayShares {
     numbers: Vec<u32>,
     /// The share of all traffic that comes from each and from those before it.
     running_shares: Vec<f64>,
@@ -17,7 +17,7 @@ pub(super) struct Senders {
     signposts: Vec<u32>,
 }
 
-impl Senders {
+impl GatewayShares {
     pub fn new(gateways: u32, part: Part) -> Self {
         // A uniform `u` would pick the gateway `0.2 u + 0.8 u²` of the way along. This is the inverse.
         let share_before =

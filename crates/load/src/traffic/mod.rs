@@ -7,9 +7,9 @@
 //! parts must do together, the bursts and the ranking of accounts, comes from random streams that they share.
 
 mod cards;
+mod gateways;
 mod pace;
 mod popularity;
-mod senders;
 #[cfg(test)]
 mod tests;
 
@@ -22,10 +22,10 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use wire::{AccountId, Kind, RequestId};
 
+use self::gateways::GatewayShares;
 use self::pace::Pace;
 pub use self::popularity::HOTTEST_ACCOUNTS;
 use self::popularity::Popularity;
-use self::senders::Senders;
 use crate::part::Part;
 use crate::trace::{Arrival, Detail};
 
@@ -103,7 +103,7 @@ pub struct Traffic {
     random: Xoshiro256PlusPlus,
     pace: Pace,
     popularity: Popularity,
-    senders: Senders,
+    gateways: GatewayShares,
     next_new_ns: u64,
     sequels: BinaryHeap<Reverse<Sequel>>,
     /// New requests still to be left out, for sequels that were sent in their place.
@@ -124,8 +124,8 @@ impl Traffic {
             source.clone()
         };
         let (bursts, rankings, mut random) = (stream(0), stream(1), stream(1 + shape.part.index()));
-        let senders = Senders::new(shape.gateways, shape.part);
-        let mut pace = Pace::new(shape.rate * senders.share(), bursts);
+        let gateways = GatewayShares::new(shape.gateways, shape.part);
+        let mut pace = Pace::new(shape.rate * gateways.share(), bursts);
         Self {
             shape,
             end_ns: u64::try_from(shape.duration.as_nanos()).unwrap_or(u64::MAX),
@@ -133,7 +133,7 @@ impl Traffic {
             random,
             pace,
             popularity: Popularity::new(shape.accounts, rankings),
-            senders,
+            gateways,
             sequels: BinaryHeap::new(),
             displaced: 0,
         }
@@ -173,7 +173,7 @@ impl Traffic {
             id,
             account,
             amount,
-            gateway: self.senders.draw(&mut self.random),
+            gateway: self.gateways.draw(&mut self.random),
             kind,
             detail: Detail::default(),
         };
@@ -208,7 +208,7 @@ impl Traffic {
     /// first request.
     fn draw_sequel(&mut self, first: &Arrival) -> (u64, u32) {
         let at_ns = first.at_ns + 10_f64.powf(self.random.random_range(4.0..9.0)) as u64;
-        let gateway = if self.random.random() { first.gateway } else { self.senders.draw(&mut self.random) };
+        let gateway = if self.random.random() { first.gateway } else { self.gateways.draw(&mut self.random) };
         (at_ns, gateway)
     }
 

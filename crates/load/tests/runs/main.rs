@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io::{Cursor, Write};
 use std::time::Duration;
 
-use check::{HistoryFile, Record, Terms};
+use check::{HistoryFile, Record};
 use clockwork_load::{Accounts, Arrival, Generated, Load, MISSED_MS, Plan, Report, Source};
 use wire::{AccountId, Kind, Outcome, RequestId};
 
@@ -72,8 +72,7 @@ fn run(node: &Node, plan: Plan, source: Source) -> (Report, Vec<Record>) {
 }
 
 fn assert_clean(history: &[Record]) {
-    let terms = Terms::new(ACCOUNTS.count.into(), ACCOUNTS.opening_balance, ACCOUNTS.limit);
-    let checked = check::check(history, &terms).unwrap();
+    let checked = check::check(history, &ACCOUNTS.terms()).unwrap();
     assert!(checked.is_clean(), "{checked}");
 }
 
@@ -86,15 +85,15 @@ fn a_run_records_every_request_and_then_reads_each_existing_account_that_it_name
     let (report, history) = run(&Node::start(), plan(), traffic());
     assert_eq!(report.failures, [""; 0]);
     assert_eq!((report.opened, report.audit.unwrap().accounts), (1_000, 1_000));
-    assert_eq!(in_phase(&history, 0).count() as u64, report.summary.offered);
+    assert_eq!(in_phase(&history, Record::LOAD).count() as u64, report.summary.offered);
     for outcome in ["ok", "insufficient_funds", "unknown_account", "already_reversed", "nothing_to_reverse"] {
         assert!(report.summary.outcomes.contains_key(outcome), "{outcome}");
     }
     assert!(history.iter().all(|record| [record.at_ns, record.sent_ns, record.answered_ns].is_sorted()));
     let accounts = |phase| in_phase(&history, phase).map(|record| record.account);
-    let existing: BTreeSet<_> = accounts(0).filter(|&account| account <= 1_000).collect();
-    assert_eq!(accounts(2).count(), existing.len());
-    assert_eq!(accounts(2).collect::<BTreeSet<_>>(), existing);
+    let existing: BTreeSet<_> = accounts(Record::LOAD).filter(|&account| account <= 1_000).collect();
+    assert_eq!(accounts(Record::FINAL_READ).count(), existing.len());
+    assert_eq!(accounts(Record::FINAL_READ).collect::<BTreeSet<_>>(), existing);
     assert_clean(&history);
 }
 
@@ -111,10 +110,13 @@ fn a_packed_hot_account_is_checked_as_if_it_were_in_the_history() {
         let hot = Generated { hot_share: 0.5, ..Generated::new(10_000.0, Duration::from_millis(500), 7) };
         let (report, history) =
             run(&node, Plan { packs_hot_account: true, ..plan() }, Source::Generated(hot));
-        assert!((in_phase(&history, 0).count() as u64) < report.summary.offered * 6 / 10);
-        let terms = Terms::new(ACCOUNTS.count.into(), ACCOUNTS.opening_balance, ACCOUNTS.limit);
-        let checked = check::check_with_packed(&history, &report.packed.unwrap(), &terms).unwrap();
-        assert_eq!(checked.records, report.summary.offered + in_phase(&history, 2).count() as u64);
+        assert!((in_phase(&history, Record::LOAD).count() as u64) < report.summary.offered * 6 / 10);
+
+        let checked = check::check_with_packed(&history, &report.packed.unwrap(), &ACCOUNTS.terms()).unwrap();
+        assert_eq!(
+            checked.records,
+            report.summary.offered + in_phase(&history, Record::FINAL_READ).count() as u64
+        );
         checked
     };
     let honest = check_with(Treatment::Answer);
@@ -131,7 +133,7 @@ fn a_second_run_opens_nothing_and_audits_from_the_balances_that_it_finds() {
     let (_, first) = run(&node, plan.clone(), traffic());
     let (report, second) = run(&node, plan, traffic());
     assert_eq!((report.opened, report.failures.len()), (0, 0));
-    assert!((in_phase(&second, 0).count() as u64) < report.summary.offered);
+    assert!((in_phase(&second, Record::LOAD).count() as u64) < report.summary.offered);
     assert_clean(&[first, second].concat());
 }
 
@@ -169,10 +171,15 @@ fn an_unknown_is_a_miss_and_is_settled_through_refusals() {
     assert_eq!(report.failures, [""; 0]);
     assert_eq!(report.summary.figures.p99_ms, MISSED_MS);
     let is_settled = |unknown: &Record| {
-        let mut attempts = in_phase(&history, 1).filter(|attempt| attempt.at_ns == unknown.at_ns);
+        let mut attempts =
+            in_phase(&history, Record::SETTLING).filter(|attempt| attempt.at_ns == unknown.at_ns);
         attempts.any(|attempt| attempt.class() == check::Class::Decided)
     };
-    assert!(in_phase(&history, 0).filter(|record| record.class() == check::Class::Unknown).all(is_settled));
+    assert!(
+        in_phase(&history, Record::LOAD)
+            .filter(|record| record.class() == check::Class::Unknown)
+            .all(is_settled)
+    );
     assert_clean(&history);
 }
 
@@ -217,7 +224,10 @@ fn a_broken_trace_fails_the_run_after_its_good_records_are_finished() {
     let arrivals: Vec<_> = (0..100).map(|number| arrival(number, 1, Kind::AUTHORIZE, 3)).collect();
     let (report, history) = run(&Node::start(), plan(), trace(bytes_of(&arrivals)[..4_790].to_vec()));
     assert!(report.failures[0].contains("record 99"));
-    assert_eq!((in_phase(&history, 0).count(), in_phase(&history, 2).count()), (99, 1));
+    assert_eq!(
+        (in_phase(&history, Record::LOAD).count(), in_phase(&history, Record::FINAL_READ).count()),
+        (99, 1)
+    );
     assert_clean(&history);
 }
 
