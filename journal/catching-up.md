@@ -26,8 +26,8 @@ On two machines, with 10 million accounts of 750 B at 375,000 a second, a blank 
 ## A joiner that was ready, and then was not
 
 At 2 to 4 million a second on one shard, a joiner missed its admission seven times in a row. Sealed members wait for a joiner that is
-ready, twice as long after each miss, but here they never waited. Each stretch leaves over 1 MiB to apply for a few milliseconds, the
-joiner said "not ready" meanwhile, and one such word ends the wait. It now stays ready for 50 slots after it was last level and had
+ready, twice as long after each miss, but here never over 23 ms. By the code, each stretch leaves over 1 MiB to apply for a few milliseconds, the
+joiner said "not ready" meanwhile, and one such word ends the wait. It now stays ready for at least 50 slots after it was last level and had
 applied that. In the one run since, it was admitted at the first try.
 
 ## The local wipe that took 62.8 s
