@@ -101,11 +101,24 @@ impl Watch {
     }
 
     /// A node that keeps being evicted, or keeps missing its admission, must wait longer each time.
-    pub fn handle_new_epoch(&mut self, cx: &Context, old: Scene<'_>, members: NodeSet) {
+    ///
+    /// The joiners that the epoch was `sealed_for` count even if they no longer seem due: one that has faltered
+    /// does not, and none does once any member has moved on to the new epoch.
+    pub fn handle_new_epoch(
+        &mut self,
+        cx: &Context,
+        old: Scene<'_>,
+        sealed_for: Option<Reason>,
+        members: NodeSet,
+    ) {
+        let invited = match sealed_for {
+            Some(Reason::Joiner(joiners)) => joiners.nodes & cx.others(),
+            _ => NodeSet::EMPTY,
+        };
         let was_short = cx.since(self.epoch_began) < cx.limits.settle * 4;
         self.short_epochs = if was_short { self.short_epochs.saturating_add(1) } else { 0 };
         (self.uneasy_since, self.epoch_began) = (None, cx.awake);
-        for node in ((old.record.member_set() | self.due_joiners(cx, old)) - members).iter() {
+        for node in ((old.record.member_set() | invited | self.due_joiners(cx, old)) - members).iter() {
             let recent = self.strikes[node.index()]
                 .filter(|strikes| cx.since(strikes.last) < cx.limits.slot * FORGIVEN_AFTER);
             let doublings = recent.map_or(0, |strikes| (strikes.doublings + 1).min(MAX_DOUBLINGS));

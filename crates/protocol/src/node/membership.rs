@@ -117,7 +117,7 @@ impl Node {
         let (cx, members) = (&mut self.cx, record.member_set());
         if let Some(old) = self.record.as_ref().filter(|old| old.epoch < record.epoch) {
             let scene = Scene { record: old, peers: &self.peers, own: &self.report, time_is_behind: false };
-            self.watch.handle_new_epoch(cx, scene, members);
+            self.watch.handle_new_epoch(cx, scene, self.succession.cause.map(|cause| cause.reason), members);
             self.succession = Succession::default();
             if record.members.iter().any(|(&node, &incarnation)| !old.names(node, incarnation)) {
                 self.last_admission = cx.awake;
