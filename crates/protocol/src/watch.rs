@@ -47,6 +47,8 @@ pub struct Watch {
     epoch_began: Moment,
     /// How many epochs in a row ended almost as soon as they began.
     short_epochs: u32,
+    /// Until when joiners must gather, because this epoch began for the sake of others.
+    gathering_until: Moment,
 }
 
 impl Watch {
@@ -56,6 +58,7 @@ impl Watch {
             strikes: vec![None; Grid::MAX_NODES],
             epoch_began: Moment(0),
             short_epochs: 0,
+            gathering_until: Moment(0),
         }
     }
 
@@ -77,7 +80,12 @@ impl Watch {
         let unease = scene.unease(cx);
         self.uneasy_since = unease.map(|_| self.uneasy_since.unwrap_or(cx.awake));
         let has_lasted = self.uneasy_since.is_some_and(|since| cx.since(since) >= cx.limits.settle);
-        let joiners = || some(self.due_joiners(cx, scene)).map(|nodes| Reason::Joiner(cx.names(nodes)));
+        let may_admit = cx.awake >= self.gathering_until;
+        let joiners = || {
+            some(self.due_joiners(cx, scene))
+                .filter(|_| may_admit)
+                .map(|nodes| Reason::Joiner(cx.names(nodes)))
+        };
         scene.failure(cx).or(unease.filter(|_| has_lasted)).or_else(joiners)
     }
 
@@ -112,9 +120,13 @@ impl Watch {
         members: NodeSet,
     ) {
         let invited = match sealed_for {
-            Some(Reason::Joiner(joiners)) => joiners.nodes & cx.others(),
+            Some(Reason::Joiner(joiners)) => joiners.nodes & cx.grid().nodes(),
             _ => NodeSet::EMPTY,
         };
+        if !(invited | (members - old.record.member_set())).is_empty() {
+            // A replica's nodes catch up moments apart. With an epoch for each, none would last until its first answer.
+            self.gathering_until = cx.awake + cx.limits.settle * 4;
+        }
         let was_short = cx.since(self.epoch_began) < cx.limits.settle * 4;
         self.short_epochs = if was_short { self.short_epochs.saturating_add(1) } else { 0 };
         (self.uneasy_since, self.epoch_began) = (None, cx.awake);
