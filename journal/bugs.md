@@ -363,3 +363,7 @@ Seen in its summaries, and then in one of four 6 s runs of 3x2 that froze two re
 and asked it a moment later, when it was frozen. The freeze is due at a whole number of sampling periods, so this was no rare race.
 Each frozen node then cost a second's timeout, and that run's samples covered 1.9 s of the 6, all before the fault. Its cores, bytes
 and timings were of that part too; its waits and its check, which come from the load, were right. The sampler is now told before the freeze.
+## Returning replicas stalled the cluster for longer than their loss
+
+Found on separate machines, with 3 × 8 nodes: an epoch for each joiner, up to 781 ms with no answer, and no back-off for one that kept missing
+its admission. See [catching-up.md](catching-up.md#sixteen-joiners-at-once).

@@ -35,3 +35,21 @@ applied that. In the one run since, it was admitted at the first try.
 Its copy ran at 403 MB/s, where the runs of 52 to 57 s had 450 to 499, under the same pace. For 16.4 GB that is 4 to 8 s, so the disk
 explains most of it. One change in the code may add to it: since `131d0cf` checkpoints come half as often, which leaves up to 240 MB
 more log to each shard, or 1.5 s. This is arithmetic; the run was not repeated.
+
+## Sixteen joiners at once
+
+Two replicas of 3 × 8 were frozen for 5 s at 3 million a second, twice in each run. Losing them cost 161 to 196 ms, but their return cost
+more. The nodes caught up 50 to 100 ms apart, each got an epoch of its own, and few of those lasted until their first answer.
+
+| | Changes of epoch at each return | Longest wait | Worst steal of a node |
+| --- | --- | --- | --- |
+| `e3a9671` | 10, 13 | 624, 781 ms, with 3,296 refusals | 103% |
+| Those who sealed for a joiner wait 200 slots before the next | 9, 12 | 290, 423 ms | 80% |
+| So does everyone whose epoch has new members | **3, 3** | **121, 191 ms** | 38% |
+
+The first try failed because the nodes just admitted had not sealed, and so called in the next. Its shorter waits were probably the quieter
+hosts'. The last run had quieter hosts still, but the count of epochs does not depend on them. A replica is now whole up to 0.3 s later.
+
+An earlier run showed a starved joiner missing its admission nine times in a second, with no back-off. By the code, a miss counted only if the
+joiner still seemed due as the next epoch began, and none does once any member has moved on. It now counts against the joiners that the seal
+named. No run since has had so starved a joiner.

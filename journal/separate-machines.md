@@ -99,7 +99,7 @@ after several changes of epoch. `init` now allows 70 ms. Evictions still happen:
 fell back to TCP, and nodes were evicted and fetched the log, all through the same tunnel. The survivor of a lost replica
 of 2 × 8 has as many gateways. Three changes went in together, so their shares are unknown: turns may grow to 8 ms; a gateway no
 longer takes the gap between two turns for silence, which at 8 ms would have doubled its packets; and gateways of one home move to one
-node, not to all. The survivor then carried the peak at a p99 of about 26. Beyond its ceiling a lone shard still falls to half.
+node, not to all. The survivor then carried the peak at a p99 of about 26. Beyond its ceiling a lone shard still fell to half: see [overloaded-links.md](overloaded-links.md).
 
 **Standbys bunched up**, and **etcd was swamped**: see [bugs.md](bugs.md). For etcd we changed the hedging and gave it four cores at
 once, and did not measure either alone.
@@ -109,10 +109,14 @@ had waits of 0.8 to 1.2 s in the long run, and the others at most 0.3. Since men
 
 **The last of a blank replica is late.** The copies took 106 to 146 s, at up to 98 MiB/s. Catching up then took 18 to 89 s, because it has
 one call in flight: 19 of 2 MiB a second on the slowest link, with no core or disk busy. Calls of 8 MiB gained nothing on 2 × 4 (4.4 to 5.5 s
-against 4.3 to 5.5). Not mended: it needs several calls in flight. Nor does the copy back off by itself; `init` sizes it.
+against 4.3 to 5.5). It now has [several calls in flight](catching-up.md). The copy does not back off by itself; `init` sizes it.
 
 **With two of three replicas lost, gateways had to search.** Those that lost both home and standby waited 700 to 850 ms, and the
 survivor's own 350. A trial client that kept a connection to every replica gave 339 ms in one run. [What followed](two-of-three.md).
+
+**A cut that spreads is not a loss at once.** Our partitions take up to 0.9 s to reach 51 machines. Once, the two replicas that were to be lost
+used that time to evict five nodes of the third, and the cluster stopped until the heal. Not mended: they could not know. For the loss at once
+we now freeze all sixteen at one instant of the wall clock.
 
 ## Tries at 10 ms
 
@@ -142,6 +146,9 @@ had a steadier tail and a tenth fewer packets; with slots of 2 ms the door rests
 
 Not tried: 2 × 6, smaller nodes, and turns that end just before a boundary. None is likely to be enough: at 50,000/s, with no turns at all,
 2 × 8 gave 8.7/17.
+
+Later, on `e3a9671`, 2 × 4 was tried again in four runs of 8 s with 4 million bare accounts: 16.8/86 and 13.6/35 with slots of 1 ms, and 12.8/35 and
+13.2/37 with 2 ms. The worst steal was 98 to 156%. Even the medians are over 10 ms.
 
 With `crash_after` at 100 ms, a partition between the replicas cost 285 ms, as the backlog must cross the network too. Hence 70.
 The results are in [the report](../docs/performance/separate-machines.md).
