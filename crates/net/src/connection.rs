@@ -50,13 +50,13 @@ impl Connection {
         self.write_message(message)
     }
 
-    /// Waits for as long as it takes a message to begin, and then gives it one timeout to arrive.
-    pub(crate) fn receive<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
+    /// Waits for as long as it takes a request to begin, and then gives it one timeout to arrive.
+    pub(crate) fn receive_request<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
         if self.arrived.is_empty() {
             self.stream.wait()?;
         }
         self.stream.deadline = Instant::now() + self.terms.timeout;
-        self.read_message()
+        self.read_message(self.terms.request_bytes())
     }
 
     pub(crate) fn dial_by(
@@ -94,14 +94,14 @@ impl Connection {
     ) -> Result<R, NetError> {
         self.stream.deadline = deadline;
         self.write_message(request)?;
-        self.read_message()
+        self.read_message(self.terms.message_bytes)
     }
 
     fn write_message(&mut self, message: &impl Serialize) -> Result<(), NetError> {
         self.outgoing.clear();
         self.outgoing.resize(LENGTH_BYTES, 0);
         postcard::to_io(message, &mut self.outgoing).map_err(NetError::Malformed)?;
-        let length = self.within_limit(self.outgoing.len() - LENGTH_BYTES)?;
+        let length = within(self.terms.message_bytes, self.outgoing.len() - LENGTH_BYTES)?;
         self.outgoing[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
         self.write_outgoing()
     }
@@ -111,9 +111,9 @@ impl Connection {
         if sent == self.outgoing.len() { Ok(()) } else { Err(NetError::TimedOut) }
     }
 
-    fn read_message<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
+    fn read_message<M: DeserializeOwned>(&mut self, limit: usize) -> Result<M, NetError> {
         let length = u32::from_le_bytes(self.take_array()?);
-        let length = self.within_limit(length as usize)?;
+        let length = within(limit, length as usize)?;
         self.wait_for(length)?;
         let message = postcard::from_bytes(&self.arrived[..length]).map_err(NetError::Malformed);
         self.arrived.drain(..length);
@@ -135,8 +135,8 @@ impl Connection {
         }
         Ok(())
     }
+}
 
-    fn within_limit(&self, length: usize) -> Result<usize, NetError> {
-        if length <= self.terms.message_bytes { Ok(length) } else { Err(NetError::TooLong(length)) }
-    }
+fn within(limit: usize, length: usize) -> Result<usize, NetError> {
+    if length <= limit { Ok(length) } else { Err(NetError::TooLong(length)) }
 }

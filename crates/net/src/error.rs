@@ -32,7 +32,7 @@ pub enum NetError {
     #[error("{0}")]
     Untrusted(SessionError),
     /// The certificate is good, but not for this.
-    #[error("the {0} service is not for this certificate's role; use an operator's")]
+    #[error("the {0} service is not for this certificate's role; use {holder}", holder = .0.usual_holder())]
     WrongRole(Service),
     /// The other end has another service in mind.
     #[error("the other end speaks for the {0} service; check the address")]

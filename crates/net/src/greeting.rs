@@ -42,6 +42,16 @@ impl Service {
             Self::Feed => role == Role::Settlement,
         }
     }
+
+    /// Whose certificate a person who calls it should use.
+    pub(crate) fn usual_holder(self) -> &'static str {
+        match self {
+            Self::Arbiter | Self::Admin => "an operator's",
+            Self::Transfer => "a backup's",
+            Self::Load => "an issuer's",
+            Self::Feed => "settlement's",
+        }
+    }
 }
 
 impl fmt::Display for Service {

@@ -1,10 +1,10 @@
 //! Just enough HTTP for a monitoring system: one `GET` on each connection, answered by one thread.
 //!
 //! The thread waits on all its connections at once, and a newcomer pushes out the oldest. So callers that
-//! connect and say nothing cost a bounded amount, and cannot make a healthy process fail its health check.
+//! say nothing, or read nothing, cost a bounded amount, and cannot make a healthy process fail its health check.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, Cursor, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
@@ -14,7 +14,6 @@ use rustix::event::{PollFd, PollFlags, poll};
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const MAX_HEADERS: usize = 64;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The pages are public, and one node's status page reads the metrics of all the others.
 const HEADERS: &str = "Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\nConnection: close";
@@ -44,6 +43,12 @@ impl Response {
     pub fn text(status: &'static str, line: &str) -> Self {
         Self { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
     }
+
+    fn encode(&self) -> String {
+        let Self { status, content_type, body } = self;
+        let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}\r\n{HEADERS}", body.len());
+        format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}")
+    }
 }
 
 /// Answers each request with what `get` gives for its path.
@@ -52,7 +57,7 @@ pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
     let mut visitors = VecDeque::<Visitor>::new();
     loop {
         let mut watched: Vec<_> =
-            visitors.iter().map(|visitor| PollFd::new(&visitor.stream, PollFlags::IN)).collect();
+            visitors.iter().map(|visitor| PollFd::new(&visitor.stream, visitor.awaits())).collect();
         watched.push(PollFd::new(listener, PollFlags::IN));
         // Nothing below blocks, so an interrupted wait does no harm.
         _ = poll(&mut watched, None);
@@ -86,27 +91,41 @@ pub fn answer(received: &[u8], get: impl Fn(&str) -> Response) -> Option<Respons
 struct Visitor {
     stream: TcpStream,
     request: Vec<u8>,
+    /// What is left to send, once the request is whole.
+    response: Option<Cursor<String>>,
 }
 
 impl Visitor {
     fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        Ok(Self { stream, request: Vec::new() })
+        Ok(Self { stream, request: Vec::new(), response: None })
     }
 
-    /// Reads what has come, and answers once the request is whole. `WouldBlock` until then.
+    fn awaits(&self) -> PollFlags {
+        if self.response.is_some() { PollFlags::OUT } else { PollFlags::IN }
+    }
+
+    /// Reads or writes as far as the socket allows. `WouldBlock` until the visit is over.
     fn attend(&mut self, get: impl Fn(&str) -> Response) -> io::Result<()> {
+        if self.response.is_none() {
+            self.response = self.read_request(get)?.map(|response| Cursor::new(response.encode()));
+        }
+        let Some(response) = &mut self.response else { return Ok(()) };
+        while let unsent @ [_, ..] = response.fill_buf()? {
+            let count = self.stream.write(unsent)?;
+            response.consume(count);
+        }
+        Ok(())
+    }
+
+    /// `None` if the request ends, or reaches the limit, before it is whole.
+    fn read_request(&mut self, get: impl Fn(&str) -> Response) -> io::Result<Option<Response>> {
         let room = MAX_REQUEST_BYTES - self.request.len();
         let read = (&self.stream).take(room as u64).read_to_end(&mut self.request);
-        let Some(response) = answer(&self.request, get) else { return read.map(drop) };
-        self.respond(&response).map_err(io::Error::other)
-    }
-
-    fn respond(&mut self, Response { status, content_type, body }: &Response) -> io::Result<()> {
-        self.stream.set_nonblocking(false)?;
-        self.stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
-        let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}\r\n{HEADERS}", body.len());
-        self.stream.write_all(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").as_bytes())
+        match answer(&self.request, get) {
+            None => read.map(|_| None),
+            whole => Ok(whole),
+        }
     }
 }
 
@@ -117,9 +136,13 @@ mod tests {
     use super::*;
 
     fn echo_server() -> SocketAddr {
+        server(|path| Response::text(Response::OK, path))
+    }
+
+    fn server(get: fn(&str) -> Response) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        thread::spawn(move || serve(&listener, |path| Response::text(Response::OK, path)));
+        thread::spawn(move || serve(&listener, get));
         address
     }
 
@@ -142,6 +165,18 @@ mod tests {
             response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\r\n\r\n/ready\n"),
             "{response}"
         );
+    }
+
+    #[test]
+    fn others_are_answered_while_one_is_slow_to_read_and_it_loses_nothing() {
+        let address = server(|path| {
+            Response::text(Response::OK, &path.repeat(if path == "/long" { 8 << 20 } else { 1 }))
+        });
+        let mut slow = TcpStream::connect(address).unwrap();
+        slow.write_all(b"GET /long HTTP/1.1\r\n\r\n").unwrap();
+        slow.peek(&mut [0]).unwrap();
+        assert!(exchange(address, &[b"GET /health HTTP/1.1\r\n\r\n"]).ends_with("/health\n"));
+        assert!(io::read_to_string(slow).unwrap().ends_with("/long\n"));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use std::time::Duration;
 pub use connection::Connection;
 pub use error::NetError;
 pub use greeting::{Service, VERSION};
-pub use link::Link;
+pub use link::{Link, look_up};
 pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
 pub use server::Server;
 pub use timed_stream::TimedStream;
@@ -39,4 +39,13 @@ impl Terms {
     /// How a reader of the feed calls a node. A message holds the changes of the largest entry.
     pub const FEED: Self =
         Self { service: Service::Feed, message_bytes: 64 << 20, timeout: Duration::from_secs(2) };
+
+    /// The longest request that a server takes in. Some services give much for a few bytes, and their callers, who
+    /// may only read, must not be able to fill a node's memory with a message in every seat.
+    fn request_bytes(self) -> usize {
+        match self.service {
+            Service::Transfer | Service::Feed => 4 << 10,
+            Service::Arbiter | Service::Admin | Service::Load => self.message_bytes,
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! A connection that is kept between calls, and made again when it has gone stale.
 
 use std::io::{self, ErrorKind};
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Instant;
 
 use serde::Serialize;
@@ -36,8 +36,7 @@ impl<A: ToSocketAddrs> Link<A> {
                 outcome => return outcome,
             }
         }
-        let address = self.address.to_socket_addrs()?.next();
-        let address = address.ok_or_else(|| io::Error::from(ErrorKind::AddrNotAvailable))?;
+        let address = look_up(&self.address)?;
         let fresh = Connection::dial_by(deadline, address, &self.server, self.terms, &self.credentials)?;
         self.call_on(fresh, deadline, request)
     }
@@ -52,4 +51,9 @@ impl<A: ToSocketAddrs> Link<A> {
         self.kept = Some(connection);
         Ok(reply)
     }
+}
+
+/// Where to dial `name`. If it has addresses of both kinds, as `localhost` does, a node listens on IPv4.
+pub fn look_up(name: impl ToSocketAddrs) -> io::Result<SocketAddr> {
+    name.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| ErrorKind::NotFound.into())
 }

@@ -2,7 +2,7 @@
 //!
 //! Only a caller whose certificate has the right role gets a seat. When every seat is taken, the newcomer is let
 //! in and the oldest is hung up on. That is most likely a stream of some process's former self, and a caller
-//! that is hung up on just dials again.
+//! that is hung up on just dials again. Each role has seats of its own, so no backup can push a node out.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,11 +13,9 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trust::{Credentials, Session};
+use trust::{Credentials, Role, Session};
 
-use crate::{
-    Connection, Lobby, LobbyLimits, NetError, Service, Terms, TimedStream, descriptor_limit, greeting,
-};
+use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, TimedStream, descriptor_limit, greeting};
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -27,14 +25,11 @@ pub struct Server {
     terms: Terms,
     seats: usize,
     /// Further services on the port.
-    others: Vec<(Service, Usher)>,
+    others: Vec<Arc<Room>>,
 }
 
-/// Seats a caller in the room of one service.
-type Usher = Box<dyn Fn(u64, TcpStream, Session) -> io::Result<()> + Send>;
-
 impl Server {
-    /// A server for at most `seats` streams at once.
+    /// A server for at most `seats` streams of each role at once.
     pub fn new(
         listener: TcpListener,
         terms: Terms,
@@ -46,7 +41,7 @@ impl Server {
         Ok(Self { lobby, terms, seats, others: Vec::new() })
     }
 
-    /// Adds a service, with seats of its own, for callers whose role the first one is not for.
+    /// Adds a service, for callers whose role the first one is not for.
     #[must_use]
     pub fn also<Request: DeserializeOwned, Reply: Serialize>(
         mut self,
@@ -54,68 +49,69 @@ impl Server {
         seats: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Self {
-        let room = Arc::new(Room { terms, seats, handler, guests: Mutex::default() });
-        self.others.push((
-            terms.service,
-            Box::new(move |arrival, socket, session| room.welcome(arrival, socket, session)),
-        ));
+        self.others.push(Room::new(terms, seats, handler));
         self
     }
 
     /// Answers calls for ever. If `handler` gives `None`, the caller is hung up on.
-    pub fn run<Request, Reply>(
+    pub fn run<Request: DeserializeOwned, Reply: Serialize>(
         mut self,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
-    ) -> !
-    where
-        Request: DeserializeOwned,
-        Reply: Serialize,
-    {
-        let service = self.terms.service;
-        let room = Arc::new(Room { terms: self.terms, seats: self.seats, handler, guests: Mutex::default() });
-        let mut arrivals = 0;
+    ) -> ! {
+        let rooms = [vec![Room::new(self.terms, self.seats, handler)], self.others].concat();
+        let (service, mut arrivals) = (self.terms.service, 0);
         loop {
             self.lobby.round(|mut socket, mut session| {
-                arrivals += 1;
-                let role = session.peer().identity().role();
-                let seated = if service.is_for(role) {
-                    room.welcome(arrivals, socket.into(), session)
-                } else if let Some((_, usher)) = self.others.iter().find(|(other, _)| other.is_for(role)) {
-                    usher(arrivals, socket.into(), session)
-                } else {
-                    tracing::debug!("the {service} service is not for {}", session.peer().identity());
+                let caller = session.peer().identity();
+                let Some(room) = rooms.iter().find(|room| room.terms.service.is_for(caller.role())) else {
+                    tracing::debug!("the {service} service is not for {caller}");
                     _ = session.send(&greeting::encode(service, false), &mut socket);
-                    Ok(())
+                    return;
                 };
-                if let Err(error) = seated {
-                    tracing::warn!("the {service} service could not take a connection: {error}");
+                arrivals += 1;
+                if let Err(error) = room.welcome(arrivals, socket.into(), session) {
+                    tracing::warn!("the {} service could not take a connection: {error}", room.terms.service);
                 }
             });
         }
     }
 }
 
-struct Room<H> {
+/// Answers the calls on one stream, until either end hangs up.
+type Conversation = Box<dyn Fn(Connection) -> Result<(), NetError> + Send + Sync>;
+
+/// One service, and those who are using it.
+struct Room {
     terms: Terms,
     seats: usize,
-    handler: H,
-    /// The open streams, in order of arrival.
-    guests: Mutex<BTreeMap<u64, TcpStream>>,
+    conversation: Conversation,
+    /// In order of arrival.
+    guests: Mutex<BTreeMap<u64, Guest>>,
 }
 
-impl<H: Send + Sync + 'static> Room<H> {
-    fn welcome<Request, Reply>(
-        self: &Arc<Self>,
-        arrival: u64,
-        socket: TcpStream,
-        session: Session,
-    ) -> io::Result<()>
-    where
-        H: Fn(&mut Session, Request) -> Option<Reply>,
-        Request: DeserializeOwned,
-        Reply: Serialize,
-    {
-        self.enter(arrival, socket.try_clone()?);
+struct Guest {
+    role: Role,
+    socket: TcpStream,
+}
+
+impl Room {
+    fn new<Request: DeserializeOwned, Reply: Serialize>(
+        terms: Terms,
+        seats: usize,
+        handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let conversation = Box::new(move |mut connection: Connection| {
+            loop {
+                let request = connection.receive_request()?;
+                let Some(reply) = handler(connection.session(), request) else { return Ok(()) };
+                connection.send(&reply)?;
+            }
+        });
+        Arc::new(Self { terms, seats, conversation, guests: Mutex::default() })
+    }
+
+    fn welcome(self: &Arc<Self>, arrival: u64, socket: TcpStream, session: Session) -> io::Result<()> {
+        self.enter(arrival, Guest { role: session.peer().identity().role(), socket: socket.try_clone()? });
         let room = Arc::clone(self);
         let started = thread::Builder::new().name(self.terms.service.to_string()).spawn(move || {
             if let Err(error) = room.converse(socket, session) {
@@ -126,37 +122,28 @@ impl<H: Send + Sync + 'static> Room<H> {
         started.map(drop).inspect_err(|_| self.leave(arrival))
     }
 
-    fn converse<Request, Reply>(&self, socket: TcpStream, session: Session) -> Result<(), NetError>
-    where
-        H: Fn(&mut Session, Request) -> Option<Reply>,
-        Request: DeserializeOwned,
-        Reply: Serialize,
-    {
+    fn converse(&self, socket: TcpStream, session: Session) -> Result<(), NetError> {
         let stream = TimedStream::new(socket, Instant::now() + self.terms.timeout)?;
-        let mut connection = Connection::greet(stream, session, self.terms)?;
-        loop {
-            let request = connection.receive()?;
-            let Some(reply) = (self.handler)(connection.session(), request) else { return Ok(()) };
-            connection.send(&reply)?;
-        }
+        (self.conversation)(Connection::greet(stream, session, self.terms)?)
     }
 
-    fn enter(&self, arrival: u64, socket: TcpStream) {
+    fn enter(&self, arrival: u64, newcomer: Guest) {
         let mut guests = self.guests();
-        if guests.len() >= self.seats
-            && let Some((_, oldest)) = guests.pop_first()
+        let is_rival = |guest: &Guest| guest.role == newcomer.role;
+        if guests.values().filter(|guest| is_rival(guest)).count() >= self.seats
+            && let Some((_, oldest)) = guests.extract_if(.., |_, guest| is_rival(guest)).next()
         {
             // This wakes the guest's thread, which ends. It fails only if the stream is already shut.
-            _ = oldest.shutdown(Shutdown::Both);
+            _ = oldest.socket.shutdown(Shutdown::Both);
         }
-        guests.insert(arrival, socket);
+        guests.insert(arrival, newcomer);
     }
 
     fn leave(&self, arrival: u64) {
         self.guests().remove(&arrival);
     }
 
-    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, TcpStream>> {
+    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, Guest>> {
         self.guests.lock().expect("nothing panics while it holds the guests")
     }
 }

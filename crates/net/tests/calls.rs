@@ -1,7 +1,7 @@
 //! Calls over real loopback sockets.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
@@ -74,6 +74,33 @@ fn a_caller_with_the_wrong_role_is_told_so_and_takes_no_seat() {
     let mut seated = server.connection();
     assert!(matches!(server.dial("issuer", TERMS), Err(NetError::WrongRole(Service::Arbiter))));
     echo(&mut seated).unwrap();
+}
+
+#[test]
+fn callers_of_one_role_take_no_seat_from_another() {
+    let server = Echo::start(1);
+    let mut node = server.connection();
+    let _operators = [(); 3].map(|()| server.dial("operator", TERMS).unwrap());
+    echo(&mut node).unwrap();
+}
+
+#[test]
+fn a_reader_may_get_a_long_reply_but_not_send_a_long_request() {
+    let ((listener, address), fixture) = (listen(), Fixture::default());
+    let (node, terms) = (fixture.credentials("r0s0"), Terms { timeout: TERMS.timeout, ..Terms::FEED });
+    let mut link = Link::new(address, node.identity().clone(), terms, fixture.credentials("settlement"));
+    let server = Server::new(listener, terms, node, 1).unwrap();
+    thread::spawn(|| server.run(|_, text: String| Some(text.repeat(100))));
+    let long: String = link.call(&"a".repeat(1_000)).unwrap();
+    assert!(link.call::<String>(&long).is_err());
+}
+
+#[test]
+fn a_name_with_addresses_of_both_kinds_is_dialled_by_ipv4() {
+    let server = Echo::start(1);
+    let both = [SocketAddr::from((Ipv6Addr::LOCALHOST, server.address.port())), server.address];
+    let mut link = Link::new(&both[..], arbiter(), TERMS, server.fixture.credentials("r0s0"));
+    assert_eq!(link.call::<String>(&"hello").unwrap(), "hello");
 }
 
 #[test]

@@ -47,26 +47,28 @@ pub(crate) fn keep_fresh(
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     threads::spawn("addresses", Priority::Normal, move || {
-        let (mut known, mut looked_up) = (None, None);
-        let mut complained_of = None;
+        let (mut known, mut complained_of) = (None, None);
         loop {
             let name = directory.frames(peer);
-            let is_fresh = |(last, at): &(Address, Instant)| *last == name && at.elapsed() < REFRESH_EVERY;
-            // A name that stops resolving keeps its last route: the peer is most likely still there.
-            match (!looked_up.as_ref().is_some_and(is_fresh)).then(|| Route::to(&name, mtu)) {
-                Some(Ok(route)) => {
+            match Route::to(&name, mtu) {
+                Ok(route) => {
                     if known.replace(route) != Some(route) {
                         inbox.post(Input::Route(peer, route));
                     }
-                    looked_up = Some((name, Instant::now()));
+                    let looked_up = Instant::now();
+                    while looked_up.elapsed() < REFRESH_EVERY && directory.frames(peer) == name {
+                        thread::sleep(RETRY_EVERY);
+                    }
                 }
-                Some(Err(error)) if complained_of.as_ref() != Some(&name) => {
-                    tracing::warn!("cannot reach {name} yet; still trying: {error}");
-                    complained_of = Some(name);
+                // A name that stops resolving keeps its last route: the peer is most likely still there.
+                Err(error) => {
+                    if complained_of.as_ref() != Some(&name) {
+                        tracing::warn!("cannot reach {name} yet; still trying: {error}");
+                        complained_of = Some(name);
+                    }
+                    thread::sleep(RETRY_EVERY);
                 }
-                _ => {}
             }
-            thread::sleep(RETRY_EVERY);
         }
     })
 }

@@ -13,8 +13,8 @@ use host::Priority;
 use net::{Link, Server, Service, Terms};
 use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
-use trust::{Credentials, Role};
-use wire::{ArbiterReply, ArbiterRequest, NodeId};
+use trust::{Credentials, Role, Session};
+use wire::{ArbiterReply, ArbiterRequest, Grid, NodeId};
 
 use crate::directory::{Directory, TransferPort};
 use crate::inbox::{Inbox, Input};
@@ -126,9 +126,10 @@ fn start_arbiter_caller(
         let mut is_failing = false;
         for request in requests {
             let report = arbiter.ask(&request);
-            if let (false, Err(error)) = (std::mem::replace(&mut is_failing, report.is_err()), &report) {
+            if !is_failing && let Err(error) = &report {
                 tracing::warn!("{error}");
             }
+            is_failing = report.is_err();
             inbox.post(Input::Arbiter(report.map_or(ArbiterReply::Unreachable, Into::into)));
         }
     })?;
@@ -151,8 +152,7 @@ fn call_source(source: NodeId, mut link: Link<TransferPort>, calls: &Receiver<Ou
     }
 }
 
-/// Takes the other nodes' calls to the core thread, and its replies back. Only a copy of the shard, or
-/// a backup, may fetch it.
+/// Takes the calls on the transfer port to the core thread, and its replies back.
 pub(crate) fn serve(
     listener: TcpListener,
     directory: Directory,
@@ -162,20 +162,26 @@ pub(crate) fn serve(
 ) -> Result<(), NodeError> {
     let server = Server::new(listener, PEER_TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
     threads::spawn("transfer-accept", Priority::Normal, move || {
-        server.run(move |session, call| {
-            if let (PeerCall::Loan(request), Role::Backup) = (&call, session.peer().identity().role()) {
-                let reply = inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(*request, responder));
-                return reply.map(PeerReply::Transfer);
-            }
-            let grid = directory.grid();
-            let from = session.peer().identity().as_node(grid).filter(|&from| from != me)?;
-            match call {
-                PeerCall::FrameKeys => keys::accept(from, session, &inbox).map(|()| PeerReply::Done),
-                PeerCall::Transfer(request) if grid.shard_of(from) == grid.shard_of(me) => inbox
-                    .ask(CALL_TIMEOUT, |responder| Input::Call(from, request, responder))
-                    .map(PeerReply::Transfer),
-                PeerCall::Transfer(_) | PeerCall::Loan(_) => None,
-            }
-        })
+        server.run(move |session, call| answer(directory.grid(), me, &inbox, session, call))
     })
+}
+
+/// Any other node may have keys, only a copy of this shard a transfer, and only a backup a loan. Whoever asks for
+/// more is hung up on.
+fn answer(grid: Grid, me: NodeId, inbox: &Inbox, session: &mut Session, call: PeerCall) -> Option<PeerReply> {
+    let caller = session.peer().identity();
+    let peer = caller.as_node(grid).filter(|&peer| peer != me);
+    match call {
+        PeerCall::FrameKeys => keys::accept(peer?, session, inbox).map(|()| PeerReply::Done),
+        PeerCall::Transfer(request) => {
+            let copy = peer.filter(|&peer| grid.shard_of(peer) == grid.shard_of(me))?;
+            inbox
+                .ask(CALL_TIMEOUT, |responder| Input::Call(copy, request, responder))
+                .map(PeerReply::Transfer)
+        }
+        PeerCall::Loan(request) if caller.role() == Role::Backup => {
+            inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(request, responder)).map(PeerReply::Transfer)
+        }
+        PeerCall::Loan(_) => None,
+    }
 }

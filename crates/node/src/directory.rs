@@ -18,6 +18,7 @@ use crate::{NodeError, addresses, calls, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+/// Clones share what is known.
 #[derive(Clone, Debug)]
 pub(crate) struct Directory(Arc<Mutex<Known>>);
 
@@ -55,13 +56,13 @@ impl Directory {
         if *known.cluster == *cluster {
             return;
         }
-        known.cluster = Arc::new(cluster.clone());
-        let both = known.nodes.len().min(cluster.nodes.len());
-        for (old, new) in known.nodes.splice(..both, cluster.nodes.clone()).zip(&cluster.nodes) {
-            if old.frames != new.frames {
-                tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
-            }
+        for (old, new) in known.nodes.iter().zip(&cluster.nodes).filter(|(old, new)| old.frames != new.frames)
+        {
+            tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
         }
+        let removed = known.nodes.iter().skip(cluster.nodes.len());
+        known.nodes = cluster.nodes.iter().chain(removed).cloned().collect();
+        known.cluster = Arc::new(cluster.clone());
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {

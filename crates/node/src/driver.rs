@@ -4,7 +4,6 @@
 //! sleeps until the next deadline, datagram or ring of the doorbell. Nothing else here may block: a core
 //! thread that waits for a disk, a name server or a log misses its slots, and its peers take it for dead.
 
-use std::collections::BTreeMap;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,26 +11,24 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use door::Doors;
 use layers::{Faults, NetworkLayer};
-use protocol::{Action, CallId, Config, Drain, Event, Hindrance, Node, Now, TransferReply, TransferRequest};
+use protocol::{Action, Config, Node, Now};
 use storage::Done;
 use wire::{ArbiterReply, Moment, NodeId};
 
-use crate::NodeError;
 use crate::admin::{Afterward, NodeReport, Timings};
 use crate::calls::Callers;
 use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::doorbell::Doorbell;
-use crate::inbox::{self, Input, Responder};
+use crate::inbox::{self, Input, Order};
 use crate::monitor::Poster;
+use crate::open_calls::OpenCalls;
+use crate::{NodeError, events};
 
 /// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
 /// pause of twice the usual `crash_after`.
 const MAX_BATCHES_PER_TURN: usize = 256;
-
-/// A caller that gives up leaves its call open, so with a hung disk they would pile up without a bound.
-const MAX_OPEN_CALLS: usize = 256;
 
 /// The core thread's ends of the socket and of the other threads.
 pub(crate) struct Surroundings {
@@ -51,14 +48,14 @@ pub(crate) struct Driver {
     network: NetworkLayer,
     faults: Faults,
     slot: Duration,
-    /// Peers' calls that the protocol has yet to reply to.
-    open_calls: BTreeMap<CallId, Responder<TransferReply>>,
-    calls_taken: u64,
+    open_calls: OpenCalls,
     /// Calls of this turn that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
+    /// Lent to the protocol, for each datagram in turn.
     datagram: Vec<u8>,
     afterward: Afterward,
     timings: Timings,
+    /// The answers given, by the number of their outcome.
     outcomes: Box<[u64; 256]>,
 }
 
@@ -72,8 +69,7 @@ impl Driver {
             clock,
             network: NetworkLayer::new(!fault_seed),
             faults: Faults::default(),
-            open_calls: BTreeMap::new(),
-            calls_taken: 0,
+            open_calls: OpenCalls::default(),
             failed_calls: Vec::new(),
             datagram: Vec::new(),
             afterward: Afterward::Exit,
@@ -92,8 +88,7 @@ impl Driver {
     pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
         while !self.node.has_drained() {
             if is_terminated() {
-                self.afterward = Afterward::Exit;
-                self.node.drain();
+                self.drain(Afterward::Exit);
             }
             let started = self.clock.monotonic();
             let deadline = self.turn()?;
@@ -190,9 +185,15 @@ impl Driver {
                 let arrives = self.network.reaches_arbiter(now.monotonic);
                 self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
             }
-            Input::Call(from, request, responder) => self.take_call(now, from, request, responder),
+            Input::Call(from, request, responder) => {
+                if self.has_stream_to(from)
+                    && let Some(call) = self.open_calls.open_for_peer(responder)
+                {
+                    self.node.handle_call(now, from, call, request);
+                }
+            }
             Input::Loan(request, responder) => {
-                if let Some(call) = self.open_call(responder) {
+                if let Some(call) = self.open_calls.open_for_backup(responder) {
                     self.node.handle_loan(call, request);
                 }
             }
@@ -211,50 +212,37 @@ impl Driver {
                 responder.respond(());
             }
             Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
-            Input::Report(responder) => responder.respond(self.report(now)),
             Input::Frontier(responder) => responder.respond(self.node.frontier()),
-            Input::Record(responder) => responder.respond(self.node.record().cloned()),
-            Input::SetFaults(faults, responder) => {
-                self.set_faults(faults);
-                responder.respond(());
-            }
-            Input::Drain(afterward, responder) => {
-                let need = self.node.need_to_stay();
-                if need.is_none() {
-                    self.afterward = afterward;
-                    self.node.drain();
-                }
-                responder.respond(need);
-            }
-            Input::AcceptLoss(epoch, shard, responder) => {
-                self.node.accept_loss(epoch, shard);
-                responder.respond(());
-            }
+            Input::Order(order) => self.obey(now, order),
         }
         Ok(())
     }
 
-    fn take_call(
-        &mut self,
-        now: Now,
-        from: NodeId,
-        request: TransferRequest,
-        responder: Responder<TransferReply>,
-    ) {
-        if self.has_stream_to(from)
-            && let Some(call) = self.open_call(responder)
-        {
-            self.node.handle_call(now, from, call, request);
+    fn obey(&mut self, now: Now, order: Order) {
+        match order {
+            Order::Report(responder) => responder.respond(self.report(now)),
+            Order::Record(responder) => responder.respond(self.node.record().cloned()),
+            Order::SetFaults(faults, responder) => {
+                self.set_faults(faults);
+                responder.respond(());
+            }
+            Order::Drain(afterward, responder) => {
+                let need = self.node.need_to_stay();
+                if need.is_none() {
+                    self.drain(afterward);
+                }
+                responder.respond(need);
+            }
+            Order::AcceptLoss(epoch, shard, responder) => {
+                self.node.accept_loss(epoch, shard);
+                responder.respond(());
+            }
         }
     }
 
-    /// `None` if too many are open, and the caller is hung up on.
-    fn open_call(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
-        (self.open_calls.len() < MAX_OPEN_CALLS).then(|| {
-            self.calls_taken += 1;
-            self.open_calls.insert(CallId(self.calls_taken), responder);
-            CallId(self.calls_taken)
-        })
+    fn drain(&mut self, afterward: Afterward) {
+        self.afterward = afterward;
+        self.node.drain();
     }
 
     fn perform(&mut self, action: Action) -> Result<(), NodeError> {
@@ -273,10 +261,8 @@ impl Driver {
                     self.failed_calls.push(Input::Reply(to, call, None));
                 }
             }
-            Action::Reply { call, reply } => {
-                self.open_calls.remove(&call).expect("the protocol replies once to each call").respond(reply);
-            }
-            Action::Tell(event) => log(&event),
+            Action::Reply { call, reply } => self.open_calls.reply(call, reply),
+            Action::Tell(event) => events::log(&event),
             Action::Stop(fatal) => return Err(fatal.into()),
         }
         Ok(())
@@ -302,23 +288,5 @@ impl Driver {
             timings: Timings { answer: self.outside.doors.waits(), ..self.timings.clone() },
             faults: self.faults.clone(),
         }
-    }
-}
-
-/// The field `event` is for programs, and stays the same when the words change.
-fn log(event: &Event) {
-    let name: &str = event.into();
-    match event {
-        Event::Adopted { epoch, members, reason } => {
-            tracing::info!(event = name, epoch = epoch.0, members = members.to_string(), reason, "{event}")
-        }
-        Event::Draining(Drain::Staying(why)) if *why != Hindrance::Gateways => {
-            tracing::warn!(
-                event = name,
-                "{event}; a second SIGTERM stops it all the same, and loses no answer"
-            )
-        }
-        _ if event.is_alarm() => tracing::error!(event = name, "{event}"),
-        _ => tracing::info!(event = name, "{event}"),
     }
 }

@@ -42,8 +42,14 @@ pub(crate) enum Input {
     Opener(NodeId, Box<Opener>, Responder<()>),
     /// The key for frames to a peer from now on.
     Sealer(NodeId, Box<Sealer>),
-    Report(Responder<NodeReport>),
+    /// Where the copy stands, for a reader of the feed.
     Frontier(Responder<Option<Frontier>>),
+    Order(Order),
+}
+
+/// What an operator wants of the core thread.
+pub(crate) enum Order {
+    Report(Responder<NodeReport>),
     Record(Responder<Option<Record>>),
     SetFaults(Faults, Responder<()>),
     /// It is answered with the reason, if the node refuses.
@@ -55,6 +61,12 @@ pub(crate) enum Input {
 pub(crate) struct Responder<T>(Sender<T>);
 
 impl<T> Responder<T> {
+    /// A responder, and where its answer will come.
+    pub(crate) fn new() -> (Self, Receiver<T>) {
+        let (sender, answer) = bounded(1);
+        (Self(sender), answer)
+    }
+
     /// Never blocks. The asker may have given up by now.
     pub(crate) fn respond(self, answer: T) {
         _ = self.0.try_send(answer);
@@ -90,8 +102,8 @@ impl Inbox {
         patience: Duration,
         question: impl FnOnce(Responder<T>) -> Input,
     ) -> Option<T> {
-        let (responder, answer) = bounded(1);
-        self.inputs.send_timeout(question(Responder(responder)), patience).ok()?;
+        let (responder, answer) = Responder::new();
+        self.inputs.send_timeout(question(responder), patience).ok()?;
         self.doorbell.ring();
         answer.recv_timeout(patience).ok()
     }

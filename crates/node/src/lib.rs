@@ -1,16 +1,20 @@
 //! The process around the protocol: threads, sockets, disks and metrics.
 //!
-//! This crate makes no decisions, because the simulator could not test them. One thread, the core, owns the
-//! [`protocol::Node`] and the UDP socket. Everything that can block has other threads, which take work from
-//! bounded queues and put the results in the core's inbox:
+//! One thread, the core, owns the [`protocol::Node`] and the UDP socket. Everything that can block has other
+//! threads, which take work from bounded queues and put the results in the core's inbox:
 //!
 //! ```text
-//!   gateways <-> doors <------+           +--> disk-log, disk-bulk <-> data folder
-//!                             v           v
-//!   peers' frames <-- UDP --> core (driver) <--> transfer <-> the shard's other copies
-//!                             ^           ^
-//!   admin, monitor <----------+           +--> arbiter-call <-> arbiter
+//!   gateways <-> doors <---------+           +--> disk-log, disk-bulk <-> data folder
+//!                                v           v
+//!   peers' frames <-- UDP --> core thread (driver) <--> transfer <-> the shard's other copies, backups
+//!                                ^    |      ^
+//!   admin, feed, cluster-file, --+    |      +--> arbiter-call <-> arbiter
+//!   addresses, frame-keys             +--> bulletin --> monitor
 //! ```
+//!
+//! The simulator does not run this crate, so no promise about the ledger may rest on a decision made here. It
+//! decides only who may call what (`calls`, `admin`), and when to renew a key or an address (`keys`, `addresses`).
+//! To the protocol, a mistake in the second is one more lost datagram.
 
 mod addresses;
 pub mod admin;
@@ -22,11 +26,13 @@ mod disk;
 mod doorbell;
 mod driver;
 mod error;
+mod events;
 mod feed;
 mod inbox;
 mod keys;
 mod machine;
 mod monitor;
+mod open_calls;
 mod ports;
 mod start;
 mod threads;

@@ -7,9 +7,6 @@ use config::{Address, NodeConfig};
 
 use crate::NodeError;
 
-/// After a failover every gateway of the lost node connects at once.
-const BACKLOG: i32 = 4_096;
-
 pub(crate) struct Ports {
     pub(crate) frames: UdpSocket,
     pub(crate) gateways: TcpListener,
@@ -22,10 +19,10 @@ impl Ports {
     pub(crate) fn open(node: &NodeConfig) -> Result<Self, NodeError> {
         Ok(Self {
             frames: open("frames", &node.frames, UdpSocket::bind)?,
-            gateways: open("gateways", &node.gateways, listen)?,
-            transfer: open("transfer", &node.transfer, listen)?,
-            admin: open("admin", &node.admin, listen)?,
-            metrics: open("metrics", &node.metrics, listen)?,
+            gateways: open("gateways", &node.gateways, TcpListener::bind)?,
+            transfer: open("transfer", &node.transfer, TcpListener::bind)?,
+            admin: open("admin", &node.admin, TcpListener::bind)?,
+            metrics: open("metrics", &node.metrics, TcpListener::bind)?,
         })
     }
 }
@@ -40,10 +37,4 @@ fn open<S>(
         address: address.clone(),
         cause,
     })
-}
-
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(address)?;
-    rustix::net::listen(&listener, BACKLOG)?;
-    Ok(listener)
 }

@@ -5,7 +5,7 @@
 
 use std::fmt::Display;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -71,9 +71,10 @@ impl Endpoints {
                 let Some(directory) = followed.upgrade() else { return };
                 let (grid, names) = source();
                 let outcome = directory.update(grid.replicas, names);
-                if let (false, Err(error)) = (std::mem::replace(&mut is_failing, outcome.is_err()), outcome) {
+                if !is_failing && let Err(error) = &outcome {
                     tracing::warn!("still trying: {error}");
                 }
+                is_failing = outcome.is_err();
             }
         })?;
         Ok(Self { credentials, directory })
@@ -125,7 +126,7 @@ impl Directory {
         if self.places().get(node.index()).is_some_and(|place| place.name == name && !place.was_dialled) {
             return Ok(());
         }
-        let place = Place { name: name.to_owned(), address: look_up(name)?, was_dialled: false };
+        let place = Place { name: name.to_owned(), address: net::look_up(name)?, was_dialled: false };
         let mut places = self.places();
         if node.index() < places.len() {
             places[node.index()] = place;
@@ -138,9 +139,4 @@ impl Directory {
     fn places(&self) -> MutexGuard<'_, Vec<Place>> {
         self.places.lock().expect("nothing panics while it holds the addresses")
     }
-}
-
-/// Prefers IPv4, as nodes do when a name such as `localhost` has addresses of both kinds.
-fn look_up(address: &str) -> io::Result<SocketAddr> {
-    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::ErrorKind::NotFound.into())
 }

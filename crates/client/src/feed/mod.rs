@@ -173,6 +173,7 @@ pub struct FeedReader {
     batch: Vec<Change>,
     /// Every change up to here has been returned.
     passed: Stamp,
+    has_failed: bool,
 }
 
 impl FeedReader {
@@ -186,28 +187,41 @@ impl FeedReader {
                 .spawn(move || fetch(copies, Cursor::new(from), &sender))?;
             fetched.push(receiver);
         }
-        let merge = Merge::new(sources.grid.shards, from);
-        Ok(Self { merge, fetched, batch: Vec::new(), passed: Stamp::default() })
+        Ok(Self::new(Merge::new(sources.grid.shards, from), fetched))
     }
 
-    /// The next changes, which end with a whole slot. There are none if none came within `wait`.
+    fn new(merge: Merge, fetched: Vec<Receiver<Result<Stretch, FeedError>>>) -> Self {
+        Self { merge, fetched, batch: Vec::new(), passed: Stamp::default(), has_failed: false }
+    }
+
+    /// The next changes, which end with a whole slot. There are none if none came within `wait`, which may be zero.
     pub fn read(&mut self, wait: Duration) -> Result<&[Change], FeedError> {
-        let deadline = Instant::now() + wait;
+        if self.has_failed {
+            return Err(FeedError::Ended);
+        }
+        // What a failed read had gathered is lost, so a later one would leave a gap.
+        self.gather(wait).inspect_err(|_| self.has_failed = true)?;
+        Ok(&self.batch)
+    }
+
+    fn gather(&mut self, wait: Duration) -> Result<(), FeedError> {
+        let began = Instant::now();
         self.batch.clear();
         loop {
             while self.merge.poll_slot(&mut self.batch)? {
                 if self.batch.len() >= BATCH_CHANGES {
-                    return Ok(&self.batch);
+                    return Ok(());
                 }
             }
             self.passed = self.merge.complete();
-            if !self.batch.is_empty() || Instant::now() > deadline {
-                return Ok(&self.batch);
+            if !self.batch.is_empty() {
+                return Ok(());
             }
+            // Once the time is up this takes only what has been fetched. An idle shard's pages are paced, so that ends.
             let shard = self.merge.awaited();
-            match self.fetched[shard.index()].recv_deadline(deadline) {
+            match self.fetched[shard.index()].recv_timeout(wait.saturating_sub(began.elapsed())) {
                 Ok(stretch) => self.merge.handle(shard, stretch?),
-                Err(RecvTimeoutError::Timeout) => return Ok(&[]),
+                Err(RecvTimeoutError::Timeout) => return Ok(()),
                 Err(RecvTimeoutError::Disconnected) => return Err(FeedError::Ended),
             }
         }
@@ -235,5 +249,41 @@ fn fetch(mut copies: Copies, mut cursor: Cursor, sender: &Sender<Result<Stretch,
         if bytes < SHORT_PAGE_BYTES {
             thread::sleep(BETWEEN_SHORT_PAGES);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Epoch;
+    use wire::feed::Page;
+
+    use super::*;
+
+    const STAMP: Stamp = Stamp { epoch: Epoch(1), slot: Slot(9) };
+
+    /// A reader of one shard, whose fetcher has fetched these.
+    fn reader_of<const N: usize>(fetched: [Result<Stretch, FeedError>; N]) -> (FeedReader, impl Sized) {
+        let (fetcher, receiver) = bounded(N);
+        fetched.into_iter().for_each(|stretch| fetcher.send(stretch).unwrap());
+        (FeedReader::new(Merge::new(1, FeedPosition::start_of(Slot(0))), vec![receiver]), fetcher)
+    }
+
+    fn idle_stretch() -> Stretch {
+        let page = Page { blocks: Vec::new().into(), idle_through: STAMP };
+        Cursor::new(FeedPosition::start_of(Slot(0))).accept(page).unwrap()
+    }
+
+    #[test]
+    fn a_read_that_does_not_wait_still_takes_what_has_been_fetched() {
+        let (mut reader, _fetcher) = reader_of([Ok(idle_stretch())]);
+        assert!(reader.read(Duration::ZERO).unwrap().is_empty());
+        assert!(reader.has_passed(STAMP));
+    }
+
+    #[test]
+    fn a_reader_that_has_failed_does_not_go_on() {
+        let (mut reader, _fetcher) = reader_of([Err(UNFITTING.into()), Ok(idle_stretch())]);
+        assert!(matches!(reader.read(Duration::MAX), Err(FeedError::Malformed(_))));
+        assert!(matches!(reader.read(Duration::ZERO), Err(FeedError::Ended)));
     }
 }

@@ -10,7 +10,7 @@ use storage::{DiskFaults, FileDisk, Store};
 use trust::{Credentials, Identity};
 
 use super::{Afterward, CALL_TIMEOUT, Reply, Request, TERMS};
-use crate::inbox::{Inbox, Input, Responder};
+use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
 const SEATS: usize = 32;
@@ -44,11 +44,11 @@ impl Desk {
             return Some(Reply::Refused(reason));
         }
         match request {
-            Request::Status => self.ask(Input::Report).map(|report| Reply::Status(Box::new(report))),
-            Request::Record => self.ask(Input::Record).map(Reply::Record),
+            Request::Status => self.ask(Order::Report).map(|report| Reply::Status(Box::new(report))),
+            Request::Record => self.ask(Order::Record).map(Reply::Record),
             Request::SetFaults(faults) => {
                 tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
-                self.ask(|done| Input::SetFaults(faults, done)).map(|()| Reply::Done)
+                self.ask(|done| Order::SetFaults(faults, done)).map(|()| Reply::Done)
             }
             Request::SetDiskFault(fault) => {
                 tracing::warn!("{operator} sets the disk's fault to {fault:?}");
@@ -56,16 +56,17 @@ impl Desk {
                 Some(Reply::Done)
             }
             Request::Drain(afterward) => {
-                tracing::info!(
-                    "{operator} asks this node to drain and {}",
-                    format!("{afterward:?}").to_lowercase()
-                );
-                let need = self.ask(|done| Input::Drain(afterward, done))?;
+                let then = match afterward {
+                    Afterward::Exit => "exit",
+                    Afterward::Restart => "restart",
+                };
+                tracing::info!("{operator} asks this node to drain and {then}");
+                let need = self.ask(|done| Order::Drain(afterward, done))?;
                 Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
             }
             Request::AcceptLoss(epoch, shard) => {
                 tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
-                self.ask(|done| Input::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)
+                self.ask(|done| Order::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)
             }
         }
     }
@@ -87,7 +88,7 @@ impl Desk {
         }
     }
 
-    fn ask<T>(&self, question: impl FnOnce(Responder<T>) -> Input) -> Option<T> {
-        self.inbox.ask(CALL_TIMEOUT, question)
+    fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {
+        self.inbox.ask(CALL_TIMEOUT, |responder| Input::Order(order(responder)))
     }
 }

@@ -1,0 +1,59 @@
+//! The calls that the protocol has been handed, and has yet to reply to.
+//!
+//! A caller that gives up leaves its call open, so with a hung disk they would pile up without a bound. One too
+//! many is not opened: its responder is dropped, which hangs up on the caller.
+
+use std::collections::BTreeMap;
+
+use protocol::{CallId, TransferReply};
+
+use crate::inbox::Responder;
+
+const MOST_OPEN: usize = 256;
+/// Backups leave half to joiners, without whom the shard stays short of a copy.
+const MOST_OPEN_FOR_A_BACKUP: usize = MOST_OPEN / 2;
+
+#[derive(Default)]
+pub(crate) struct OpenCalls {
+    responders: BTreeMap<CallId, Responder<TransferReply>>,
+    ever_opened: u64,
+}
+
+impl OpenCalls {
+    pub(crate) fn open_for_peer(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
+        self.open_below(MOST_OPEN, responder)
+    }
+
+    pub(crate) fn open_for_backup(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
+        self.open_below(MOST_OPEN_FOR_A_BACKUP, responder)
+    }
+
+    pub(crate) fn reply(&mut self, call: CallId, reply: TransferReply) {
+        self.responders.remove(&call).expect("the protocol replies once to each call").respond(reply);
+    }
+
+    fn open_below(&mut self, limit: usize, responder: Responder<TransferReply>) -> Option<CallId> {
+        (self.responders.len() < limit).then(|| {
+            self.ever_opened += 1;
+            self.responders.insert(CallId(self.ever_opened), responder);
+            CallId(self.ever_opened)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    #[test]
+    fn backups_cannot_leave_a_joiner_without_room() {
+        let mut calls = OpenCalls::default();
+        let loans: Vec<_> = iter::from_fn(|| calls.open_for_backup(Responder::new().0)).collect();
+        let peers = iter::from_fn(|| calls.open_for_peer(Responder::new().0)).count();
+        assert_eq!([loans.len(), peers], [MOST_OPEN / 2; 2]);
+        calls.reply(loans[0], TransferReply::NotNow);
+        assert!(calls.open_for_peer(Responder::new().0).is_some());
+    }
+}
