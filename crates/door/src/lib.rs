@@ -10,6 +10,11 @@
 //!                |  connection: the messages, with no I/O
 //!                |  path: the shortcut by datagram
 //! ```
+//!
+//! One request: a `keeper` reads it, and its `connection` checks the role and takes a place in the shard's `room`. It
+//! crosses the `handoff` with a ticket that names its seat. The answer comes back the same way, frees the place, and
+//! waits in the `gathering` for the rest of its batch. Meanwhile the core's end sets each room's ration (`rationer`)
+//! and the gateways' `turns`.
 
 mod acceptor;
 mod config;

@@ -44,11 +44,19 @@ pub struct Traffic {
 #[derive(Debug, Default)]
 pub struct Pacer {
     turns: Turns,
+    /// Which of the periods is in force.
     step: usize,
     since: Moment,
     before: Traffic,
-    /// How many windows in a row have allowed a shorter period, and the longest step that they chose.
-    lull: (u32, usize),
+    lull: Lull,
+}
+
+/// The windows in a row that have allowed a shorter period.
+#[derive(Debug, Default)]
+struct Lull {
+    windows: u32,
+    /// The longest that any of them chose.
+    step: usize,
 }
 
 impl Pacer {
@@ -70,11 +78,11 @@ impl Pacer {
     }
 
     fn move_to(&mut self, chosen: usize) {
-        let (windows, step) = (self.lull.0 + 1, self.lull.1.max(chosen));
+        let (windows, step) = (self.lull.windows + 1, self.lull.step.max(chosen));
         if chosen < self.step && windows < WINDOWS_TO_SHORTEN {
-            self.lull = (windows, step);
+            self.lull = Lull { windows, step };
         } else {
-            (self.step, self.lull) = (step, (0, 0));
+            (self.step, self.lull) = (step, Lull::default());
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a process with deadlines asks of its host's allocator and scheduler. Nodes and the load tool both do.
+//! What a process with deadlines asks of its host's allocator, scheduler and sockets. Nodes and the load tool both do.
 //!
 //! All of it is a matter of speed alone, so whatever the host refuses is left as it was.
 

@@ -82,7 +82,7 @@ impl net::ToSocketAddrs for TransferPort {
 }
 
 /// Keeps the directory and the core thread up with the file.
-pub(crate) struct Greeter {
+pub(crate) struct Registrar {
     pub(crate) me: NodeId,
     pub(crate) directory: Directory,
     pub(crate) credentials: Credentials,
@@ -91,7 +91,7 @@ pub(crate) struct Greeter {
     pub(crate) inbox: Inbox,
 }
 
-impl Greeter {
+impl Registrar {
     pub(crate) fn start(self, cluster: &Cluster) -> Result<(), NodeError> {
         let mut met = cluster.grid.nodes();
         self.meet(cluster, met.without(self.me))?;

@@ -15,7 +15,7 @@ use wire::NodeId;
 use crate::admin::Afterward;
 use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
-use crate::directory::{Directory, Greeter};
+use crate::directory::{Directory, Registrar};
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, Surroundings};
 use crate::inbox::Inbox;
@@ -72,7 +72,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, &credentials, &inbox)?;
     let signs = datagrams.signs();
-    Greeter { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
+    Registrar { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
         .start(cluster)?;
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",

@@ -109,11 +109,17 @@ pub struct Position {
 }
 
 impl Position {
+    /// The low bits of a place, which count the commands of one frame.
+    pub const INDEX_BITS: u32 = 24;
+
     /// The position of a frame's command number `index`.
     #[inline]
     pub fn new(slot: Slot, lane: NodeId, shard: ShardId, index: u32) -> Self {
-        debug_assert!(index < 1 << 24, "a frame is bounded by `Settings::frame_bytes`");
-        Self { slot, place: u64::from(lane.0) << 32 | u64::from(shard.0) << 24 | u64::from(index) }
+        debug_assert!(index < 1 << Self::INDEX_BITS, "a frame is bounded by `Settings::frame_bytes`");
+        Self {
+            slot,
+            place: u64::from(lane.0) << 32 | u64::from(shard.0) << Self::INDEX_BITS | u64::from(index),
+        }
     }
 }
 

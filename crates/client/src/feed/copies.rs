@@ -33,7 +33,7 @@ pub enum Refusal {
     Malformed(Malformed),
 }
 
-struct Copy {
+struct Source {
     name: String,
     link: Link<String>,
 }
@@ -41,7 +41,7 @@ struct Copy {
 pub(super) struct Copies {
     shard: ShardId,
     /// The one that answered last comes first.
-    copies: Vec<Copy>,
+    copies: Vec<Source>,
     patience: Duration,
 }
 
@@ -51,7 +51,7 @@ impl Copies {
         let copies = grid.copies_of(shard).iter().map(|node| {
             let identity = Identity::node(credentials.identity().cluster(), *grid, node);
             let link = Link::new(addresses[node.index()].clone(), identity, Terms::FEED, credentials.clone());
-            Copy { name: grid.name(node), link }
+            Source { name: grid.name(node), link }
         });
         Self { shard, copies: copies.collect(), patience: *patience }
     }
@@ -115,7 +115,7 @@ impl Copies {
     }
 }
 
-impl Copy {
+impl Source {
     fn ask<T>(&mut self, call: Call, open: impl FnOnce(Reply) -> Result<T, Malformed>) -> Result<T, Refusal> {
         match self.link.call(&call).map_err(Refusal::Unreachable)? {
             Reply::NotServing => Err(Refusal::NotServing),

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use wire::feed::{Block, Change, FeedPosition, Page, Stamp};
 use wire::planted::Bug;
-use wire::{Malformed, Point, ShardId, Slot};
+use wire::{Malformed, Point, Position, ShardId, Slot};
 
 /// How far one shard has been fetched, from whichever of its copies.
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +112,7 @@ impl Merge {
             }
         }
         // A frame's changes are together, so the shards take turns by the frame.
-        let frame = |change: &Change| change.position.place >> 24;
+        let frame = |change: &Change| change.position.place >> Position::INDEX_BITS;
         let mut frames: Vec<&[Change]> =
             self.intakes.iter().flat_map(|it| it.changes.chunk_by(|a, b| frame(a) == frame(b))).collect();
         frames.sort_by_key(|changes| changes[0].position);

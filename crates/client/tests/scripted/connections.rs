@@ -1,8 +1,8 @@
 //! Which nodes a gateway uses, and when it sends.
 
-use clockwork_client::Trouble;
+use clockwork_client::{Options, Trouble};
 use wire::gateway::{Tag, ToGateway};
-use wire::{Answer, Moment, NodeId, Outcome};
+use wire::{Answer, Grid, Moment, NodeId, Outcome};
 
 use crate::world::{World, millis};
 
@@ -129,6 +129,21 @@ fn a_gateway_gives_up_a_makeshift_standby_once_its_proper_one_serves() {
     world.nodes[5].is_down = false;
     world.run(millis(5_000));
     assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 5]));
+}
+
+#[test]
+fn a_gateway_follows_a_replica_that_goes_and_comes_and_loses_no_request_on_it() {
+    let grid = |replicas| Grid { replicas, shards: 1 };
+    let mut world = World::with(grid(3), Options { number: 2, ..Options::default() });
+    world.submit(1, millis(1_000));
+    world.gateway.set_grid(grid(2));
+    world.submit(2, millis(1_000));
+    world.answer(2, 1, Outcome::OK);
+    world.answer(0, 2, Outcome::OK);
+    assert_eq!((world.outcomes(), world.connected()), (vec![(1, Outcome::OK), (2, Outcome::OK)], vec![0, 1]));
+    world.gateway.set_grid(grid(3));
+    world.run(millis(1_000));
+    assert_eq!(world.route(), [Some(2), Some(0)]);
 }
 
 #[test]

@@ -137,6 +137,14 @@ fn a_node_serves_on_and_refuses_a_restart_while_its_file_has_a_mistake() {
 }
 
 #[test]
+fn a_node_serves_on_and_refuses_a_restart_while_its_certificate_is_damaged() {
+    let fixture = Fixture::serving();
+    fs::write(fixture.local.cluster().certificates.folder.holder("r0s0"), "half a copy").unwrap();
+    fixture.run("restart").fails_with("r0s0 refused: it would not start again");
+    assert_eq!(fixture.balance(), 1000);
+}
+
+#[test]
 fn a_new_replica_keeps_its_files_where_the_others_do() {
     let fixture = Fixture::laid_out(&Layout::small(PAIR).set("nodes.r0s0.data_dir", "/srv/ledger/r0s0"));
     fixture.run("replica add --hosts a,b").fails_with("give --hosts one for each");

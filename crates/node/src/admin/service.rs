@@ -1,5 +1,6 @@
 //! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
 
+use std::error::Error;
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ const SEATS: usize = 32;
 
 struct Desk {
     cluster: Cluster,
+    me: Identity,
     disk_faults: DiskFaults,
     inbox: Inbox,
 }
@@ -29,9 +31,10 @@ pub(crate) fn serve(
     store: Arc<Store<FileDisk>>,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
+    let me = credentials.identity().clone();
     let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
     let server = feed::add_to(server, store, inbox.clone());
-    let desk = Desk { cluster: cluster.clone(), disk_faults, inbox };
+    let desk = Desk { cluster: cluster.clone(), me, disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| desk.answer(session.peer().identity(), request))
     })
@@ -78,7 +81,7 @@ impl Desk {
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
             Request::Drain(Afterward::Restart) => {
-                self.cluster.check_file().map_err(|error| format!("it would not start again: {error}"))
+                self.check_files().map_err(|error| format!("it would not start again: {error}"))
             }
             Request::AcceptLoss(_, shard) if shard.0 >= self.cluster.grid.shards => Err(format!(
                 "there is no shard {}; give a number below {}",
@@ -86,6 +89,13 @@ impl Desk {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// A running node ignores a mistake in its files. One that starts cannot.
+    fn check_files(&self) -> Result<(), Box<dyn Error>> {
+        self.cluster.check_file()?;
+        self.cluster.credentials_of(&self.me)?;
+        Ok(())
     }
 
     fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {

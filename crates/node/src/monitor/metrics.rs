@@ -43,7 +43,7 @@ impl Subject<'_> {
 
     fn process(&self, page: &mut Exposition) {
         let (cluster, name) = (self.cluster.id.to_string(), self.cluster.grid.name(self.me));
-        let labels = [("cluster", &*cluster), ("node", &name), ("version", env!("CARGO_PKG_VERSION"))];
+        let labels = [("cluster", &*cluster), ("node", &name), ("version", &self.report.version)];
         page.gauges("node_info", "Which node this is").sample(&labels, 1);
         page.gauge("uptime_seconds", "How long the process has run", self.report.uptime.as_secs_f64());
         page.gauges("state", "1 for what the node is doing");
