@@ -367,3 +367,25 @@ and timings were of that part too; its waits and its check, which come from the 
 
 Found on separate machines, with 3 × 8 nodes: an epoch for each joiner, up to 781 ms with no answer, and no back-off for one that kept missing
 its admission. See [catching-up.md](catching-up.md#sixteen-joiners-at-once).
+## A stranger who did not read could hold up a node's health check
+
+Found by reading. The one thread of the `metrics` port wrote each page with a blocking call. Behind 40 callers with tiny windows who asked
+for `/metrics` and read nothing, `/healthz` took 2.0 s (0.4 s behind 8). Writes now wait in the same poll as reads: 0.03 s. One run each, on
+a busy machine.
+
+## Those who may only read could crowd a node
+
+Found by reading, and never seen in a run. On the transfer port a backup shared both the seats, where a newcomer pushes out the oldest, and
+the 256 open calls with joiners. And a backup or a reader of the feed could send a request of 64 MiB in every seat, which the node would
+buffer: 16 GiB for a backup. Now each role has its own seats, backups leave half of the open calls, and those requests may have 4 KiB.
+
+## Three faults of the feed's reader
+
+Found by reading. `read` with a wait of zero looked at the time before it took anything, so it never returned a change. After a block that
+could not be decoded, the next `read` went on without that slot, instead of failing too. And it dialled the first address of a name, which
+may be IPv6, although a node whose name has both kinds listens on IPv4. Gateways already chose rightly, and both now use `net::look_up`.
+
+## A restart could take a node down for good over a damaged certificate
+
+Found by reading. A running node ignores a damaged certificate file, and one that starts cannot. Before a restart a node checked its cluster
+file for that reason, but not its certificates. It now checks both.
