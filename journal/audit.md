@@ -236,3 +236,23 @@ The second mend counts only harm done since the admitted process started. With i
 10 end early under the old rule too. All that it still excuses beyond the old rule is a process that started on a harmed disk and has
 not been admitted, which the old rule also excused unless a second harm happened to follow. That it ends the original run was only
 reasoned (finding 6).
+
+### From 22a2ae6 to 737046b
+
+Found from the diff, by somebody who made none of these changes.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's judge of Rule 5 counts the arbiter's clock as last heard (seed 91200626) | **Right, but not as strict. Tightened.** A reading outlived its process, never expired, and raised the bound for the rest of the run even if the record made no use of it. It now counts for that process, for 60 s, and only as far as the record goes. At 20d8047 the seed fails under the old judge and passes under both new ones. In 373 other storms the bound rose by 1.1 ms at most, beside a slack of 250. |
+| The simulator draws drains, changes of replicas and the feed | No demand is dropped, and storms are 62% of the seeds instead of 66. But every seed has other faults again, so no seed in `past-failures.txt`, not even that one, is known to hold its fix. **Open,** like finding 6. The disk's allowance grows by just the feed's budget. |
+| The client's scripted tests expect a third connection | **Right, for a new design, but not as strict. Tightened.** One only counted dials, and now names the nodes. The other had stopped showing that a gateway with three replicas drops what it no longer needs; a new test does. |
+| `bench`'s fair share, by shard and by second | **Right by shard, and more forgiving by second,** which is fair while the figure for the whole stands beside it. Nothing passes or fails by it. Shards and seconds with room count as 100%, and so hide part of an unfairness elsewhere. Figures from before 4903f4d are of another measure. |
+| The tests of the door's rations | As strict: moved with the same limits, and one added. |
+| `tampered_frames`, with a cluster file for the tapped node | **Right and as strict.** Only the harness was wrong. The story cannot pass unless a thousand frames go through the tap. |
+| The backup's test checks the old history up to the slot with the new | **Right, and stricter:** one order must now explain both. The first form was never committed, and was judged by its author's description. |
+| SIGTERM drains | No older test ends a node with it. But chaos excused *any* end of a node that had been sent one, and silently left out its disk faults. **Tightened:** it must exit with 0 or by SIGTERM, and its disk is broken as drawn. Eight stories with drains were run once, and pass. |
+| The test of the metrics waits for its counters | Right: they are now up to 100 ms old. It asks for more of them. |
+| The audit times the client's calls in the gateway (finding 17) | **Right and as strict.** The limit is the same, the time includes the call itself, and a call that never ends is an incident. |
+| The audit's checks, widened to doors and machines | The same demands of the older stories. |
+| The audit cuts a partition's losers off from the arbiter first (finding 18) | **Right, but not as strict.** The old demand was no promise, but the new plan takes away the race that found finding 15. The audit's README now asks for a bare partition as well. **That has not been run.** |
+| On separate machines, SIGSTOP of two replicas in place of a partition that came staggered | **Right that the old run was beyond f,** as an eviction counts as a failure. **Not as strict:** frozen nodes cannot evict anybody. It shows a freeze, and says nothing of a partition, which is still reported as missed. Judged by its author's description. |

@@ -157,7 +157,7 @@ impl Trial {
         self.look_for_deaths()?;
         for process in self.local.processes() {
             self.set_frozen(process, false);
-            if self.life(process).is_doomed() {
+            if self.life(process).is_doomed() || self.life(process).is_terminated {
                 self.local.kill(process);
             }
             self.start_process(process)?;

@@ -14,6 +14,7 @@ mod wiretap;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
@@ -33,6 +34,7 @@ use crate::timeline::{Origin, Step, Timeline, Watch};
 
 /// The level at which a process logs that a person must act.
 const ALARM: &str = " ERROR ";
+const SIGTERM: i32 = 15;
 
 pub(crate) struct Trial {
     pub seed: u64,
@@ -65,9 +67,14 @@ struct Life {
 }
 
 impl Life {
-    /// Whether the process has been given a reason to stop: a signal, or a failed disk (Rule 11).
+    /// Whether the process has been given a reason to stop (Rule 11).
     fn is_doomed(&self) -> bool {
-        self.is_terminated || matches!(self.disk_fault, DiskFault::FailSync | DiskFault::Full)
+        matches!(self.disk_fault, DiskFault::FailSync | DiskFault::Full)
+    }
+
+    /// A drain excuses only a clean end, or one by a further SIGTERM.
+    fn may_end_with(&self, exit: ExitStatus) -> bool {
+        self.is_doomed() || self.is_terminated && (exit.success() || exit.signal() == Some(SIGTERM))
     }
 }
 

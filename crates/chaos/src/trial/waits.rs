@@ -197,7 +197,7 @@ impl Trial {
     pub(super) fn look_for_deaths(&mut self) -> Result<()> {
         for (process, exit) in self.local.reap() {
             self.life(process).exit = Some(exit);
-            if !self.life(process).is_doomed() {
+            if !self.life(process).may_end_with(exit) {
                 let log = self.recent_log(process);
                 let lines: Vec<_> = log.lines().collect();
                 let last_words = lines[lines.len().saturating_sub(6)..].join("\n");

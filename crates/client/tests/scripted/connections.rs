@@ -8,14 +8,14 @@ use crate::world::{World, millis};
 
 #[test]
 fn the_standby_is_of_another_replica_if_there_is_one() {
-    for (replicas, shards, standby) in [(3, 4, Some(5)), (2, 1, Some(1)), (1, 3, Some(1)), (1, 1, None)] {
+    for (replicas, shards, kept) in
+        [(3, 4, vec![0, 5, 9]), (2, 1, vec![0, 1]), (1, 3, vec![0, 1]), (1, 1, vec![0])]
+    {
         let mut world = World::new(replicas, shards);
         world.run(millis(5_000));
-        assert_eq!(world.route(), [Some(0), standby]);
-        assert_eq!(
-            world.nodes.iter().map(|node| node.dials).sum::<usize>(),
-            usize::from(replicas).max(1 + standby.iter().len())
-        );
+        assert_eq!(world.route(), [Some(0), kept.get(1).map(|&node| node as u8)]);
+        assert_eq!(world.nodes.iter().map(|node| node.dials).sum::<usize>(), kept.len());
+        assert_eq!(world.connected(), kept);
     }
 }
 
@@ -117,6 +117,18 @@ fn a_gateway_returns_home_once_that_serves_and_stays_in_touch_with_every_replica
     world.submit(2, millis(100));
     assert_eq!((world.nodes[0].ids(), world.nodes[1].ids()), (vec![2], vec![1]));
     assert_eq!(world.connected(), [0, 1, 2]);
+}
+
+#[test]
+fn a_gateway_that_is_home_again_drops_what_it_no_longer_needs() {
+    let (mut world, proper) = (World::new(3, 4), [0, 5, 9]);
+    proper.into_iter().for_each(|node| world.crash(node));
+    world.run(millis(5_000));
+    assert_eq!(world.route().map(|node| node.is_some()), [true; 2]);
+
+    proper.into_iter().for_each(|node| world.nodes[node].is_down = false);
+    world.run(millis(5_000));
+    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 5, 9]));
 }
 
 #[test]

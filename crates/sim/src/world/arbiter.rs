@@ -16,11 +16,20 @@ use crate::fault::Fault;
 use crate::probe::Probe;
 use crate::scenario::Scenario;
 
+/// How long a process may go by one reading of the arbiter's clock.
+const READING_COUNTS_FOR: Duration = Duration::from_secs(60);
+
+/// The arbiter's clock, as one process was told it.
+struct Reading {
+    told_to: Pid,
+    at: Duration,
+    lead: i64,
+}
+
 pub struct Arbiter {
     pub record: Record,
     pub clock: Clock,
-    /// How far ahead that clock was when each node last heard it.
-    leads_told: BTreeMap<NodeId, i64>,
+    last_readings: BTreeMap<NodeId, Reading>,
     pub fault: Option<Fault>,
 }
 
@@ -29,7 +38,7 @@ impl Arbiter {
         Self {
             record: Record::genesis(CLUSTER, scenario.settings),
             clock: Clock::draw(dice),
-            leads_told: BTreeMap::new(),
+            last_readings: BTreeMap::new(),
             fault: None,
         }
     }
@@ -62,9 +71,8 @@ impl World {
         let swapped = arbiter::decide(&self.arbiter.record, request);
         match swapped {
             Some(new) => {
-                // The proposer goes by what it was last told, even if the arbiter's clock has been stepped since.
-                if let Some(&told) = asker.and_then(|(pid, _)| self.arbiter.leads_told.get(&pid.node)) {
-                    self.note_wall_clocks_with(told);
+                if let Some((proposer, _)) = asker {
+                    self.count_last_reading(proposer, new);
                 }
                 self.store_record(new.clone())?
             }
@@ -81,7 +89,8 @@ impl World {
         let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
         let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
         if is_heard {
-            self.arbiter.leads_told.insert(pid.node, lead(clock, self.now));
+            let reading = Reading { told_to: pid, at: self.now, lead: lead(clock, self.now) };
+            self.arbiter.last_readings.insert(pid.node, reading);
         }
         let (wait, reply) = match is_heard {
             true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
@@ -89,6 +98,15 @@ impl World {
         };
         self.deliver(pid, wait, Input::Arbiter(Box::new(reply)));
         Ok(())
+    }
+
+    /// A proposer goes by what it was last told, even if the arbiter's clock has been stepped since. That reading
+    /// vouches for no more than the record takes from it, or it would excuse the rest of the run too.
+    fn count_last_reading(&mut self, proposer: Pid, new: &Record) {
+        let Some(reading) = self.arbiter.last_readings.get(&proposer.node) else { return };
+        if reading.told_to == proposer && self.now - reading.at < READING_COUNTS_FOR {
+            self.note_wall_clocks_with(reading.lead.min(lead(new.first_time, self.now)));
+        }
     }
 
     fn way_to_arbiter(&mut self) -> Duration {
