@@ -389,3 +389,8 @@ may be IPv6, although a node whose name has both kinds listens on IPv4. Gateways
 
 Found by reading. A running node ignores a damaged certificate file, and one that starts cannot. Before a restart a node checked its cluster
 file for that reason, but not its certificates. It now checks both.
+
+## A restored cluster's feed went on from a position of the old one
+
+Found by the outside audit. A position from after the backup lies among the slots that a restore skips, so the reader went on without a word,
+and settlement kept changes that the ledger had lost. The reader now fails if its first block leaps those slots and its position is among them.

@@ -21,9 +21,6 @@ use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, Sh
 
 use crate::{Backup, BackupError, Manifest, Rebuilt};
 
-/// The old cluster may have gone on after the backup. At 1 ms it takes 34 years to use this many slots.
-const SLOTS_SKIPPED: u64 = 1 << 40;
-
 const FOLDERS_EPOCH: Epoch = Epoch(1);
 
 impl Manifest {
@@ -42,7 +39,7 @@ impl Manifest {
         Ok(Record {
             epoch,
             members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
-            first_slot: Slot(self.slot.0 + SLOTS_SKIPPED),
+            first_slot: Slot(self.slot.0 + Slot::SKIPPED_BY_A_RESTORE),
             first_time: self.time + self.settings.slot(),
             ended: (0..epoch.0).map(ended).collect(),
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),

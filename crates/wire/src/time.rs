@@ -74,6 +74,9 @@ nanoseconds! {
 impl Slot {
     /// No cluster gets this far, so a slot from here on is an error, and arithmetic on the others cannot overflow.
     pub const NEVER: Self = Self(1 << 62);
+    /// A restored cluster begins this many slots after its backup, as the old one may have gone on. At 1 ms it takes
+    /// 34 years to use them.
+    pub const SKIPPED_BY_A_RESTORE: u64 = 1 << 40;
 }
 
 impl UnixTime {

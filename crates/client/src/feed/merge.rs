@@ -25,6 +25,16 @@ pub struct Stretch {
     complete: Stamp,
 }
 
+impl Stretch {
+    /// The backup's slot, if this stretch leaps the slots that a restore skipped and `position` is among them.
+    pub(super) fn restore_around(&self, position: FeedPosition) -> Option<Slot> {
+        let head = self.blocks.first()?.head;
+        let (backup, resumed) = (head.after.slot, Slot(head.after.slot.0 + Slot::SKIPPED_BY_A_RESTORE));
+        let is_skipped = FeedPosition::start_of(backup.next()) < position && position.slot < resumed;
+        (is_skipped && head.point.slot >= resumed).then_some(backup)
+    }
+}
+
 impl Cursor {
     /// For a reader that starts at `from`.
     pub fn new(from: FeedPosition) -> Self {

@@ -66,6 +66,12 @@ pub enum FeedError {
         /// The first slot from which one of its copies has everything.
         oldest: Slot,
     },
+    /// The position comes from the cluster that this one replaces, and from after the backup.
+    #[error(
+        "that position is not this cluster's, which was restored from a backup at slot {0}; \
+         undo what you took from the old feed after that slot, and start again from the oldest position"
+    )]
+    LostInRestore(Slot),
     /// The cluster keeps no feed.
     #[error("the feed is off; set feed_bytes in the cluster file, and restart the nodes in turn")]
     Off,
@@ -182,9 +188,7 @@ impl FeedReader {
         let mut fetched = Vec::new();
         for shard in sources.grid.shard_ids() {
             let (copies, (sender, receiver)) = (Copies::new(sources, shard), bounded(PAGES_AHEAD));
-            thread::Builder::new()
-                .name("feed".into())
-                .spawn(move || fetch(copies, Cursor::new(from), &sender))?;
+            thread::Builder::new().name("feed".into()).spawn(move || fetch(copies, from, &sender))?;
             fetched.push(receiver);
         }
         Ok(Self::new(Merge::new(sources.grid.shards, from), fetched))
@@ -234,13 +238,18 @@ impl FeedReader {
 }
 
 /// Fetches one shard, until that fails or the reader is dropped.
-fn fetch(mut copies: Copies, mut cursor: Cursor, sender: &Sender<Result<Stretch, FeedError>>) {
+fn fetch(mut copies: Copies, from: FeedPosition, sender: &Sender<Result<Stretch, FeedError>>) {
+    let mut cursor = Cursor::new(from);
     loop {
         let mut bytes = 0;
         let stretch = copies.ask(Call::Read(cursor.after()), |reply| {
             let Reply::Page(page) = reply else { return Err(UNFITTING) };
             bytes = page.blocks.len();
             cursor.accept(page)
+        });
+        let stretch = stretch.and_then(|stretch| match stretch.restore_around(from) {
+            Some(backup) => Err(FeedError::LostInRestore(backup)),
+            None => Ok(stretch),
         });
         let has_failed = stretch.is_err();
         if sender.send(stretch).is_err() || has_failed {

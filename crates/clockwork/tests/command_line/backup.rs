@@ -233,6 +233,23 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
 }
 
 #[test]
+fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup() {
+    let old = Fixture::serving();
+    old.run("backup --to saved").exits(0);
+    let slot = old.run("backup --verify saved --json").exits(0).json()["slot"].as_u64().unwrap();
+    old.run(&format!("restore --from saved --dir new --shards 2 {SMALL} --set feed_bytes=64MiB")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = start_restored(new);
+    decide(new, "credit --account 1 --amount 5").exits(0);
+
+    for lost in [slot + 1, slot + 1_000] {
+        clockwork(new, &format!("feed --after {lost}.0 --until-now")).fails_with("restored from a backup");
+    }
+    clockwork(new, "feed --from oldest --until-now").exits(0).says("credit");
+    clockwork(new, "feed --from now --until-now").exits(0);
+}
+
+#[test]
 fn ledger_time_goes_on_from_the_backups_even_where_the_clocks_are_behind() {
     let old = Fixture::serving();
     old.run("backup --to saved").exits(0);
