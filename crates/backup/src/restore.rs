@@ -88,7 +88,7 @@ impl Backup {
 
     fn reshard(&self, cluster: &Cluster, shard: ShardId, cut: Point) -> Result<Ledger, BackupError> {
         let (grid, manifest) = (cluster.grid, self.manifest());
-        let mut resharder = Resharder::new(shard, &cluster.settings, &self.memory, (cut, manifest.time))?;
+        let mut resharder = Resharder::new(shard, &cluster.settings, &self.memory, cut, manifest.time)?;
         for old in grid.overlap(shard, manifest.grid()).iter() {
             resharder
                 .take_from(self.replay(old)?, |account| grid.shard_for(account) == shard)

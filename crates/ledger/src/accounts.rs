@@ -1,10 +1,8 @@
 //! Balances and limits: the hot part of every account.
 //!
-//! Accounts lie in one array, in the order of their arrival, and never move. So a snapshot is a cursor that
-//! walks the array. An account ahead of the cursor that is about to change is written out early and stamped,
-//! and the cursor skips it. That costs some ten bytes, once, however hot the account is.
+//! Accounts lie in one array, in the order of their arrival, and never move. So a snapshot is a [`Scan`] of the array.
+//! Writing an account out early costs some ten bytes, once, however hot the account is.
 
-use std::collections::VecDeque;
 use std::num::Wrapping;
 
 use wire::packed::{pack, unpack, unzigzag, zigzag};
@@ -13,10 +11,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::annex::Annexes;
-use crate::image::{Sum, part_buffer};
+use crate::image::Sum;
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
 use crate::profiles::ProfileRow;
 use crate::region::{Address, BATCH, Region, prefetch_batch};
+use crate::scan::Scan;
 use crate::undo::{Array, Turn, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
@@ -121,7 +120,7 @@ pub struct Accounts {
     index: Index,
     table: Value<Table>,
     segment_cells: usize,
-    scan: Scan,
+    snapshot: Snapshot,
 }
 
 impl Accounts {
@@ -132,11 +131,11 @@ impl Accounts {
         let mut index = Index::new(capacity * 4 / segment_cells + 8, segment_cells, capacity, memory)?;
         let (rows, table) = (Array::new(Region::new(capacity, memory)?), Value::new(index.new_table()));
         let annexes = Annexes::new(budget, memory)?;
-        Ok(Self { rows, annexes, index, table, segment_cells, scan: Scan::default() })
+        Ok(Self { rows, annexes, index, table, segment_cells, snapshot: Snapshot::default() })
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        let Self { rows, annexes, index, table, segment_cells: _, scan: _ } = self;
+        let Self { rows, annexes, index, table, segment_cells: _, snapshot: _ } = self;
         rows.turn(turn);
         annexes.turn(turn);
         index.turn(turn);
@@ -188,9 +187,10 @@ impl Accounts {
     /// The one way to change an account or its annex. The stamp comes first, so that an undo does not take it back.
     #[inline]
     pub fn edit(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
-        if self.scan.unvisited.contains(&row.0) && self.rows[row.0].stamp != self.scan.stamp {
-            self.rows.edit_for_good(row.0).stamp = self.scan.stamp;
-            self.scan.write(&self.rows[row.0], &self.annexes);
+        let scan = &self.snapshot.scan;
+        if scan.unvisited.contains(&row.0) && self.rows[row.0].stamp != scan.stamp {
+            self.rows.edit_for_good(row.0).stamp = scan.stamp;
+            self.snapshot.write(&self.rows[row.0], &self.annexes);
         }
         (self.rows.edit(row.0), &mut self.annexes)
     }
@@ -225,28 +225,28 @@ impl Accounts {
     }
 
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
-        self.scan =
-            Scan { stamp: self.scan.stamp + 1, unvisited: 0..self.rows.len(), part_bytes, ..Scan::default() };
+        self.snapshot.scan.begin(0..self.rows.len(), part_bytes);
+        (self.snapshot.parts, self.snapshot.sum) = Default::default();
     }
 
     pub fn take_part(&mut self) -> Option<Part> {
-        self.scan.ready.pop_front()
+        self.snapshot.scan.take_part()
     }
 
     /// Moves the cursor on. False if there was nothing left to do.
     pub fn step_snapshot(&mut self) -> bool {
-        let scan = &mut self.scan;
-        if scan.unvisited.is_empty() {
-            return scan.finish_part();
+        let snapshot = &mut self.snapshot;
+        if snapshot.scan.unvisited.is_empty() {
+            return snapshot.finish_part();
         }
         let mut work = 0;
-        for account in &self.rows[scan.unvisited.clone()] {
-            scan.unvisited.start += 1;
-            if account.stamp != scan.stamp {
-                scan.write(account, &self.annexes);
+        for account in &self.rows[snapshot.scan.unvisited.clone()] {
+            snapshot.scan.unvisited.start += 1;
+            if account.stamp != snapshot.scan.stamp {
+                snapshot.write(account, &self.annexes);
             }
             work += 1 + u32::from(!account.is_plain()) * ANNEX_ACCOUNTS + account.open_holds;
-            if work >= STEP_ACCOUNTS || !scan.ready.is_empty() {
+            if work >= STEP_ACCOUNTS || snapshot.scan.has_part_ready() {
                 break;
             }
         }
@@ -255,8 +255,8 @@ impl Accounts {
 
     /// Lists the finished snapshot's parts, and returns its digest.
     pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
-        parts.extend((0..self.scan.parts).map(PartKey::Accounts));
-        self.scan.sum
+        parts.extend((0..self.snapshot.parts).map(PartKey::Accounts));
+        self.snapshot.sum
     }
 
     /// Has memory warmed for loading this many accounts.
@@ -296,51 +296,42 @@ impl Accounts {
 ///
 /// A part is a run of records: `widths u16 | number less the previous record's | balance | limit | [annex]`.
 #[derive(Default)]
-struct Scan {
-    stamp: u32,
-    unvisited: std::ops::Range<usize>,
-    part_bytes: usize,
-    filling: Vec<u8>,
+struct Snapshot {
+    scan: Scan,
+    /// Of the last record in the part that is being filled.
     previous_number: u64,
-    /// Polling empties this first. Without polling it is bounded by the accounts' image.
-    ready: VecDeque<Part>,
     parts: u32,
+    /// The digest of what has been written.
     sum: Sum,
 }
 
-impl Scan {
+impl Snapshot {
     #[inline]
     fn write(&mut self, account: &Account, annexes: &Annexes) {
-        if self.filling.is_empty() {
-            self.filling = part_buffer(self.part_bytes);
-        }
-        let start = self.filling.len();
-        self.filling.extend_from_slice(&[0; LONGEST_RECORD]);
-        let (head, fields) = self.filling[start..].split_at_mut(2);
+        let part = self.scan.filling();
+        let start = part.len();
+        part.extend_from_slice(&[0; LONGEST_RECORD]);
+        let (head, fields) = part[start..].split_at_mut(2);
         let step = account.number.wrapping_sub(self.previous_number) as i64;
         let (widths, length) = pack([step, account.balance, account.limit].map(zigzag), fields);
         head.copy_from_slice(&(widths as u16).to_le_bytes());
-        self.filling.truncate(start + 2 + length);
+        part.truncate(start + 2 + length);
         self.previous_number = account.number;
         self.sum += account.digest();
         if !account.is_plain() {
-            self.filling[start..start + 2].copy_from_slice(&(widths as u16 | HAS_ANNEX).to_le_bytes());
-            self.sum += account.write_annex(annexes, &mut self.filling);
+            part[start..start + 2].copy_from_slice(&(widths as u16 | HAS_ANNEX).to_le_bytes());
+            self.sum += account.write_annex(annexes, part);
         }
-        if self.filling.len() + LONGEST_RECORD > self.part_bytes {
+        if !self.scan.has_room_for(LONGEST_RECORD) {
             self.finish_part();
         }
     }
 
     /// False if there was nothing in it.
     fn finish_part(&mut self) -> bool {
-        if self.filling.is_empty() {
-            return false;
-        }
-        self.ready
-            .push_back(Part { key: PartKey::Accounts(self.parts), bytes: std::mem::take(&mut self.filling) });
-        self.parts += 1;
+        let has_records = self.scan.finish_part(PartKey::Accounts(self.parts));
+        self.parts += u32::from(has_records);
         self.previous_number = 0;
-        true
+        has_records
     }
 }

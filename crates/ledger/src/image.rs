@@ -91,8 +91,3 @@ pub struct Sums {
 
 /// What one poll of a snapshot copies. Fresh memory for it may have to be faulted in, at 2 ns a byte.
 pub const STEP_BYTES: usize = 32 << 10;
-
-/// Room for a part, so that filling it never moves it.
-pub fn part_buffer(part_bytes: usize) -> Vec<u8> {
-    Vec::with_capacity(part_bytes.min(64 << 20))
-}

@@ -172,14 +172,11 @@ impl Ledger {
     fn execute(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) -> Reached {
         let last = self.newest();
         assert!(entry.point.slot > last.point.slot, "entries are applied in order, and once");
-        self.state.begin_entry(entry.time.millis());
+        let now_millis = entry.time.millis();
+        self.state.begin_entry(now_millis);
         let mut all_results = Vec::new();
         for (lane, commands) in entry.frames() {
-            self.apply_frame(
-                Framed { slot: entry.point.slot, lane, index: 0 },
-                commands,
-                entry.time.millis(),
-            );
+            self.apply_frame(Framed { slot: entry.point.slot, lane, index: 0 }, commands, now_millis);
             results(lane, &self.results);
             if self.state.notes.is_some() {
                 all_results.extend_from_slice(&self.results);
@@ -192,13 +189,17 @@ impl Ledger {
             self.trails.push_back(trail);
         }
 
-        let accounts = &self.state.accounts;
-        let interval = accounts.count() * INTERVAL_BYTES_PER_ACCOUNT + accounts.annexes().charged_bytes();
-        let interval = interval.max(SHORTEST_INTERVAL_BYTES);
         let bytes = last.bytes_since_checkpoint + entry.body.len() as u64;
-        let checkpoint_is_due = bytes >= interval.min(self.checkpoint_every);
+        let checkpoint_is_due = bytes >= self.checkpoint_interval();
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
         Reached { point: entry.point, epoch: entry.epoch, bytes_since_checkpoint, checkpoint_is_due }
+    }
+
+    /// How many bytes of commands lie between two checkpoints.
+    fn checkpoint_interval(&self) -> u64 {
+        let accounts = &self.state.accounts;
+        let interval = accounts.count() * INTERVAL_BYTES_PER_ACCOUNT + accounts.annexes().charged_bytes();
+        interval.max(SHORTEST_INTERVAL_BYTES).min(self.checkpoint_every)
     }
 
     /// Finding an account is two cache misses, one after the other. A batch takes each of them for all its

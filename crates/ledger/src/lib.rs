@@ -24,6 +24,7 @@ mod region;
 mod remembered;
 mod resharder;
 mod rules;
+mod scan;
 mod trail;
 mod undo;
 

@@ -5,9 +5,9 @@
 //! dead record there. When the dead take too much room, the emptiest parts are given up, which makes their
 //! remaining profiles homeless too. A part that rotted on disk is given up in the same way.
 //!
-//! As with accounts, a cursor walks the rows, and a row ahead of it is written early if it is about to change.
+//! As with accounts, a snapshot is a [`Scan`] of the rows. A part is a run of records: `account u64 | profile`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::num::Wrapping;
 
 use wire::{AccountId, Malformed, Request};
@@ -15,9 +15,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::ACCOUNT_BYTES;
-use crate::image::{STEP_BYTES, Sum, part_buffer};
+use crate::image::{STEP_BYTES, Sum};
 use crate::region::Region;
-use crate::undo::{Store, Trail, Turn};
+use crate::scan::Scan;
+use crate::undo::{Saved, Store, Turn};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What a profile is charged of `account_memory`, besides its own bytes.
@@ -59,22 +60,10 @@ pub struct Profiles {
     last_part: u32,
     sum: Sum,
     scan: Scan,
+    /// The digest when the last snapshot began.
+    snapshot_sum: Sum,
     /// Each row that was written, and the profile that it had if it was not new.
-    overwritten: Trail<(ProfileRow, Option<Vec<u8>>)>,
-}
-
-/// The profiles' side of the running snapshot, or of the last one.
-///
-/// A part is a run of records: `account u64 | profile`.
-#[derive(Default)]
-struct Scan {
-    stamp: u32,
-    unvisited: std::ops::Range<usize>,
-    part_bytes: usize,
-    filling: Vec<u8>,
-    /// Polling empties this first. Without polling it is bounded by the profiles that changed.
-    ready: VecDeque<Part>,
-    sum: Sum,
+    overwritten: Saved<(ProfileRow, Option<Vec<u8>>)>,
 }
 
 /// In two steps, because a seed makes the hash of a long input derive a new secret each time.
@@ -92,7 +81,8 @@ impl Profiles {
             last_part: NO_HOME,
             sum: Sum::default(),
             scan: Scan::default(),
-            overwritten: Trail::default(),
+            snapshot_sum: Sum::default(),
+            overwritten: Saved::default(),
         })
     }
 
@@ -204,8 +194,8 @@ impl Profiles {
         self.give_up_wasteful_parts((part_bytes / self.record_bytes()) as u64);
         let all_have_homes = self.homes.values().map(|home| home.live).sum::<u64>() == self.count();
         let unvisited = if all_have_homes { 0..0 } else { 0..self.labels.len() };
-        self.scan =
-            Scan { stamp: self.scan.stamp + 1, unvisited, part_bytes, sum: self.sum, ..Scan::default() };
+        self.scan.begin(unvisited, part_bytes);
+        self.snapshot_sum = self.sum;
     }
 
     fn give_up_wasteful_parts(&mut self, full_records: u64) {
@@ -230,7 +220,7 @@ impl Profiles {
     }
 
     pub fn take_part(&mut self) -> Option<Part> {
-        self.scan.ready.pop_front()
+        self.scan.take_part()
     }
 
     /// Moves the cursor on. False if there was nothing left to do.
@@ -238,7 +228,7 @@ impl Profiles {
         if self.scan.unvisited.is_empty() {
             return self.finish_part();
         }
-        let enough = self.scan.filling.len() + STEP_BYTES;
+        let enough = self.scan.filled_bytes() + STEP_BYTES;
         // Neighbours mostly share a home, so remembering the last one saves the look-up.
         let mut standing_home = None;
         for row in self.scan.unvisited.clone().take(STEP_ROWS) {
@@ -252,7 +242,7 @@ impl Profiles {
             } else if label.home != NO_HOME {
                 standing_home = Some(label.home);
             }
-            if self.scan.filling.len() >= enough || !self.scan.ready.is_empty() {
+            if self.scan.filled_bytes() >= enough || self.scan.has_part_ready() {
                 break;
             }
         }
@@ -265,14 +255,14 @@ impl Profiles {
     }
 
     fn write_to_part(&mut self, row: usize) {
-        if self.scan.filling.is_empty() {
-            self.scan.filling = part_buffer(self.scan.part_bytes);
+        if self.scan.filled_bytes() == 0 {
             self.last_part += 1;
         }
-        self.scan.filling.extend_from_slice(&self.labels[row].account.to_le_bytes());
-        self.scan.filling.extend_from_slice(&self.bytes[row * self.size..][..self.size]);
+        let (span, part) = (self.span(row), self.scan.filling());
+        part.extend_from_slice(&self.labels[row].account.to_le_bytes());
+        part.extend_from_slice(&self.bytes[span]);
         self.move_into_last_part(ProfileRow(row as u32));
-        if self.scan.filling.len() + self.record_bytes() > self.scan.part_bytes {
+        if !self.scan.has_room_for(self.record_bytes()) {
             self.finish_part();
         }
     }
@@ -287,16 +277,13 @@ impl Profiles {
 
     /// False if there was nothing in it.
     fn finish_part(&mut self) -> bool {
-        let bytes = std::mem::take(&mut self.scan.filling);
-        let has_records = !bytes.is_empty();
-        self.scan.ready.extend(has_records.then_some(Part { key: PartKey::Profiles(self.last_part), bytes }));
-        has_records
+        self.scan.finish_part(PartKey::Profiles(self.last_part))
     }
 
     /// Lists the finished snapshot's parts, old and new, and returns its digest.
     pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
         parts.extend(self.homes.keys().copied().map(PartKey::Profiles));
-        self.scan.sum
+        self.snapshot_sum
     }
 
     /// Prepares to load this many profiles of this size.

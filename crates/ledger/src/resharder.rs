@@ -43,7 +43,8 @@ impl Resharder {
         shard: ShardId,
         settings: &Settings,
         memory: &Memory,
-        (start, time): (Point, UnixTime),
+        start: Point,
+        time: UnixTime,
     ) -> Result<Self, OutOfMemory> {
         let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
         Ok(Self { ledger: Ledger::at(&image, shard, settings, memory)?, time })
@@ -67,10 +68,9 @@ impl Resharder {
             new.remembered.adopt(&memo, self.time.millis()).or(Err(Misfit::Remembered))?;
         }
 
-        old.profiles.try_drain(|account, profile| match wanted(account) {
-            true => add_profile(new, account, profile),
-            false => Ok(()),
-        })
+        old.profiles.try_drain(
+            |account, profile| if wanted(account) { add_profile(new, account, profile) } else { Ok(()) },
+        )
     }
 
     /// The new shard. It has no snapshot yet.

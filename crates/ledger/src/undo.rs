@@ -26,19 +26,19 @@ pub enum Turn {
 }
 
 /// One container's records: for each entry that is applied ahead, what was saved, oldest first.
-pub struct Trail<T> {
+pub struct Saved<T> {
     earlier: VecDeque<Vec<T>>,
     newest: Option<Vec<T>>,
     spare: Vec<Vec<T>>,
 }
 
-impl<T> Default for Trail<T> {
+impl<T> Default for Saved<T> {
     fn default() -> Self {
         Self { earlier: VecDeque::new(), newest: None, spare: Vec::new() }
     }
 }
 
-impl<T> Trail<T> {
+impl<T> Saved<T> {
     /// Saves something, if a record is open.
     #[inline]
     pub fn save(&mut self, before: impl FnOnce() -> T) {
@@ -71,16 +71,16 @@ impl<T> Trail<T> {
 #[derive(Default)]
 pub struct Value<T> {
     value: T,
-    trail: Trail<T>,
+    saved: Saved<T>,
 }
 
 impl<T> Value<T> {
     pub fn new(value: T) -> Self {
-        Self { value, trail: Trail::default() }
+        Self { value, saved: Saved::default() }
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        if let Some(before) = self.trail.turn(turn).pop() {
+        if let Some(before) = self.saved.turn(turn).pop() {
             self.value = before;
         }
     }
@@ -98,7 +98,7 @@ impl<T> Deref for Value<T> {
 impl<T: Clone> DerefMut for Value<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
-        if let Some(record) = self.trail.newest.as_mut().filter(|record| record.is_empty()) {
+        if let Some(record) = self.saved.newest.as_mut().filter(|record| record.is_empty()) {
             record.push(self.value.clone());
         }
         &mut self.value
@@ -108,32 +108,32 @@ impl<T: Clone> DerefMut for Value<T> {
 /// An ordered map, which saves each pair that changes.
 pub struct Map<K, V> {
     map: BTreeMap<K, V>,
-    trail: Trail<(K, Option<V>)>,
+    saved: Saved<(K, Option<V>)>,
 }
 
 impl<K: Ord + Copy, V: Copy> Map<K, V> {
     pub fn new() -> Self {
-        Self { map: BTreeMap::new(), trail: Trail::default() }
+        Self { map: BTreeMap::new(), saved: Saved::default() }
     }
 
     pub fn insert(&mut self, key: K, value: V) {
         let before = self.map.insert(key, value);
-        self.trail.save(|| (key, before));
+        self.saved.save(|| (key, before));
     }
 
     /// Removes the pairs within `keys`, as far as the iterator is taken.
     pub fn extract(&mut self, keys: impl RangeBounds<K>) -> impl Iterator<Item = (K, V)> {
-        let Self { map, trail } = self;
-        map.extract_if(keys, |_, _| true).inspect(|&(key, value)| trail.save(|| (key, Some(value))))
+        let Self { map, saved } = self;
+        map.extract_if(keys, |_, _| true).inspect(|&(key, value)| saved.save(|| (key, Some(value))))
     }
 
     pub fn remove(&mut self, key: K) {
         let before = self.map.remove(&key);
-        self.trail.save(|| (key, before));
+        self.saved.save(|| (key, before));
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        for (key, before) in self.trail.turn(turn).into_iter().rev() {
+        for (key, before) in self.saved.turn(turn).into_iter().rev() {
             match before {
                 Some(value) => self.map.insert(key, value),
                 None => self.map.remove(&key),
@@ -178,14 +178,14 @@ impl<T: Clone + Default> Store for Vec<T> {
 pub struct Array<S: Store> {
     store: S,
     length: Value<usize>,
-    spans: Trail<Range<usize>>,
+    spans: Saved<Range<usize>>,
     /// What was in those spans, one after the other.
-    cells: Trail<S::Cell>,
+    cells: Saved<S::Cell>,
 }
 
 impl<S: Store> Array<S> {
     pub fn new(store: S) -> Self {
-        Self { length: Value::new(store.len()), store, spans: Trail::default(), cells: Trail::default() }
+        Self { length: Value::new(store.len()), store, spans: Saved::default(), cells: Saved::default() }
     }
 
     /// Prepares to grow to `length`.

@@ -17,7 +17,7 @@ const DETAILED: u32 = 7;
 const KIND_SHIFT: u32 = 17;
 const OUTCOME_SHIFT: u32 = 20;
 const FIXED_BYTES: usize = 3 + 10;
-/// A first shard takes the byte that the ID's time, which has 48 bits, never needs.
+/// This leaves out the first shard's byte, for which there is always room: the ID's time never packs into eight.
 const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
 /// Set in the widths of a detail that names its first shard.
 const HAS_FIRST_SHARD: u8 = 1 << 7;

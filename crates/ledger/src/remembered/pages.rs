@@ -59,12 +59,12 @@ pub struct Pages {
     full: Map<(u64, u64), usize>,
     /// The places of forgotten pages, in the order of their next use.
     vacant: Value<VecDeque<usize>>,
-    scan: Scan,
+    snapshot: Snapshot,
 }
 
 /// The pages' side of the running snapshot, or of the last one.
 #[derive(Default)]
-struct Scan {
+struct Snapshot {
     listed: Vec<u64>,
     /// In the order in which their places are likely to be used again.
     owed: VecDeque<Owed>,
@@ -101,13 +101,14 @@ impl Pages {
             filling: Value::default(),
             full: Map::new(),
             vacant: Value::default(),
-            scan: Scan::default(),
+            snapshot: Snapshot::default(),
         })
     }
 
     /// An undo may take back a snapshot's note that a page is stored. The next snapshot then writes it again.
     pub fn turn(&mut self, turn: Turn) {
-        let Self { bytes, pages, live, filling, full, vacant, page_bytes: _, page_count: _, scan: _ } = self;
+        let Self { bytes, pages, live, filling, full, vacant, page_bytes: _, page_count: _, snapshot: _ } =
+            self;
         bytes.turn(turn);
         pages.turn(turn);
         live.turn(turn);
@@ -189,7 +190,7 @@ impl Pages {
             return self.pages.len() - 1;
         }
         let place = self.vacant.pop_front().expect("a page is forgotten before its place is used again");
-        while let Some(turn) = self.scan.owed.iter().position(|owed| owed.place == place) {
+        while let Some(turn) = self.snapshot.owed.iter().position(|owed| owed.place == place) {
             self.copy_piece(turn);
         }
         place
@@ -227,31 +228,36 @@ impl Pages {
     }
 
     pub fn begin_snapshot(&mut self) {
-        let mut scan = Scan { listed: self.live.keys().copied().collect(), ..Scan::default() };
+        let mut snapshot = Snapshot { listed: self.live.keys().copied().collect(), ..Snapshot::default() };
         for place in self.full.values().copied().chain(self.filling.into_iter().flatten()) {
             let Page { number, length, stored, .. } = self.pages[place];
             match stored {
-                Some((stored_length, digest)) if stored_length == length => scan.sum += digest.0,
-                _ => scan.owed.push_back(Owed { place, length, copied: Vec::new(), digest: Digest(number) }),
+                Some((stored_length, digest)) if stored_length == length => snapshot.sum += digest.0,
+                _ => snapshot.owed.push_back(Owed {
+                    place,
+                    length,
+                    copied: Vec::new(),
+                    digest: Digest(number),
+                }),
             }
         }
-        self.scan = scan;
+        self.snapshot = snapshot;
     }
 
     pub fn take_part(&mut self) -> Option<Part> {
-        self.scan.ready.pop_front()
+        self.snapshot.ready.pop_front()
     }
 
     /// Whether the snapshot should see to the pages first, lest a command have to wait for a whole page's copy.
     pub fn is_urgent(&self) -> bool {
         let reused_soon = URGENT_PAGES.saturating_sub(self.page_count - self.pages.len());
         let mut next_places = self.vacant.iter().chain(self.full.values()).take(reused_soon);
-        self.scan.owed.front().is_some_and(|owed| next_places.any(|&place| place == owed.place))
+        self.snapshot.owed.front().is_some_and(|owed| next_places.any(|&place| place == owed.place))
     }
 
     /// Copies a piece of the first page that is owed. False if there was nothing left to do.
     pub fn step_snapshot(&mut self) -> bool {
-        let has_work = !self.scan.owed.is_empty();
+        let has_work = !self.snapshot.owed.is_empty();
         if has_work {
             self.copy_piece(0);
         }
@@ -260,7 +266,7 @@ impl Pages {
 
     /// Copies a piece of the page that has this turn among the owed.
     fn copy_piece(&mut self, turn: usize) {
-        let Owed { place, length, ref mut copied, ref mut digest } = self.scan.owed[turn];
+        let Owed { place, length, ref mut copied, ref mut digest } = self.snapshot.owed[turn];
         let left = &self.bytes[place * self.page_bytes..][copied.len()..length];
         let piece = &left[..left.len().min(STEP_BYTES)];
         copied.reserve_exact(left.len());
@@ -269,17 +275,17 @@ impl Pages {
         if copied.len() == length {
             let page = self.pages.edit(place);
             page.stored = Some((length, *digest));
-            self.scan.sum += digest.0;
+            self.snapshot.sum += digest.0;
             let bytes = std::mem::take(copied);
-            self.scan.ready.push_back(Part { key: PartKey::Remembered(page.number), bytes });
-            self.scan.owed.remove(turn);
+            self.snapshot.ready.push_back(Part { key: PartKey::Remembered(page.number), bytes });
+            self.snapshot.owed.remove(turn);
         }
     }
 
     /// Lists the finished snapshot's parts, old and new, and returns its digest.
     pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
-        parts.extend(self.scan.listed.iter().copied().map(PartKey::Remembered));
-        self.scan.sum
+        parts.extend(self.snapshot.listed.iter().copied().map(PartKey::Remembered));
+        self.snapshot.sum
     }
 
     /// Has memory warmed for loading this many pages, and returns how much that is.

@@ -12,8 +12,8 @@ const CUT: Slot = Slot(1_000_000);
 /// Shard `id` with the `wanted` accounts of the `old` ones, as its node would load it from its first checkpoint.
 fn reshard(id: u8, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bool) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
-    let start = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
-    let mut resharder = Resharder::new(ShardId(id), &settings, &Memory::default(), start).unwrap();
+    let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
+    let mut resharder = Resharder::new(ShardId(id), &settings, &Memory::default(), start, time).unwrap();
     for old in old {
         old.snapshot(4096);
         resharder.take_from(old.load().unwrap(), |account| wanted(account.0))?;
