@@ -8,7 +8,7 @@ use crate::{FORMAT, Identity};
 
 /// A failure after which the process must stop (Rule 11).
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message says what its fields are")]
+#[expect(missing_docs, reason = "each message says what its fields are")]
 pub enum StoreError {
     #[error("another process is using the data folder {folder}; stop it, or give this node its own folder")]
     Locked { folder: String },

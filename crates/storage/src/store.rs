@@ -37,7 +37,7 @@ pub struct Store<D: Disk> {
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
     append_buffer: Mutex<Buffer>,
-    feed: Option<Feed<D::File>>,
+    feed: Option<Feed<D>>,
     replayed_commands: AtomicU64,
 }
 
@@ -159,7 +159,7 @@ impl<D: Disk> Store<D> {
         self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
     }
 
-    fn feed(&self) -> &Feed<D::File> {
+    fn feed(&self) -> &Feed<D> {
         self.feed.as_ref().expect("this job needs a folder with a feed")
     }
 

@@ -15,7 +15,6 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use ledger::Trail;
 use wire::Slot;
-use wire::feed::Block;
 
 use self::segment::{Mark, Segment, read_window};
 use self::shelf::Shelf;
@@ -39,17 +38,17 @@ struct Tip<F> {
     synced: u64,
 }
 
-pub(crate) struct Feed<F> {
+pub(crate) struct Feed<D: Disk> {
     budget: u64,
-    /// Readers take this lock, and never for a read or a write.
+    /// The only lock that readers take. Nobody holds it while reading or writing a file's contents.
     shelf: Mutex<Shelf>,
     /// Taken first by whoever needs both.
-    tip: Mutex<Option<Tip<F>>>,
+    tip: Mutex<Option<Tip<D::File>>>,
 }
 
-impl<F: DiskFile> Feed<F> {
+impl<D: Disk> Feed<D> {
     /// Finds the segments in `folder`, which may take `budget` bytes.
-    pub fn open<D: Disk<File = F>>(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
+    pub fn open(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
         let mut shelf = Shelf::default();
         for named in folder.list(FEED)?.iter().filter_map(|name| Segment::named(name)) {
             match survive(Self::examine(folder, named))? {
@@ -66,7 +65,7 @@ impl<F: DiskFile> Feed<F> {
         Ok(Self { budget, shelf: Mutex::new(shelf), tip: Mutex::new(tip) })
     }
 
-    fn examine<D: Disk<File = F>>(folder: &Folder<D>, named: Segment) -> Result<Segment, ReadError> {
+    fn examine(folder: &Folder<D>, named: Segment) -> Result<Segment, ReadError> {
         let file = folder.open(&named.name(), Access::Buffered)?;
         let bytes = file.bytes()?;
         if !named.is_open {
@@ -86,7 +85,7 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// Takes note that the ledger starts at `slot`, so that whatever is missing before it shows as a gap.
-    pub fn begin<D: Disk<File = F>>(&self, folder: &Folder<D>, slot: Slot) -> Result<(), StoreError> {
+    pub fn begin(&self, folder: &Folder<D>, slot: Slot) -> Result<(), StoreError> {
         let mut tip = self.tip.lock().unwrap();
         if tip.as_ref().is_none_or(|tip| tip.segment.through < slot) {
             *tip = Some(self.roll(folder, tip.take(), slot, 0)?);
@@ -95,7 +94,7 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// Adds the entries that it does not have yet.
-    pub fn append<D: Disk<File = F>>(&self, folder: &Folder<D>, trails: &[Trail]) -> Result<(), StoreError> {
+    pub fn append(&self, folder: &Folder<D>, trails: &[Trail]) -> Result<(), StoreError> {
         let mut guard = self.tip.lock().unwrap();
         let mut tip = guard.take().expect("recovery begins the feed");
         let mut block = Vec::new();
@@ -122,19 +121,19 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// Makes all that was appended durable.
-    pub fn sync<D: Disk<File = F>>(&self, folder: &Folder<D>) -> Result<(), StoreError> {
+    pub fn sync(&self, folder: &Folder<D>) -> Result<(), StoreError> {
         self.tip.lock().unwrap().as_mut().map_or(Ok(()), Tip::sync)?;
         folder.sync_directory(FEED)
     }
 
     /// Closes the `old` segment, and opens one that has room for at least `least_bytes`.
-    fn roll<D: Disk<File = F>>(
+    fn roll(
         &self,
         folder: &Folder<D>,
-        old: Option<Tip<F>>,
+        old: Option<Tip<D::File>>,
         after: Slot,
         least_bytes: u64,
-    ) -> Result<Tip<F>, StoreError> {
+    ) -> Result<Tip<D::File>, StoreError> {
         if let Some(mut old) = old {
             old.write()?;
             old.sync()?;
@@ -152,12 +151,7 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// Names a segment as ending for good at `through`, or removes it if that leaves nothing.
-    fn close<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        old: Segment,
-        through: Slot,
-    ) -> Result<(), StoreError> {
+    fn close(&self, folder: &Folder<D>, old: Segment, through: Slot) -> Result<(), StoreError> {
         let (mut shelf, closed) = (self.shelf(), Segment { through, is_open: false, ..old });
         if !shelf.remove(&old) {
             return Ok(());
@@ -172,12 +166,7 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// Removes the oldest segments until `bytes` more are within the budget. The one named `tip` stays.
-    fn make_room<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        bytes: u64,
-        tip: Option<String>,
-    ) -> Result<(), StoreError> {
+    fn make_room(&self, folder: &Folder<D>, bytes: u64, tip: Option<String>) -> Result<(), StoreError> {
         loop {
             let mut shelf = self.shelf();
             let is_over = shelf.bytes() + bytes > self.budget;
@@ -192,30 +181,19 @@ impl<F: DiskFile> Feed<F> {
 
     /// Stores another copy's `blocks`, if they lead up to the gap that ends with the entry of slot `gap`. Returns
     /// where the next older gap ends, unless there is none that the budget has room for.
-    pub fn mend<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        gap: Slot,
-        blocks: Bytes,
-    ) -> Result<Option<Slot>, StoreError> {
-        if let Ok(Block { head, .. }) = Block::take(&mut blocks.clone()) {
-            let mut end = Mark { slot: head.after.slot, offset: 0 };
-            end.pass(&mut blocks.clone(), gap);
-            if end.slot == gap {
-                let (filled, temporary) = (end.offset, format!("{SCRATCH}/{FEED}"));
-                let segment =
-                    Segment { after: head.after.slot, through: gap, is_open: false, filled, bytes: filled };
-                folder.remove(&temporary)?;
-                folder
-                    .create(&temporary, filled, Access::Buffered)?
-                    .write_whole(&blocks[..filled as usize])?;
-                folder.rename(&temporary, &segment.name())?;
-                folder.sync_directory(FEED)?;
-                self.shelf().insert(segment);
-                let tip = self.tip.lock().unwrap();
-                self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
-            }
+    pub fn mend(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<Option<Slot>, StoreError> {
+        if let Some(segment) = Segment::leading_to(gap, &blocks) {
+            let temporary = format!("{SCRATCH}/{FEED}");
+            folder.remove(&temporary)?;
+            let file = folder.create(&temporary, segment.bytes, Access::Buffered)?;
+            file.write_whole(&blocks[..segment.bytes as usize])?;
+            folder.rename(&temporary, &segment.name())?;
+            folder.sync_directory(FEED)?;
+            self.shelf().insert(segment);
+            let tip = self.tip.lock().unwrap();
+            self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
         }
+        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is room for it.
         let shelf = self.shelf();
         let is_full = shelf.bytes() + self.segment_bytes() > self.budget;
         Ok(shelf.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last())

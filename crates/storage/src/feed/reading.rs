@@ -13,18 +13,14 @@ use crate::{Access, Disk, DiskFile, StoreError};
 /// About the most that a reader gets for one call.
 const PAGE_BYTES: u64 = 1 << 20;
 
-impl<F: DiskFile> Feed<F> {
+impl<D: Disk> Feed<D> {
     /// Answers a reader, for a copy that stood at `frontier` before this call.
-    pub fn answer<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        call: Call,
-        frontier: Frontier,
-    ) -> Result<Reply, StoreError> {
-        let run_follows = || self.shelf().runs().last().unwrap_or(frontier.applied);
+    pub fn answer(&self, folder: &Folder<D>, call: Call, frontier: Frontier) -> Result<Reply, StoreError> {
+        // A reader can follow only the newest run to the present.
+        let newest_run_follows = || self.shelf().runs().last().unwrap_or(frontier.applied);
         Ok(match call {
             Call::Reach => {
-                let after = run_follows();
+                let after = newest_run_follows();
                 let first =
                     self.read(folder, after)?.and_then(|(mut blocks, _)| Block::take(&mut blocks).ok());
                 let (since, bytes) = (first.map(|block| block.head.time), self.shelf().bytes());
@@ -36,17 +32,13 @@ impl<F: DiskFile> Feed<F> {
                     let idle_through = if is_level { frontier.idle_through } else { Stamp::default() };
                     Reply::Page(Page { blocks, idle_through })
                 }
-                None => Reply::Gone(run_follows().max(after).next()),
+                None => Reply::Gone(newest_run_follows().max(after).next()),
             },
         })
     }
 
     /// A page of the blocks `after` a slot, and the slot that it reaches. `None` if this copy lacks the first.
-    fn read<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        after: Slot,
-    ) -> Result<Option<(Bytes, Slot)>, StoreError> {
+    fn read(&self, folder: &Folder<D>, after: Slot) -> Result<Option<(Bytes, Slot)>, StoreError> {
         let (segment, file) = match self.open_following(folder, after)? {
             Found::Nothing => return Ok(Some((Bytes::new(), after))),
             Found::Gap => return Ok(None),
@@ -64,11 +56,7 @@ impl<F: DiskFile> Feed<F> {
     }
 
     /// A whole segment that has the entry of slot `gap`.
-    pub fn read_segment<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        gap: Slot,
-    ) -> Result<Option<Bytes>, StoreError> {
+    pub fn read_segment(&self, folder: &Folder<D>, gap: Slot) -> Result<Option<Bytes>, StoreError> {
         let Found::Segment(segment, file) = self.open_following(folder, Slot(gap.0.saturating_sub(1)))?
         else {
             return Ok(None);
@@ -76,11 +64,7 @@ impl<F: DiskFile> Feed<F> {
         Ok(survive(read_window(&file, 0..segment.filled, segment.filled))?.ok())
     }
 
-    fn open_following<D: Disk<File = F>>(
-        &self,
-        folder: &Folder<D>,
-        slot: Slot,
-    ) -> Result<Found<F>, StoreError> {
+    fn open_following(&self, folder: &Folder<D>, slot: Slot) -> Result<Found<D::File>, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
         let mut shelf = self.shelf();
         let Some(segment) = shelf.following(slot) else {

@@ -42,6 +42,20 @@ impl Segment {
         Some(Self { after, through, is_open, filled: 0, bytes: 0 })
     }
 
+    /// The segment that the start of `blocks` makes, if they run unbroken up to the entry of slot `through`.
+    pub fn leading_to(through: Slot, blocks: &Bytes) -> Option<Self> {
+        let after = Block::take(&mut blocks.clone()).ok()?.head.after.slot;
+        let mut end = Mark { slot: after, offset: 0 };
+        end.pass(&mut blocks.clone(), through);
+        (end.slot == through).then_some(Self {
+            after,
+            through,
+            is_open: false,
+            filled: end.offset,
+            bytes: end.offset,
+        })
+    }
+
     /// Whether it has the entry that comes next after `slot`.
     pub fn follows(&self, slot: Slot) -> bool {
         (self.after..self.through).contains(&slot)

@@ -143,7 +143,7 @@ impl Log {
 
     /// The next batch to write, unless one is in flight, nothing is pending, or it would overwrite what is kept.
     pub fn poll_batch(&mut self) -> Option<Batch> {
-        if self.synced_head != self.head || self.pending.is_empty() {
+        if self.is_writing() || self.pending.is_empty() {
             return None;
         }
         let bytes = batch::bytes_on_disk(self.pending.notes.bytes(), self.pending_bytes);
@@ -186,7 +186,7 @@ impl Log {
 
     /// Whether nothing is pending or in flight.
     pub fn is_synced(&self) -> bool {
-        self.synced_head == self.head && self.pending.is_empty()
+        !self.is_writing() && self.pending.is_empty()
     }
 
     /// Whether an entry with such a body may be appended now. Entries leave the last of the ring to trims,
