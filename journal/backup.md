@@ -75,3 +75,10 @@ refusal or an unknown.
 | rclone on the same machine, storing in memory | **94**, 3.4 ms | 124, 5.0 ms |
 
 The cause of the 94 ms was not found. It was the first load after the cluster started, which no other run with a backup was.
+
+## Noticing a change of format
+
+`FORMAT` is raised by hand, and nothing failed if that was forgotten: every test restored a backup that the same build had taken. A
+backup of 12 accounts in two shards is now committed, and a test restores it. Its manifest has the state's digest after a log with every
+kind of command that changes something, so a changed rule is noticed as well as a changed layout. A fingerprint of the encoders'
+source was only considered: it would fail for every comment.

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use storage::PartId;
-use wire::ShardId;
+use wire::{Entry, Malformed, ShardId};
 
 use crate::{BackupError, Place};
 
@@ -48,6 +48,11 @@ fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
     }
 }
 
+/// The entries in one file of a shard's log.
+pub fn decode_segment(file: &[u8]) -> Result<Vec<Entry>, Malformed> {
+    postcard::from_bytes(file).or(Err(Malformed("a file of the log holds no entries")))
+}
+
 /// Writes a shard's files, each once.
 pub(crate) struct Writer {
     place: Place,
@@ -76,6 +81,11 @@ impl Writer {
             self.in_flight.push_back(thread::spawn(move || place.write(&name, &bytes)));
         }
         Ok(id)
+    }
+
+    /// The same for a file of the log.
+    pub fn write_segment(&mut self, entries: &[Entry]) -> Result<PartId, BackupError> {
+        self.write(postcard::to_stdvec(entries).expect("entries can be encoded").into())
     }
 
     /// Waits for every write, and removes the files that are no longer `needed`.

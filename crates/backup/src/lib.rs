@@ -13,10 +13,13 @@ mod manifest;
 mod place;
 mod replay;
 mod restore;
+#[cfg(test)]
+mod sample;
 mod take;
 
 pub use error::BackupError;
+pub use files::decode_segment;
 pub use manifest::{Manifest, ShardFiles};
 pub use place::Place;
-pub use replay::{Backup, Rebuilt, decode_segment};
+pub use replay::{Backup, Rebuilt};
 pub use take::take;

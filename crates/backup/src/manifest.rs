@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
 use wire::{ClusterId, Digest, Grid, Point, Reader, Settings, Slot, UnixTime};
 
-use crate::BackupError;
+use crate::{BackupError, Place};
 
-pub(crate) const FILE_NAME: &str = "manifest";
+const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
-/// It changes with the manifest, the ledger's parts, and what a command does.
-const FORMAT: u32 = 1;
+/// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
+pub(crate) const FORMAT: u32 = 1;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 
@@ -58,6 +58,17 @@ impl Manifest {
     /// One replica of the old cluster.
     pub(crate) fn grid(&self) -> Grid {
         Grid { replicas: 1, shards: self.settings.shards }
+    }
+
+    /// Finishes the backup in `place`, whose other files have all been written.
+    pub(crate) fn write_to(&self, place: &Place) -> Result<(), BackupError> {
+        place.sync_names()?;
+        place.write(FILE_NAME, &self.encode().into())?;
+        place.sync_names()
+    }
+
+    pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
+        Self::decode(&place.read(FILE_NAME)?.ok_or_else(|| BackupError::Unfinished(place.to_string()))?)
     }
 
     /// The file's contents.

@@ -5,10 +5,10 @@ use std::thread;
 use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats};
 use serde::Serialize;
-use wire::{Digest, Entry, Malformed, ShardId};
+use storage::Checkpoint;
+use wire::{Digest, Malformed, ShardId};
 
-use crate::files::read_all;
-use crate::manifest::FILE_NAME;
+use crate::files::{decode_segment, read_all};
 use crate::{BackupError, Manifest, Place, ShardFiles};
 
 /// A finished backup, of which only the manifest has been checked.
@@ -29,18 +29,13 @@ pub struct Rebuilt {
     pub stats: Stats,
 }
 
-/// The entries in one file of a shard's log.
-pub fn decode_segment(file: &[u8]) -> Result<Vec<Entry>, Malformed> {
-    postcard::from_bytes(file).or(Err(Malformed("a file of the log holds no entries")))
-}
-
 impl Backup {
     /// Reads the manifest.
     pub fn open(place: Place) -> Result<Self, BackupError> {
-        let file = place.read(FILE_NAME)?.ok_or_else(|| BackupError::Unfinished(place.to_string()))?;
+        let manifest = Manifest::read_from(&place)?;
         let (memory, warmer) = Memory::warmed();
         thread::spawn(|| warmer.run());
-        Ok(Self { manifest: Manifest::decode(&file)?, place, memory })
+        Ok(Self { place, manifest, memory })
     }
 
     /// What it holds.
@@ -56,8 +51,8 @@ impl Backup {
 
     /// The shard as it was at the backup's slot.
     pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
-        let files @ ShardFiles { segments, end, witness, .. } = &self.manifest.shards[shard.index()];
-        let mut ledger = self.load(shard, files)?;
+        let ShardFiles { checkpoint, segments, end, witness, .. } = &self.manifest.shards[shard.index()];
+        let mut ledger = self.load(shard, checkpoint)?;
         let mut witnessed: Option<Digest> = None;
         for segment in read_all(&self.place, shard, segments) {
             for entry in decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))? {
@@ -79,11 +74,7 @@ impl Backup {
         }
     }
 
-    fn load(
-        &self,
-        shard: ShardId,
-        ShardFiles { checkpoint, .. }: &ShardFiles,
-    ) -> Result<Ledger, BackupError> {
+    fn load(&self, shard: ShardId, checkpoint: &Checkpoint) -> Result<Ledger, BackupError> {
         let bytes = checkpoint.bytes();
         if bytes > host::usable_memory() {
             return Err(BackupError::TooLittleMemory(shard, Size(bytes >> 20 << 20)));
@@ -95,8 +86,8 @@ impl Backup {
         };
         let settings = &self.manifest.settings;
         let mut loader = Loader::new(shard, settings, &self.memory, &checkpoint.image).map_err(failed)?;
-        for (&key, part) in checkpoint.image.parts.iter().zip(read_all(&self.place, shard, &checkpoint.parts))
-        {
+        let parts = read_all(&self.place, shard, &checkpoint.parts);
+        for (&key, part) in checkpoint.image.parts.iter().zip(parts) {
             loader.add(key, &part?).map_err(failed)?;
         }
         loader.finish().map_err(failed)

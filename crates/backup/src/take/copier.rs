@@ -36,8 +36,9 @@ struct Draft {
     files: ShardFiles,
     /// The last is fetched first.
     missing: Vec<PartId>,
-    /// The entries that are in no segment yet, and their size.
-    unwritten: (Vec<Entry>, usize),
+    /// The entries that are in no segment yet.
+    unwritten: Vec<Entry>,
+    unwritten_bytes: usize,
     /// Of the last entry.
     time: Option<UnixTime>,
 }
@@ -56,7 +57,8 @@ impl Copier {
         self.draft.as_ref()?.time
     }
 
-    /// Fetches a stretch of the log, which cannot wait. If that was all of it, fetches a part too.
+    /// Fetches a stretch of the log, which cannot wait. If that was all of it, fetches a part too. If either is gone,
+    /// the draft is dropped, and the next step starts again.
     pub fn step(&mut self) -> Result<(), BackupError> {
         let mut draft = self.draft.take().map_or_else(|| self.start(), Ok)?;
         let Some(Stretch { entries, is_level }) = self.lenders.entries_after(draft.files.end.slot)? else {
@@ -91,7 +93,7 @@ impl Copier {
         let missing = parts.into_iter().rev().map(|(_, id)| id).filter(|&id| !self.writer.has(id)).collect();
         let files = ShardFiles { checkpoint, segments: Vec::new(), end, witness: None };
         self.next_report = Instant::now() + BETWEEN_REPORTS;
-        Ok(Draft { files, missing, unwritten: (Vec::new(), 0), time: None })
+        Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None })
     }
 
     /// A newer checkpoint's digest lets a replay of the log be compared with what the cluster made of it.
@@ -107,9 +109,9 @@ impl Copier {
                 return Err(BackupError::Forked(self.lenders.shard(), draft.files.end.slot));
             }
             (draft.files.end, draft.time) = (entry.point, Some(entry.time));
-            draft.unwritten.1 += size_of::<Entry>() + entry.body.len();
-            draft.unwritten.0.push(entry);
-            if draft.unwritten.1 >= SEGMENT_BYTES {
+            draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
+            draft.unwritten.push(entry);
+            if draft.unwritten_bytes >= SEGMENT_BYTES {
                 draft.write_segment(&mut self.writer)?;
             }
         }
@@ -161,9 +163,9 @@ impl Copier {
 
 impl Draft {
     fn write_segment(&mut self, writer: &mut Writer) -> Result<(), BackupError> {
-        let (entries, _) = std::mem::take(&mut self.unwritten);
-        let file = postcard::to_stdvec(&entries).expect("entries can be encoded");
-        self.files.segments.push(writer.write(file.into())?);
+        self.files.segments.push(writer.write_segment(&self.unwritten)?);
+        self.unwritten.clear();
+        self.unwritten_bytes = 0;
         Ok(())
     }
 }

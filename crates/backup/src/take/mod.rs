@@ -23,7 +23,6 @@ use wire::{AccountId, Grid, ShardId, Slot};
 use self::copier::Copier;
 use self::lenders::Lenders;
 use crate::files::Writer;
-use crate::manifest::FILE_NAME;
 use crate::{BackupError, Manifest, Place};
 
 /// How long a shard may be down before the backup is given up. A failover takes a hundredth of that.
@@ -58,9 +57,7 @@ pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manife
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
     let manifest = Manifest { cluster: cluster.id, settings: cluster.settings, slot, time, shards };
-    place.sync_names()?;
-    place.write(FILE_NAME, &manifest.encode().into())?;
-    place.sync_names()?;
+    manifest.write_to(place)?;
     Ok(manifest)
 }
 
