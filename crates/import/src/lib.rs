@@ -13,6 +13,7 @@ mod bookmark;
 mod passes;
 mod rows;
 mod sender;
+mod source;
 
 pub use passes::{Import, Observer, Pass, Tally};
 pub use rows::{Flaw, Line, Row, Rows};

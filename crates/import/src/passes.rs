@@ -1,18 +1,15 @@
-//! The three passes over the file.
+//! Checking the rows against the ledger, and opening their accounts.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
 use std::path::Path;
-use std::time::SystemTime;
 
-use anyhow::{Context, bail, ensure};
-use client::{AccountId, ClusterId, Outcome};
+use anyhow::bail;
+use client::{ClusterId, Outcome, Statement};
 use serde::Serialize;
-use wire::Digest;
 
 use crate::bookmark::Bookmark;
 use crate::sender::Settled;
-use crate::{Flaw, Line, Row, Rows, Sender};
+use crate::source::{Repeats, Source};
+use crate::{Flaw, Line, Row, Sender};
 
 /// The rows between two bookmarks.
 const BATCH_ROWS: usize = 16_384;
@@ -61,6 +58,7 @@ pub struct Import<'a, O> {
     bookmark_path: &'a Path,
     /// The lines that are not to be sent.
     passed_over: Vec<Line>,
+    /// The size of the file's first profile.
     profile_bytes: Option<usize>,
     needed_memory: u64,
     tally: Tally,
@@ -76,21 +74,20 @@ impl<'a, O: Observer> Import<'a, O> {
         mut observer: O,
     ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
-        let (digest, repeated) = source.survey(&mut observer)?;
+        let (digest, repeats) = source.survey(&mut observer)?;
         let bookmark = Bookmark::load(bookmark_path, cluster, digest)?;
-        let (passed_over, profile_bytes, needed_memory, tally) = Default::default();
         let mut import = Self {
             source,
             sender,
             observer,
             bookmark,
             bookmark_path,
-            passed_over,
-            profile_bytes,
-            needed_memory,
-            tally,
+            passed_over: Vec::new(),
+            profile_bytes: None,
+            needed_memory: 0,
+            tally: Tally::default(),
         };
-        import.check_rows(repeated)?;
+        import.check_rows(repeats)?;
         import.passed_over.sort_unstable();
         Ok(import)
     }
@@ -105,14 +102,13 @@ impl<'a, O: Observer> Import<'a, O> {
         self.needed_memory
     }
 
-    fn check_rows(&mut self, mut first_lines: HashMap<AccountId, Option<Line>>) -> anyhow::Result<()> {
+    fn check_rows(&mut self, mut repeats: Repeats) -> anyhow::Result<()> {
         let (mut rows, mut batch) = (self.source.rows()?, Vec::new());
         while let Some(line) = rows.advance()? {
             self.tally.rows += 1;
-            let first = rows.account().and_then(|account| first_lines.get_mut(&account));
-            let first = first.map_or(line, |first| *first.get_or_insert(line));
+            let earlier = rows.account().and_then(|account| repeats.earlier_than(line, account));
             let row = rows.row().and_then(|row| self.keep_profile_size(row));
-            let row = row.and_then(|row| if first == line { Ok(row) } else { Err(Flaw::Duplicate(first)) });
+            let row = row.and_then(|row| earlier.map_or(Ok(row), |earlier| Err(Flaw::Duplicate(earlier))));
             self.needed_memory += row.as_ref().map_or(0, Row::memory);
             match row {
                 _ if line <= self.bookmark.done => self.tally.done_before += 1,
@@ -149,15 +145,7 @@ impl<'a, O: Observer> Import<'a, O> {
                 let summary = summaries.next().expect("each row was looked up").decision;
                 let Some(statement) = summary.statement() else { return Ok(false) };
                 let profile = profiles.next().expect("each account's profile was read").decision.payload;
-                let likenesses = [
-                    ("balance", statement.posted == row.balance),
-                    ("limit", statement.limit == row.limit),
-                    ("profile", profile == row.profile),
-                ];
-                likenesses
-                    .iter()
-                    .find(|(_, is_equal)| !is_equal)
-                    .map_or(Ok(true), |it| Err(Flaw::Conflict(it.0)))
+                expect_same(&row, &statement, &profile).map(|()| true)
             });
             match exists {
                 Ok(false) => self.tally.to_open += 1,
@@ -225,54 +213,17 @@ impl<'a, O: Observer> Import<'a, O> {
     }
 }
 
-/// A file that must stay as it is from one pass to the next.
-struct Source<'a> {
-    path: &'a Path,
-    bytes: u64,
-    modified: SystemTime,
-}
-
-impl<'a> Source<'a> {
-    fn at(path: &'a Path) -> anyhow::Result<Self> {
-        let found = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(found.is_file(), "{} is read three times, so it must be a plain file", path.display());
-        Ok(Self { path, bytes: found.len(), modified: found.modified()? })
-    }
-
-    fn check_unchanged(&self) -> anyhow::Result<()> {
-        let now = Self::at(self.path)?;
-        ensure!(
-            (now.bytes, now.modified) == (self.bytes, self.modified),
-            "{} is being changed; run this again once it is complete",
-            self.path.display()
-        );
+/// Whether an account that exists is just as its row describes it.
+fn expect_same(row: &Row, statement: &Statement, profile: &[u8]) -> Result<(), Flaw> {
+    // An account without a profile reads zeros once another in its shard has one.
+    let has_none = row.profile.is_empty() && profile.iter().all(|&byte| byte == 0);
+    if statement.posted != row.balance {
+        Err(Flaw::Conflict("balance"))
+    } else if statement.limit != row.limit {
+        Err(Flaw::Conflict("limit"))
+    } else if profile != row.profile && !has_none {
+        Err(Flaw::Conflict("profile"))
+    } else {
         Ok(())
-    }
-
-    fn rows(&self) -> anyhow::Result<Rows<File>> {
-        Rows::new(File::open(self.path).with_context(|| format!("cannot read {}", self.path.display()))?)
-    }
-
-    fn share(&self, rows: &Rows<File>) -> f64 {
-        rows.bytes_read() as f64 / self.bytes as f64
-    }
-
-    /// The digest of the rows, and the numbers that repeat. Sorting takes 8 bytes a row, a third of what a set would.
-    fn survey(
-        &self,
-        observer: &mut impl Observer,
-    ) -> anyhow::Result<(Digest, HashMap<AccountId, Option<Line>>)> {
-        let (mut rows, mut accounts) = (self.rows()?, Vec::new());
-        let mut digest = rows.digest(Digest::default());
-        while let Some(line) = rows.advance()? {
-            digest = rows.digest(digest.then(&line.0.to_le_bytes()));
-            accounts.extend(rows.account());
-            if line.0.is_multiple_of(BATCH_ROWS as u64) {
-                observer.advanced(Pass::Reading, self.share(&rows));
-            }
-        }
-        accounts.sort_unstable();
-        let repeated = accounts.chunk_by(AccountId::eq).filter(|same| same.len() > 1);
-        Ok((digest, repeated.map(|same| (same[0], None)).collect()))
     }
 }

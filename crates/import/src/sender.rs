@@ -29,6 +29,25 @@ pub(crate) struct Settled {
     pub was_in_doubt: bool,
 }
 
+/// A row's request, through all its attempts.
+struct Request<'a> {
+    row: &'a Row,
+    /// To the latest attempt.
+    reply: Reply,
+    was_in_doubt: bool,
+}
+
+impl Request<'_> {
+    fn is_decided(&self) -> bool {
+        matches!(self.reply, Reply::Decided(_))
+    }
+
+    fn finish_attempt(&mut self, pending: Pending) {
+        self.reply = pending.wait();
+        self.was_in_doubt |= self.reply == Reply::Unknown;
+    }
+}
+
 /// An import's way to the cluster.
 #[derive(Debug)]
 pub struct Sender {
@@ -56,30 +75,16 @@ impl Sender {
         carries_profile: bool,
         send: impl Fn(&Client, RequestId, &Row) -> Pending,
     ) -> anyhow::Result<Vec<Settled>> {
-        let mut attempts: Vec<_> = rows.into_iter().map(|row| (row, Reply::Unknown, false)).collect();
+        let unsent = |row| Request { row, reply: Reply::Unknown, was_in_doubt: false };
+        let mut requests: Vec<_> = rows.into_iter().map(unsent).collect();
         let (mut age, mut fewest_left, mut gained_at) = (self.age_of_ids, usize::MAX, Instant::now());
         loop {
-            let mut in_flight = VecDeque::<(Instant, Pending, &mut Reply, &mut bool)>::new();
-            let finish = |(_, pending, reply, was_in_doubt): (Instant, Pending, &mut Reply, &mut bool)| {
-                *reply = pending.wait();
-                *was_in_doubt |= *reply == Reply::Unknown;
-            };
-            for (row, reply, was_in_doubt) in attempts.iter_mut().filter(|(_, reply, _)| !is_decided(reply)) {
-                let now = self.await_turn(if carries_profile { row.profile.len() } else { 0 });
-                while in_flight.len() >= MOST_IN_FLIGHT
-                    || in_flight.front().is_some_and(|(sent, ..)| now - *sent > LONGEST_LEAD)
-                {
-                    in_flight.pop_front().into_iter().for_each(finish);
-                }
-                let id = self.client.new_id();
-                let id = RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0);
-                in_flight.push_back((now, send(&self.client, id, row), reply, was_in_doubt));
-            }
-            in_flight.into_iter().for_each(finish);
-
-            let left: Vec<_> =
-                attempts.iter().map(|(_, reply, _)| reply).filter(|it| !is_decided(it)).collect();
-            let Some(outcome) = left.first().map(|reply| reply.outcome()) else { break };
+            self.attempt(&mut requests, carries_profile, |client, row| {
+                let id = client.new_id();
+                send(client, RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0), row)
+            });
+            let left: Vec<_> = requests.iter().filter(|request| !request.is_decided()).collect();
+            let Some(outcome) = left.first().map(|request| request.reply.outcome()) else { break };
             if left.len() < fewest_left {
                 (fewest_left, gained_at) = (left.len(), Instant::now());
             }
@@ -88,14 +93,35 @@ impl Sender {
             thread::sleep(BETWEEN_ROUNDS);
             age = Duration::ZERO;
         }
-        let settled = attempts.into_iter().filter_map(|(_, reply, was_in_doubt)| match reply {
+        let settled = requests.into_iter().filter_map(|Request { reply, was_in_doubt, .. }| match reply {
             Reply::Decided(decision) => Some(Settled { decision, was_in_doubt }),
             _ => None,
         });
         Ok(settled.collect())
     }
 
-    /// Returns the time.
+    /// Makes one attempt at each request that is not decided, and waits for them all.
+    fn attempt(
+        &mut self,
+        requests: &mut [Request],
+        carries_profile: bool,
+        send: impl Fn(&Client, &Row) -> Pending,
+    ) {
+        let mut in_flight = VecDeque::<(Instant, Pending, &mut Request)>::new();
+        for request in requests.iter_mut().filter(|request| !request.is_decided()) {
+            let now = self.await_turn(if carries_profile { request.row.profile.len() } else { 0 });
+            while let is_full = in_flight.len() >= MOST_IN_FLIGHT
+                && let Some((_, pending, oldest)) =
+                    in_flight.pop_front_if(|(sent, ..)| is_full || now - *sent > LONGEST_LEAD)
+            {
+                oldest.finish_attempt(pending);
+            }
+            in_flight.push_back((now, send(&self.client, request.row), request));
+        }
+        in_flight.into_iter().for_each(|(_, pending, request)| request.finish_attempt(pending));
+    }
+
+    /// Sleeps until the next request may go, and returns the time.
     fn await_turn(&mut self, profile_bytes: usize) -> Instant {
         let now = Instant::now();
         let due = self.next_due.max(now - LONGEST_BURST);
@@ -103,10 +129,6 @@ impl Sender {
         thread::sleep(due.saturating_duration_since(now));
         due.max(now)
     }
-}
-
-fn is_decided(reply: &Reply) -> bool {
-    matches!(reply, Reply::Decided(_))
 }
 
 fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {

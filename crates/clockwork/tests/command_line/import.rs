@@ -53,6 +53,16 @@ fn every_wrong_line_is_named_before_anything_is_opened() {
 }
 
 #[test]
+fn an_account_without_a_profile_is_no_conflict_beside_those_that_have_one() {
+    let fixture = Fixture::started(&Layout::small(PAIR));
+    fs::write(fixture.path().join("a.csv"), "number,balance,limit,profile\n1,5,0,\n2,5,0,aabb\n").unwrap();
+    fixture.run("import a.csv").exits(0).says("2 opened");
+    fixture.run("import a.csv --bookmark other").exits(0).says("2 done before, 0 wrong");
+    fs::write(fixture.path().join("b.csv"), "number,balance,limit,profile\n1,5,0,aabb\n2,5,0,\n").unwrap();
+    fixture.run("import b.csv").says("2 wrong").fails_with("nothing was opened");
+}
+
+#[test]
 fn a_file_that_cannot_fit_is_refused_whole() {
     let fixture = Fixture::started(&Layout::small(PAIR).set("account_memory", "1MiB"));
     write_accounts(&fixture, 11_000);
