@@ -85,11 +85,17 @@ def test_bad_input_names_its_place_and_changes_nothing(curl, card):
     assert_refused(curl.call("POST", path, payment, new_key(3_600)), 409, "invalid", "ahead")
     assert_refused(curl.call("POST", path, payment, new_key(), headers=[]), 415, "invalid")
     assert_refused(curl.call("POST", path, " " * (512 * 1024 + 1), new_key()), 413, "invalid")
-    assert_refused(curl.call("GET", f"/v1/accounts/{card}", headers=["Origin: http://a.example"]), 403, "forbidden")
     assert_refused(curl.call("GET", f"/v1/accounts/{2**64}"), 400, "invalid", "account: ")
     assert_refused(curl.call("GET", path), 405, "invalid")
     assert_refused(curl.call("GET", "/v2"), 404, "invalid")
     assert curl.balance(card) == 10_000
+
+
+def test_no_web_page_reads_an_account_even_if_its_name_points_at_loopback(curl, card):
+    for header in ["Origin: http://a.example", "Host: a.example:8080", "Host: localhost.a.example"]:
+        assert_refused(curl.call("GET", f"/v1/accounts/{card}", headers=[header]), 403, "forbidden", "web page")
+    for header in ["Host: localhost:8080", "Host: [::1]:8080", "Host: edge"]:
+        assert curl.call("GET", f"/v1/accounts/{card}", headers=[header]).status == 200
 
 
 def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):

@@ -41,6 +41,10 @@ impl Stream {
         tls.as_mut().map_or(Ok(()), |tls| tls.decrypt(&[]))?;
         Ok(Self { socket: TcpStream::from_std(socket)?, tls })
     }
+
+    pub(crate) fn is_secure(&self) -> bool {
+        self.tls.is_some()
+    }
 }
 
 impl Tls {

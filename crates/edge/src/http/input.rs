@@ -31,9 +31,8 @@ impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let from_a_page =
-            || Problem::of(Outcome::FORBIDDEN).saying("calls with an Origin header are refused");
-        parts.extensions.remove().ok_or_else(from_a_page)
+        let rule = "no web page may call: send no Origin header and, without TLS, localhost or 127.0.0.1 as the Host";
+        parts.extensions.remove().ok_or_else(|| Problem::of(Outcome::FORBIDDEN).saying(rule))
     }
 }
 

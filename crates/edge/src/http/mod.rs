@@ -14,13 +14,15 @@ mod routes;
 mod value;
 
 use std::convert::Infallible;
+use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::http::header::{CONTENT_TYPE, ORIGIN};
+use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::Response;
 use axum::routing::get;
 use hyper::body::Incoming;
@@ -70,10 +72,9 @@ impl Server {
 
     /// Serves a connection until it ends.
     pub(crate) async fn converse(self, stream: Stream, caller: Caller, closing: &Closing) {
-        let caller = &caller;
+        let (caller, is_secure) = (&caller, stream.is_secure());
         let service = service_fn(|mut request: Request<Incoming>| {
-            // A browser on this machine would lend the edge's role to any page that it shows.
-            if !request.headers().contains_key(ORIGIN) {
+            if !may_be_from_a_page(request.headers(), is_secure) {
                 request.extensions_mut().insert(caller.clone());
             }
             let response = self.0.call(request);
@@ -87,6 +88,17 @@ impl Server {
         });
         carry_calls(stream, service, closing).await;
     }
+}
+
+/// A browser on this machine would lend the edge's role to any page that it shows. It sends an `Origin`, except when
+/// a page reads from its own site. But a site can point its name at a loopback address, which only TLS would notice.
+/// No site on the internet has a name without a dot.
+fn may_be_from_a_page(headers: &HeaderMap, is_secure: bool) -> bool {
+    let may_be_a_site = |host: &HeaderValue| {
+        let host = Authority::try_from(host.as_bytes());
+        host.ok().is_none_or(|host| host.host().contains('.') && host.host().parse::<Ipv4Addr>().is_err())
+    };
+    headers.contains_key(ORIGIN) || (!is_secure && headers.get(HOST).is_some_and(may_be_a_site))
 }
 
 /// When the edge closes, a call that has begun is still answered, with `Connection: close`.

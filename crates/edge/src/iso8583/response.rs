@@ -25,11 +25,7 @@ pub struct Draft(pub(super) Message);
 impl Draft {
     /// Adds what became of the request.
     pub fn complete(mut self, reply: &Reply) -> Message {
-        let outcome = match reply {
-            Reply::Decided(decision) => decision.outcome,
-            Reply::Refused(outcome) => *outcome,
-            Reply::Unknown => Outcome::UNKNOWN,
-        };
+        let outcome = reply.outcome();
         self.0.set(Field::RESPONSE_CODE, response_code(outcome));
         if outcome != Outcome::OK {
             self.0.set(Field::REASON, outcome.to_string());
