@@ -394,3 +394,19 @@ file for that reason, but not its certificates. It now checks both.
 
 Found by the outside audit. A position from after the backup lies among the slots that a restore skips, so the reader went on without a word,
 and settlement kept changes that the ledger had lost. The reader now fails if its first block leaps those slots and its position is among them.
+## A repeated import called an account without a profile a conflict
+
+An account that has no profile reads zeros once another in its shard has one. `import` compared those with the row's empty profile, so
+without its bookmark it reported the line as wrong and opened nothing. Found by reading; the guide's own example shows it. Zeros
+now match an empty profile.
+
+## A web page could read accounts through an edge without TLS
+
+The edge refused calls with an `Origin`, but a browser sends none when a page reads from its own site, and a site can point its name
+at 127.0.0.1. A page shown on the edge's machine could so read balances, holds and profiles, though change nothing. Found by reading,
+and shown with curl's `Host` header, not with a browser. Without TLS a `Host` that is a domain name with a dot is now refused.
+
+## `init` gave the feed's part of the disk away
+
+With `--set feed_bytes`, the disk budget still took four fifths of the disk, so the two together could fill it. The guide told the
+operator to subtract it by hand. It is now counted, also when `init` only says how many machines it takes.

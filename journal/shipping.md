@@ -45,3 +45,9 @@ One certificate gets three quarters of the connections, as at a node. A smaller 
 
 `cargo xtask test` unpacks Debian's curl, Python, pip and `systemd-analyze` when they are missing. We ran it with those hidden, and ran the
 unpacked curl and Python in the bare container too.
+
+## The completions in zsh and fish
+
+The tests run only bash's, as each further shell is one more package for every test run. The others were tried once by hand, in zsh 5.9
+through a terminal and in fish 3.6 with `complete -C`: commands, nested commands, options, their values and file names all complete. Fish
+offers files where `completions` wants a shell's name.

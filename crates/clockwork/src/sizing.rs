@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytesize::{ByteSize, KIB, MIB};
-use config::{Override, Size};
+use config::{Cluster, Override, Size};
 use wire::{Grid, Settings};
 
 use crate::output::{count, size};
@@ -80,6 +80,20 @@ pub struct Spread {
     /// The most nodes that share a machine.
     pub nodes_on_a_machine: usize,
     pub retry_window: Duration,
+    /// What each node's feed takes of the disk, beside its budget.
+    pub feed_bytes: u64,
+}
+
+impl Spread {
+    /// That of `cluster`, with a machine for each node.
+    pub fn of(cluster: &Cluster) -> Self {
+        Self {
+            shards: cluster.grid.shards,
+            nodes_on_a_machine: 1,
+            retry_window: cluster.settings.retry_window(),
+            feed_bytes: cluster.tuning.feed_bytes,
+        }
+    }
 }
 
 /// What each node gets.
@@ -106,11 +120,11 @@ impl Budgets {
 }
 
 impl Demand {
-    /// The fewest shards that carry the demand with a machine for each node.
-    pub fn fewest_shards(&self, replicas: u8, retry_window: Duration) -> anyhow::Result<u8> {
+    /// The fewest shards that carry the demand with a machine for each node, and otherwise `like` this.
+    pub fn fewest_shards(&self, replicas: u8, like: Spread) -> anyhow::Result<u8> {
         let most = Grid::MAX_NODES as u8 / replicas;
         let is_enough = |&shards: &u8| {
-            let spread = Spread { shards, nodes_on_a_machine: 1, retry_window };
+            let spread = Spread { shards, nodes_on_a_machine: 1, ..like };
             self.budgets(spread).is_ok() && self.lack_of_cores(spread).is_none()
         };
         (1..=most).find(is_enough).with_context(|| {
@@ -133,13 +147,13 @@ impl Demand {
         if needed > memory.0 {
             bail!("a node needs {} of memory, and can be given {}", size(needed), size(memory.0));
         }
-        let disk_budget = for_a_node(self.disk, DISK_FOR_BUDGET);
+        let disk = for_a_node(self.disk, DISK_FOR_BUDGET);
         let log = whole(rate * LEAST_LOG.as_secs_f64() * LOGGED_BYTES + LEAST_BUDGET as f64);
-        let needed = config::disk_for(account_memory, id_memory, log);
-        if needed > disk_budget {
-            bail!("a node needs {} of disk, and can be given {}", size(needed.0), size(disk_budget.0));
+        let needed = config::disk_for(account_memory, id_memory, log).0.saturating_add(spread.feed_bytes);
+        if needed > disk.0 {
+            bail!("a node needs {} of disk, and can be given {}", size(needed), size(disk.0));
         }
-        Ok(Budgets { account_memory, id_memory, disk_budget })
+        Ok(Budgets { account_memory, id_memory, disk_budget: Size(disk.0 - spread.feed_bytes) })
     }
 
     /// The most that one lane should send one shard in a slot.
@@ -185,7 +199,8 @@ fn whole(bytes: f64) -> Size {
 mod tests {
     use super::*;
 
-    const RETRY_WINDOW: Duration = Duration::from_secs(120);
+    const USUAL: Spread =
+        Spread { shards: 8, nodes_on_a_machine: 1, retry_window: Duration::from_secs(120), feed_bytes: 0 };
     const KESTREL: Demand = Demand {
         accounts: 80_000_000,
         profile_bytes: 750,
@@ -199,7 +214,7 @@ mod tests {
 
     #[test]
     fn whatever_is_scarcest_sets_the_number_of_shards() {
-        let shards = |demand: Demand| demand.fewest_shards(2, RETRY_WINDOW).unwrap();
+        let shards = |demand: Demand| demand.fewest_shards(2, USUAL).unwrap();
         assert_eq!(shards(KESTREL), 8);
         assert_eq!(shards(Demand { cores: 2, ..KESTREL }), 30);
         assert_eq!(shards(Demand { memory: ByteSize::gib(8), ..KESTREL }), 17);
@@ -211,7 +226,7 @@ mod tests {
     fn holds_get_room_beside_the_accounts_and_within_their_quarter() {
         assert_eq!(Demand { holds: 1_000, ..KESTREL }.account_bytes() - KESTREL.account_bytes(), 240_000.0);
         assert_eq!(Demand { accounts: 10, holds: 1_000, ..KESTREL }.account_bytes(), 960_000.0);
-        assert_eq!(Demand { holds: 200_000_000, ..KESTREL }.fewest_shards(2, RETRY_WINDOW).unwrap(), 12);
+        assert_eq!(Demand { holds: 200_000_000, ..KESTREL }.fewest_shards(2, USUAL).unwrap(), 12);
     }
 
     #[test]
@@ -225,16 +240,13 @@ mod tests {
     #[test]
     fn a_demand_that_no_grid_carries_is_refused() {
         for demand in [Demand { accounts: u64::MAX, ..KESTREL }, Demand { rate: u64::MAX, ..KESTREL }] {
-            assert!(
-                demand.fewest_shards(2, RETRY_WINDOW).unwrap_err().to_string().contains("larger machines")
-            );
+            assert!(demand.fewest_shards(2, USUAL).unwrap_err().to_string().contains("larger machines"));
         }
     }
 
     #[test]
     fn nodes_on_one_machine_divide_it() {
-        let spread =
-            |nodes_on_a_machine| Spread { shards: 8, nodes_on_a_machine, retry_window: RETRY_WINDOW };
+        let spread = |nodes_on_a_machine| Spread { nodes_on_a_machine, ..USUAL };
         KESTREL.budgets(spread(1)).unwrap();
         assert!(KESTREL.budgets(spread(2)).unwrap_err().to_string().contains("of disk"));
         assert!(KESTREL.budgets(spread(3)).unwrap_err().to_string().contains("of memory"));

@@ -1,14 +1,14 @@
 //! `clockwork init`.
 
 use std::net::UdpSocket;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, Override};
 use trust::{Authority, DEFAULT_LIFETIME, Role};
-use wire::{Epoch, Record, Settings};
+use wire::{Epoch, Record};
 
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -60,14 +60,20 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     match &args.demand {
         _ if !args.hosts.is_empty() => write_file(args)?,
-        Some(demand) => count_machines(demand, args.replicas)?,
+        Some(demand) => count_machines(args, demand)?,
         None => create_record(&args.cluster.load()?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn count_machines(demand: &Demand, replicas: u8) -> anyhow::Result<()> {
-    let shards = demand.fewest_shards(replicas, Settings::default().retry_window())?;
+fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
+    // What --set means is known only of a whole cluster, so one is drafted for this machine.
+    let replicas = args.replicas;
+    let grid = config::grid(replicas, 1)?;
+    let addresses = addresses_on(vec!["localhost"; grid.size() + 1], FIRST_PORT)?;
+    let draft = Draft::new(grid, &addresses[grid.size()][0], |node| addresses[node.index()].clone());
+    let trial = draft.with(&args.overrides).check(&args.cluster.path)?;
+    let shards = demand.fewest_shards(replicas, Spread::of(&trial))?;
     let hosts = config::grid(replicas, shards)?.size();
     say!("This takes {replicas} replicas of {shards} shards: {hosts} machines, besides the arbiter's.");
     say!("To write the cluster file, run this again with --hosts, and --arbiter or --etcd.");
@@ -84,9 +90,8 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     let (draft, warnings) = args.fit(args.draft()?.with(&args.overrides))?;
     let cluster = draft.check(path)?;
     let has_record = !args.no_record && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
-    let certificates = &cluster.certificates.folder;
     if !args.own_authority {
-        let authority = Authority::create(certificates, cluster.id, cluster.grid)?;
+        let authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         if let Some(etcd) = cluster.own_etcd() {
             authority.certify_etcd(&etcd.secure_hosts(), SystemTime::now() + DEFAULT_LIFETIME)?;
         }
@@ -101,6 +106,32 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     if has_record {
         say!("Created the arbiter's record in {}.", cluster.arbiter.data_dir.display());
     }
+    say_who_needs_which_files(&cluster, args.own_authority);
+    say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_record)));
+    if args.no_record {
+        say!("\nTo start from a backup, leave out `init --record` and follow `clockwork restore --help`.");
+    }
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(())
+}
+
+fn say_who_needs_which_files(cluster: &Cluster, has_own_authority: bool) {
+    let certificates = &cluster.certificates.folder;
+    if has_own_authority {
+        say!("Put the certificates in {}.", certificates.0.display());
+    } else {
+        say!("Made the certificates. Keep {} away from the hosts.", certificates.authority().display());
+    }
+    say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
+    if cluster.own_etcd().is_some() {
+        say!(
+            "From etcd/, all need authorities.pem, nodes and operators client.pem, and each member its host's file."
+        );
+    }
+}
+
+/// Each with the host to run it on.
+fn first_commands(cluster: &Cluster, path: &Path, has_record: bool) -> Vec<[String; 2]> {
     let command =
         |host: &str, words: &str| [host.into(), format!("clockwork {words} --cluster {}", path.display())];
     let mut steps =
@@ -113,23 +144,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     steps.extend(
         cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
     );
-    if args.own_authority {
-        say!("Put the certificates in {}.", certificates.0.display());
-    } else {
-        say!("Made the certificates. Keep {} away from the hosts.", certificates.authority().display());
-    }
-    say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
-    if cluster.own_etcd().is_some() {
-        say!(
-            "From etcd/, all need authorities.pem, nodes and operators client.pem, and each member its host's file."
-        );
-    }
-    say!("Then run:\n\n{}", table(["HOST", "COMMAND"], steps));
-    if args.no_record {
-        say!("\nTo start from a backup, leave out `init --record` and follow `clockwork restore --help`.");
-    }
-    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    Ok(())
+    steps
 }
 
 impl Args {
@@ -147,13 +162,10 @@ impl Args {
         }
         let Some(demand) = &self.demand else { return Ok((draft, warnings)) };
 
-        let spread = Spread {
-            shards: cluster.grid.shards,
-            nodes_on_a_machine: placement.most_nodes_on_a_machine(),
-            retry_window: cluster.settings.retry_window(),
-        };
+        let spread =
+            Spread { nodes_on_a_machine: placement.most_nodes_on_a_machine(), ..Spread::of(&cluster) };
         let budgets = demand.budgets(spread).or_else(|shortage| {
-            let shards = demand.fewest_shards(self.replicas, spread.retry_window)?;
+            let shards = demand.fewest_shards(self.replicas, spread)?;
             bail!("{shortage}; give each replica {shards} hosts of its own")
         })?;
         warnings.extend(demand.lack_of_cores(spread));

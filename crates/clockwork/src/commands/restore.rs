@@ -93,7 +93,6 @@ impl Args {
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
         let layout = Layout::filling(grid, host::usable_memory(), folder)?
             .with_feed()
-            .with_feed()
             .set("retry_window_millis", old.retry_window_millis)
             .with(&self.overrides)
             .kept_by(Keeper::BuiltInWithoutRecord);

@@ -95,7 +95,7 @@ impl<'a> Overview<'a> {
                 "pid": found.map(|report| report.pid),
                 "data_dir": config.data_dir.to_string_lossy(),
                 "state": state(report),
-            "version": version(report),
+                "version": version(report),
                 "slot": found.map(|report| report.status.applied.slot),
                 "digest": found.map(|report| report.status.applied.digest.to_string()),
                 "metrics_url": config.metrics_url(),

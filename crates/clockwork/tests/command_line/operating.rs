@@ -45,6 +45,24 @@ fn init_sizes_the_grid_and_the_budgets_from_the_ledger_and_the_machines() {
 }
 
 #[test]
+fn init_leaves_the_feed_its_part_of_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let init = |more: &str| {
+        let demand =
+            "--accounts 10000000 --profile-bytes 750 --rate 100000 --cores 8 --memory 32GiB --disk 20GiB";
+        clockwork(folder.path(), &format!("init {demand} {more}"))
+    };
+    let hosts = "--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9";
+    init("").exits(0).says("of 1 shards");
+    init("--set feed_bytes=8GiB").exits(0).says("of 2 shards");
+    init(&format!("{hosts} --set feed_bytes=8GiB")).fails_with("of disk");
+    init(&format!("{hosts} --set feed_bytes=1GiB")).exits(0);
+    assert!(
+        fs::read_to_string(folder.path().join("cluster.toml")).unwrap().contains("disk_budget = \"15 GiB\"")
+    );
+}
+
+#[test]
 fn init_chooses_other_timing_for_a_network_unless_told() {
     let timing = |hosts: &str, more: &str| {
         let folder = tempfile::tempdir().unwrap();

@@ -75,44 +75,36 @@ impl Files {
 
     /// Adds changes that end with a whole slot, and closes the file if it is due.
     pub fn write(&mut self, changes: &[Change]) -> anyhow::Result<()> {
-        // A file that could not be written is never finished.
-        let mut unfinished = self.unfinished.take();
         if let Some(last) = changes.last() {
-            let file = match &mut unfinished {
-                Some(file) => file,
-                None => {
-                    let table =
-                        Table::create(&self.folder.join(UNFINISHED)).with_context(|| self.complaint())?;
-                    unfinished.insert(Unfinished {
-                        table,
-                        opened: Instant::now(),
-                        records: 0,
-                        last_slot: Slot(0),
-                    })
-                }
-            };
+            // A file that could not be written is not put back, and so is never finished.
+            let mut file = self.unfinished.take().map_or_else(|| self.begin_file(), Ok)?;
             file.table.write(changes).with_context(|| self.complaint())?;
             (file.records, file.last_slot) = (file.records + changes.len(), last.position.slot);
+            self.unfinished = Some(file);
         }
         let is_due = |file: &Unfinished| {
             file.records >= self.limits.records || file.opened.elapsed() >= self.limits.age
         };
-        self.unfinished = unfinished;
         if self.unfinished.as_ref().is_some_and(is_due) { self.close() } else { Ok(()) }
+    }
+
+    fn begin_file(&self) -> anyhow::Result<Unfinished> {
+        let table = Table::create(&self.folder.join(UNFINISHED)).with_context(|| self.complaint())?;
+        Ok(Unfinished { table, opened: Instant::now(), records: 0, last_slot: Slot(0) })
     }
 
     /// Finishes the file that is being written, if there is one.
     pub fn close(&mut self) -> anyhow::Result<()> {
         let Some(Unfinished { table, last_slot, .. }) = self.unfinished.take() else { return Ok(()) };
         let file = table.finish().with_context(|| self.complaint())?;
-        let hidden = self.publish(&file, &format!(".{}.hidden", name_of(last_slot)));
+        let hidden = self.publish(&file, &hidden_name_of(last_slot));
         hidden.and_then(|()| self.reveal(last_slot)).with_context(|| self.complaint())
     }
 
     fn reveal(&mut self, last_slot: Slot) -> io::Result<()> {
         self.next = FeedPosition::start_of(last_slot.next());
         self.write_bookmark()?;
-        self.rename(&format!(".{}.hidden", name_of(last_slot)), &name_of(last_slot))
+        self.rename(&hidden_name_of(last_slot), &name_of(last_slot))
     }
 
     fn write_bookmark(&self) -> io::Result<()> {
@@ -139,6 +131,10 @@ impl Files {
 
 fn name_of(last_slot: Slot) -> String {
     format!("through-{:020}.parquet", last_slot.0)
+}
+
+fn hidden_name_of(last_slot: Slot) -> String {
+    format!(".{}.hidden", name_of(last_slot))
 }
 
 fn slot_of(name: &str) -> Option<Slot> {

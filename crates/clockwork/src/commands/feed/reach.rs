@@ -16,7 +16,10 @@ pub fn show(cluster: &Cluster, sources: &Sources, is_json: bool) -> ExitCode {
     if is_json {
         let nodes = named.map(|(name, reach)| match reach {
             Ok(Reach { oldest, since, bytes, frontier }) => {
-                json!({ "name": name, "oldest_slot": oldest, "since": since.map(date), "newest_slot": frontier.applied, "bytes": bytes })
+                json!({
+                    "name": name, "oldest_slot": oldest, "since": since.map(date), "newest_slot": frontier.applied,
+                    "bytes": bytes,
+                })
             }
             Err(refusal) => json!({ "name": name, "error": refusal.to_string() }),
         });

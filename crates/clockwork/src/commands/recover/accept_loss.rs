@@ -66,7 +66,10 @@ fn why_stuck(shard: ShardId, statuses: &[(NodeId, Status)]) -> anyhow::Result<(E
     let epoch = epoch.context("no node answers; start every node that can be started, and try again")?;
     let current = statuses.iter().filter(|(_, status)| status.epoch == epoch);
     let reasons: Vec<_> = current.filter_map(|(_, status)| status.stuck).collect();
-    let is_this_shard = |stuck: &&Stuck| matches!(**stuck, Stuck::Missing { shard: it, .. } | Stuck::NoGoodDisk { shard: it } if it == shard);
+    let is_this_shard = |stuck: &&Stuck| match **stuck {
+        Stuck::Missing { shard: theirs, .. } | Stuck::NoGoodDisk { shard: theirs } => theirs == shard,
+        _ => false,
+    };
     match (reasons.iter().find(is_this_shard), reasons.first()) {
         (Some(&stuck), _) => Ok((epoch, stuck)),
         (None, Some(other)) => {

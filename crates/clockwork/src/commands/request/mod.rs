@@ -230,15 +230,26 @@ struct Receipt<'a> {
     reply: Reply,
 }
 
+/// What an answer holds besides the balance. The request decides which of these that is.
+#[derive(Default)]
+struct Payload {
+    /// In hexadecimal.
+    profile: Option<String>,
+    statement: Option<Statement>,
+    amount: Option<u64>,
+}
+
 impl Receipt<'_> {
-    /// What the answer's payload holds, which depends on the request: a profile, a statement or an amount.
-    fn payload(&self) -> (Option<String>, Option<Statement>, Option<u64>) {
+    fn payload(&self) -> Payload {
         match (&self.reply, self.command) {
             (Reply::Decided(decision), Command::Profile { .. }) => {
-                ((!decision.payload.is_empty()).then(|| hex::encode(&decision.payload)), None, None)
+                let profile = (!decision.payload.is_empty()).then(|| hex::encode(&decision.payload));
+                Payload { profile, ..Payload::default() }
             }
-            (Reply::Decided(decision), _) => (None, decision.statement(), decision.amount()),
-            _ => (None, None, None),
+            (Reply::Decided(decision), _) => {
+                Payload { profile: None, statement: decision.statement(), amount: decision.amount() }
+            }
+            _ => Payload::default(),
         }
     }
 
@@ -256,14 +267,14 @@ impl Receipt<'_> {
     }
 
     fn to_json(&self) -> serde_json::Value {
-        let (class, outcome, decision) = match &self.reply {
-            Reply::Decided(decision) => ("decided", decision.outcome, Some(decision)),
-            Reply::Refused(outcome) => ("refused", *outcome, None),
-            Reply::Unknown => ("unknown", Outcome::UNKNOWN, None),
+        let (class, decision) = match &self.reply {
+            Reply::Decided(decision) => ("decided", Some(decision)),
+            Reply::Refused(_) => ("refused", None),
+            Reply::Unknown => ("unknown", None),
         };
-        let (profile, statement, amount) = self.payload();
+        let Payload { profile, statement, amount } = self.payload();
         json!({
-            "outcome": outcome.to_string(),
+            "outcome": self.reply.outcome().to_string(),
             "class": class,
             "id": self.id(),
             "balance": decision.map(|decision| decision.balance),
@@ -283,7 +294,7 @@ impl fmt::Display for Receipt<'_> {
                 let client::Decision { outcome, position, balance, .. } = decision;
                 writeln!(f, "outcome   {outcome}{}", if decision.is_ok() { "" } else { " (declined)" })?;
                 write!(f, "balance   {balance}\nposition  slot {}, place {}", position.slot, position.place)?;
-                let (profile, statement, amount) = self.payload();
+                let Payload { profile, statement, amount } = self.payload();
                 let lines = amount
                     .map(|amount| format!("amount    {amount}"))
                     .into_iter()
