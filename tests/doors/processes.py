@@ -85,6 +85,13 @@ class Cluster:
     def nodes(self):
         return json.loads(self.run("status --json").stdout.splitlines()[-1])["nodes"]
 
+    def nodes_once_serving(self):
+        def if_all_serve():
+            nodes = self.nodes()
+            return all(node["state"] == "serving" for node in nodes) and nodes
+
+        return eventually("every node to serve", if_all_serve)
+
     def holder(self, name):
         return self.folder / f"certificates/holders/{name}.pem"
 

@@ -60,7 +60,7 @@ def test_every_payment_applies_once_across_a_killed_edge_and_a_killed_replica(cl
             let_payments_pass()
             doomed.kill()
             let_payments_pass()
-            nodes = eventually("both replicas", lambda: both_serving(cluster))
+            nodes = cluster.nodes_once_serving()
             os.kill(nodes[0]["pid"], signal.SIGKILL)
             let_payments_pass()
         finally:
@@ -73,11 +73,6 @@ def test_every_payment_applies_once_across_a_killed_edge_and_a_killed_replica(cl
     for answer, send, payment in approved[:: len(approved) // 40]:
         assert eventually("a repeat", lambda: send(cluster, card, payment)) == answer
     assert Curl(cluster.http).balance(card) == OPENING - len(approved)
-
-
-def both_serving(cluster):
-    nodes = cluster.nodes()
-    return all(node["state"] == "serving" for node in nodes) and nodes
 
 
 def test_what_may_have_landed_is_unknown_and_what_cannot_have_is_refused(tmp_path):

@@ -23,9 +23,9 @@ from clockwork import (
     Statement,
     new_id,
 )
+from documents import blocks, run
 from processes import PATIENCE, ROOT, Cluster
 from python_calls import connect, endpoints_of, open_card
-from test_documents import blocks, run
 
 DAY = timedelta(days=1)
 

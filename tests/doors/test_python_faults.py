@@ -14,7 +14,6 @@ import pytest
 from clockwork import AsyncClient, Outcome, Refused, Unknown, new_id
 from processes import PATIENCE, Cluster, eventually
 from python_calls import PATIENT, connect, endpoints_of, open_card
-from test_faults import both_serving
 
 OPENING = 10**9
 
@@ -40,7 +39,7 @@ def card(client):
 @contextmanager
 def replies_held_up(cluster):
     """The clients' home takes requests, and cannot commit them without the other replica."""
-    pid = eventually("both replicas", lambda: both_serving(cluster))[-1]["pid"]
+    pid = cluster.nodes_once_serving()[-1]["pid"]
     os.kill(pid, signal.SIGSTOP)
     try:
         threads = Path(f"/proc/{pid}/task")
@@ -128,7 +127,7 @@ def test_every_payment_applies_once_across_a_killed_replica(tmp_path):
             try:
                 assert tasks_have_begun.wait(PATIENCE)
                 let_payments_pass()
-                nodes = eventually("both replicas", lambda: both_serving(cluster))
+                nodes = cluster.nodes_once_serving()
                 home = client.balance(card).node
                 os.kill(nodes[home]["pid"], signal.SIGKILL)
                 let_payments_pass()

@@ -29,11 +29,7 @@ const CARD: &str = "--account 4111111111111111";
 
 /// A cluster that takes a checkpoint every few thousand requests, in many parts.
 fn restless(grid: Grid) -> Fixture {
-    let layout = Layout::small(grid).set("checkpoint_every", "64KiB").set("part_bytes", "16KiB");
-    let mut fixture = Fixture::laid_out(&layout);
-    fixture.local.start_all().unwrap();
-    fixture.wait_until_serving(grid.nodes());
-    fixture
+    Fixture::started(&Layout::small(grid).set("checkpoint_every", "64KiB").set("part_bytes", "16KiB"))
 }
 
 fn start_restored(folder: &Path) -> LocalCluster {

@@ -32,7 +32,7 @@ fn a_backup_goes_to_a_bucket_and_comes_back_only_with_the_right_keys() {
     let endpoint = format!("http://{address}");
     let run = |secret, line: &str| {
         let keys = [("AWS_ACCESS_KEY_ID", "ours"), ("AWS_SECRET_ACCESS_KEY", secret)];
-        let server = [("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true"), ("NO_PROXY", "127.0.0.1")];
+        let server = [("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")];
         clockwork_with(fixture.path(), line, &[&keys[..], &server].concat())
     };
     // Enough for a checkpoint of many parts.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use local::Layout;
 use serde::Deserialize;
 use wire::{Grid, NodeId, NodeSet};
 
-use crate::support::*;
+use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id};
 
 const GRID: Grid = Grid { replicas: 2, shards: 2 };
 const TERMS: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
@@ -41,11 +41,7 @@ fn lines(text: &str) -> Vec<Line> {
 
 fn start(grid: Grid, feed_bytes: &str) -> Fixture {
     // So short a log makes a node that was away copy a checkpoint, which leaves a gap in its feed.
-    let layout = Layout::small(grid).set("feed_bytes", feed_bytes).set("log_bytes", "1MiB");
-    let mut fixture = Fixture::laid_out(&layout);
-    fixture.local.start_all().unwrap();
-    fixture.wait_until_serving(grid.nodes());
-    fixture
+    Fixture::started(&Layout::small(grid).set("feed_bytes", feed_bytes).set("log_bytes", "1MiB"))
 }
 
 fn load(folder: &Path, options: &str) {
@@ -63,9 +59,7 @@ struct Follower(Child);
 
 impl Follower {
     fn start(folder: &Path, options: &str, output: impl Into<Stdio>) -> Self {
-        let mut command = Command::new(BINARY);
-        command.arg("feed").args(options.split(' ')).current_dir(folder).env_remove("CLOCKWORK_CLUSTER");
-        Self(command.stdout(output).spawn().unwrap())
+        Self(command(folder, &format!("feed {options}"), &[]).stdout(output).spawn().unwrap())
     }
 }
 

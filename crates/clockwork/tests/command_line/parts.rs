@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
 
+use local::Layout;
 use serde_json::Value;
 
 use crate::support::{Fixture, PAIR, R1S0, Ran, clockwork, eventually};
@@ -24,16 +25,9 @@ fn in_three_parts(folder: &Path, options: impl Fn(usize) -> String, meanwhile: i
     })
 }
 
-fn two_replicas() -> Fixture {
-    let mut fixture = Fixture::laid_out(&local::Layout::small(PAIR));
-    fixture.local.start_all().unwrap();
-    fixture.wait_until_serving(PAIR.nodes());
-    fixture
-}
-
 #[test]
 fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
-    let mut fixture = two_replicas();
+    let mut fixture = Fixture::started(&Layout::small(PAIR));
     let folder = fixture.path().to_owned();
     let options = |part| {
         format!(
@@ -74,7 +68,7 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
 
 #[test]
 fn parts_with_different_orders_all_refuse_to_start() {
-    let fixture = two_replicas();
+    let fixture = Fixture::started(&Layout::small(PAIR));
     for ran in in_three_parts(fixture.path(), |part| format!("--rate 1000 --seconds {}", 1 + part / 2), || {})
     {
         ran.fails_with("the parts must agree");
@@ -83,7 +77,7 @@ fn parts_with_different_orders_all_refuse_to_start() {
 
 #[test]
 fn a_part_that_cannot_go_on_ends_the_others_with_its_reason() {
-    let fixture = two_replicas();
+    let fixture = Fixture::started(&Layout::small(PAIR));
     let options = |part| format!("--rate 1000 --seconds 1 --history {}", ["h0", "nowhere/h1", "h2"][part]);
     for ran in in_three_parts(fixture.path(), options, || {}) {
         ran.fails_with("part 1 failed: cannot create nowhere/h1");

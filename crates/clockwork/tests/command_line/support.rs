@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
+use config::{FILE_VARIABLE, IDENTITY_VARIABLE};
 use local::{Layout, LocalCluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -56,11 +57,32 @@ impl Ran {
     }
 }
 
-fn command(folder: &Path, line: &str) -> Command {
+/// `clockwork` in `folder`, ready to be run.
+pub fn command(folder: &Path, line: &str, variables: &[(&str, &str)]) -> Command {
+    assert!(!line.contains("s3://") || keeps_s3_on_loopback(variables), "`{line}` could leave this machine");
     let mut command = Command::new(BINARY);
-    command.args(line.split_whitespace()).current_dir(folder).stdin(Stdio::null());
-    command.env("TMPDIR", folder).env_remove("CLOCKWORK_CLUSTER");
+    command.args(line.split_whitespace()).current_dir(folder).stdin(Stdio::null()).env("TMPDIR", folder);
+    // Whoever runs the tests may have a real cluster and a real bucket.
+    for (name, _) in env::vars_os() {
+        let text = name.to_string_lossy().to_uppercase();
+        if text.starts_with("AWS_")
+            || text.ends_with("_PROXY")
+            || [FILE_VARIABLE, IDENTITY_VARIABLE].contains(&&*text)
+        {
+            command.env_remove(name);
+        }
+    }
+    command.envs(variables.iter().copied());
     command
+}
+
+/// Without an endpoint the S3 library calls Amazon, and without keys it asks a cloud's metadata service for some.
+fn keeps_s3_on_loopback(variables: &[(&str, &str)]) -> bool {
+    let has =
+        |wanted, start| variables.iter().any(|&(name, value)| name == wanted && value.starts_with(start));
+    has("AWS_ENDPOINT", "http://127.0.0.1:")
+        && has("AWS_ACCESS_KEY_ID", "")
+        && has("AWS_SECRET_ACCESS_KEY", "")
 }
 
 /// Runs `clockwork` in `folder`, where it finds `cluster.toml`.
@@ -70,7 +92,7 @@ pub fn clockwork(folder: &Path, line: &str) -> Ran {
 
 /// The same, with more variables in its environment.
 pub fn clockwork_with(folder: &Path, line: &str, variables: &[(&str, &str)]) -> Ran {
-    let output = command(folder, line).envs(variables.iter().copied()).output().unwrap();
+    let output = command(folder, line, variables).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
@@ -136,11 +158,11 @@ impl Background {
 
     /// Standard error goes to `log`, or else joins the output.
     pub fn start_logging_to(folder: &Path, line: &str, log: Option<OwnedFd>) -> Self {
-        Self::spawn(folder, &mut command(folder, line), log)
+        Self::spawn(folder, &mut command(folder, line, &[]), log)
     }
 
-    pub fn start_with_variable(folder: &Path, line: &str, (name, value): (&str, &str)) -> Self {
-        Self::spawn(folder, command(folder, line).env(name, value), None)
+    pub fn start_with_variable(folder: &Path, line: &str, variable: (&str, &str)) -> Self {
+        Self::spawn(folder, &mut command(folder, line, &[variable]), None)
     }
 
     /// Any command, with its output kept in `folder`.
