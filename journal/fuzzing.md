@@ -47,9 +47,24 @@ are in [bugs.md](bugs.md). The live targets were still gaining edges at its end.
 After holds, undo, the dense log and the edge had come, every target ran for 60 s and found nothing. `etcd` was new then: edits to a
 member's HTTP reply, 1,109,273 inputs and 2,195 edges. `entries` also began to apply each entry ahead under a running checkpoint, and undo it.
 
+After the feed, backups, imports and the doctor had come, a reading of their decoders found that the metrics port, positions in the feed,
+a node's own feed files and the calls of its readers had no target. They got the last three below. Nothing failed. The machine was very
+busy (load up to 240), and these runs are short.
+
+| Target | Feeds | Seconds | Inputs | Edges |
+| --- | --- | --- | --- | --- |
+| `feed` | Blocks into a reader's merge | 60 | 249,265 | 3,036 |
+| `backup` | Manifests and files of entries | 60 | 674,856 | 3,571 |
+| `accounts` | An import's CSV file | 60 | 780,307 | 368 |
+| `probes` | Another doctor's datagrams | 60 | 1,586,598 | 274 |
+| `metrics` | HTTP requests, cut up in every way | 60 | 708,680 | 220 |
+| `position` | What `feed --after` takes | 60 | 826,872 | 93 |
+| `readers` | Loans, reads of the feed and edited segments, into a live 2x1 with the feed on | 60, then 100 on four cores | 108,573 | 11,595 |
+
 ## Not covered
 
-- Code that needs a socket: the door's loop, `net`'s length prefix, the metrics page, and the outer enums of the
-  arbiter's and the admin calls. What those enums carry is covered.
+- Code that needs a socket: the door's loop, `net`'s length prefix, and the outer enums of the arbiter's, the
+  transfer and the admin calls. What those enums carry is covered.
+- An import's bookmark, which is four fields of JSON, and the reports that `merge` reads.
 - Memory that grows with the *volume* of forged traffic, which no small input can show. A forged member can make a link
   buffer one message of up to 4 GiB, by sending all of it.

@@ -38,7 +38,7 @@ impl fmt::Display for SecondOpinion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "Second opinion: {} accounts linearizable, {} too big to search",
+            "Second opinion: {} accounts linearizable, {} too big to search or with holds or controls",
             self.linearizable, self.skipped
         )?;
         match self.not_linearizable.as_slice() {

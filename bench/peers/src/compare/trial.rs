@@ -85,7 +85,6 @@ impl Trial<'_> {
         let terms = system.elections().map(|count| format!(", {count} elected")).unwrap_or_default();
         drop(system);
 
-        
         let records = HistoryFile::open(history.path())?;
         let report = check::check(records.records(), &self.accounts().terms())?;
         ensure!(report.is_clean(), "{} broke a promise at {rate}/s:\n{report}", self.name());
