@@ -410,3 +410,16 @@ and shown with curl's `Host` header, not with a browser. Without TLS a `Host` th
 
 With `--set feed_bytes`, the disk budget still took four fifths of the disk, so the two together could fill it. The guide told the
 operator to subtract it by hand. It is now counted, also when `init` only says how many machines it takes.
+## An epoch could begin a whole outage behind
+
+A survivor's swap won, but the reply came 10 s or 65 s later. The node set its slot clock to the record's first time and served for some 200 ms
+before it sealed for the lag: expired holds still counted, and after a minute new IDs were refused as `invalid`. Found by the outside audit on
+separate machines. The simulator had seen the lag, and its judge had been taught to excuse it, but none of its outages was long enough to
+make an answer plainly wrong. The new story `long-outage` failed in 40 of 60 seeds. The fix is in [ledger-time.md](ledger-time.md).
+
+## A starved node made its healthy sibling look skewed
+
+With `crash_after` at 352, one of two nodes ran only now and then. The other declared its own clock outside the bound, and was left out three
+times in 15 s. Found while trying the doctor's advice. A window's best reading is good only if there are many, a starved node cannot steer its own
+clock, and between two nodes the blame goes by wall clocks, which is a toss of a coin. The new story `starvation` failed in 9 of 200 seeds. A node
+that ran in under an eighth of a window's slots is now no witness.

@@ -1,9 +1,9 @@
 //! The slot clock: the host's monotonic clock, steered so that the members' slots begin together.
 //!
-//! It reads ledger time. A node sets it to an epoch's first time when it learns of the epoch, which is
-//! always a little late, so the clock that is furthest ahead is the best one, and the others follow it. On
-//! top of that they all slew toward what most of the wall clocks say. No answer depends on any of this: a
-//! clock that is wrong makes lanes wait for each other.
+//! It reads ledger time. Each member sets it as it begins an epoch, from readings that are always a little
+//! old, so the clock that is furthest ahead is the best one, and the others follow it. On top of that they all
+//! slew toward what most of the wall clocks say. The order of commands depends on none of this: a clock that is
+//! wrong makes lanes wait for each other.
 
 use std::time::Duration;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use storage::Job;
-use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId};
+use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId, UnixTime};
 
 use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, TransferRequest};
 
@@ -46,6 +46,8 @@ pub struct Context {
     /// Time that passed while this process was running. Every timeout counts in it, so a node that was
     /// paused does not blame others for what it missed itself.
     pub awake: Moment,
+    /// The wall clock, as last seen.
+    pub wall: UnixTime,
     pub counters: Counters,
     /// Jobs that the disk has not finished.
     pub jobs_in_flight: usize,
@@ -61,6 +63,7 @@ impl Context {
             incarnation: Incarnation(config.seed),
             config,
             awake: Moment(0),
+            wall: UnixTime(0),
             counters: Counters::default(),
             jobs_in_flight: 0,
             stopped: false,

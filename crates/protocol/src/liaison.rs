@@ -21,14 +21,24 @@ enum Health {
     Amnesic,
 }
 
+/// The arbiter's wall clock.
+#[derive(Clone, Copy)]
+struct Reading {
+    /// What it showed, minus this node's monotonic clock.
+    offset: i64,
+    came_at: Moment,
+    /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
+    asked_at: UnixTime,
+}
+
 #[derive(Default)]
 pub struct Liaison {
-    in_flight: Option<ArbiterRequest>,
+    /// With this node's wall clock when it was made.
+    in_flight: Option<(ArbiterRequest, UnixTime)>,
     replied_at: Option<Moment>,
     health: Health,
     has_seen_record: bool,
-    /// Its wall clock minus this node's monotonic clock, and when that was.
-    clock: Option<(i64, Moment)>,
+    clock: Option<Reading>,
 }
 
 impl Liaison {
@@ -43,8 +53,13 @@ impl Liaison {
     }
 
     pub fn wall(&self, cx: &Context, now: Now) -> Option<UnixTime> {
-        let (offset, _) = self.clock.filter(|(_, read_at)| cx.since(*read_at) < CLOCK_COUNTS_FOR)?;
-        Some(shifted(UnixTime(now.monotonic.0), offset))
+        let reading = self.clock.filter(|reading| cx.since(reading.came_at) < CLOCK_COUNTS_FOR)?;
+        Some(shifted(UnixTime(now.monotonic.0), reading.offset))
+    }
+
+    /// Whether [`wall`](Self::wall) was asked for within `span`, with no longer pause or step of the clock since.
+    pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
+        self.clock.is_some_and(|reading| (reading.asked_at..reading.asked_at + span).contains(&now.wall))
     }
 
     /// Reads the record, unless a request is in flight or the last one ended less than `gap` ago.
@@ -60,7 +75,7 @@ impl Liaison {
     }
 
     pub fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
-        assert!(self.in_flight.replace(request.clone()).is_none(), "one request at a time");
+        assert!(self.in_flight.replace((request.clone(), cx.wall)).is_none(), "one request at a time");
         cx.act(Action::Arbiter(request));
     }
 
@@ -74,12 +89,16 @@ impl Liaison {
         known: Option<&Record>,
         reply: ArbiterReply,
     ) -> Option<Record> {
-        let request = self.in_flight.take().expect("a reply follows a request");
+        let (request, asked_at) = self.in_flight.take().expect("a reply follows a request");
         self.replied_at = Some(cx.awake);
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, record) = match (reply, request) {
             (ArbiterReply::Current { record, clock }, _) => {
-                self.clock = Some((difference(clock.0, now.monotonic.0), cx.awake));
+                self.clock = Some(Reading {
+                    offset: difference(clock.0, now.monotonic.0),
+                    came_at: cx.awake,
+                    asked_at,
+                });
                 let is_believable = known.is_none_or(|known| record.epoch > known.epoch || record == *known);
                 if is_believable { (Health::Good, Some(record)) } else { (Health::Amnesic, None) }
             }

@@ -12,6 +12,9 @@ use crate::datagram::{Clocks, Header, Report, Standing};
 /// Clock readings are judged over this long. Delay only ever makes a reading look old, so the best one of
 /// a window is nearly free of it.
 const WINDOW: Duration = Duration::from_millis(250);
+/// That takes many readings, so a node that ran in fewer than one in this many of a window's slots is no witness. It
+/// is starved, and cannot steer its own clock either.
+const SLOTS_PER_READING: u32 = 8;
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
 const SKEWED_WINDOWS: u32 = 4;
 /// Steering allows for a little less than the one-way delay. If it ever allowed for more, two nodes would
@@ -72,6 +75,10 @@ struct Peer {
     delay: Delay,
     /// How far its slot clock is ahead of this node's, by the least delayed reading of this window, and of the last.
     skews: [Option<i64>; 2],
+    /// How many readings this window has had, not counting those made in a burst.
+    readings: u32,
+    /// When the last of them was made, by its own monotonic clock.
+    counted_at: Moment,
 }
 
 impl Peer {
@@ -146,6 +153,8 @@ impl Peers {
             lags: [None; 2],
             delay: Delay::UNKNOWN,
             skews: [None; 2],
+            readings: 0,
+            counted_at: Moment(0),
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
@@ -185,6 +194,9 @@ impl Peers {
             return Some(theirs.steered);
         };
         peer.delay.note((lag.saturating_add(their_lag) / 2).clamp(0, MAX_DELAY_NANOS));
+        if theirs.monotonic - peer.counted_at >= cx.limits.slot / 2 {
+            (peer.readings, peer.counted_at) = (peer.readings + 1, theirs.monotonic);
+        }
         if peer.lags[0] == Some(lag) || peer.skews[0].is_none() {
             peer.skews[0] = Some(peer.delay.skew_of(difference(theirs.reading.0, clock.reading(now).0)));
         }
@@ -235,7 +247,9 @@ impl Peers {
         self.window_began = cx.awake;
         for peer in self.peers.iter_mut().flatten() {
             peer.lags = [None, peer.lags[0]];
-            peer.skews = [None, peer.skews[0]];
+            let is_witness =
+                cx.limits.slot * SLOTS_PER_READING * std::mem::take(&mut peer.readings) >= WINDOW;
+            peer.skews = [None, peer.skews[0].filter(|_| is_witness)];
             peer.delay.least += DELAY_CREEP_NANOS;
         }
         let odd = self.own_clock_is_odd(cx, clock.reading(now).0.abs_diff(now.wall.0));

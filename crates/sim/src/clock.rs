@@ -31,6 +31,8 @@ pub struct Clock {
     wall_offset: i64,
     /// And by how many it has been stepped since.
     pub wall_step: i64,
+    /// When the monotonic clock stood still, and for how long.
+    standstill: (Duration, Duration),
 }
 
 impl Clock {
@@ -41,27 +43,37 @@ impl Clock {
             drift_ppm: dice.random_range(-100..=100),
             wall_offset: dice.signed(1_000..=40_000_000),
             wall_step: 0,
+            standstill: Default::default(),
         }
     }
 
+    /// Has the monotonic clock miss `span` from `now` on. It happens at most once in a run.
+    pub fn stand_still(&mut self, now: Duration, span: Duration) {
+        self.standstill = (now, span);
+    }
+
+    /// What the crystal counts in `span`.
+    fn counted(&self, span: Duration) -> Duration {
+        let nanos = span.as_nanos() as i64;
+        Duration::from_nanos((nanos + nanos * self.drift_ppm / MILLION as i64) as u64)
+    }
+
     pub fn monotonic(&self, now: Duration) -> Moment {
-        let nanos = now.as_nanos() as i64;
-        Moment(self.origin.0 + (nanos + nanos * self.drift_ppm / MILLION as i64) as u64)
+        let (from, span) = self.standstill;
+        self.origin + self.counted(now - now.saturating_sub(from).min(span))
     }
 
     pub fn wall(&self, now: Duration) -> UnixTime {
-        UnixTime(
-            (DAWN + (self.monotonic(now) - self.origin))
-                .0
-                .saturating_add_signed(self.wall_offset + self.wall_step),
-        )
+        UnixTime((DAWN + self.counted(now)).0.saturating_add_signed(self.wall_offset + self.wall_step))
     }
 
     /// A true time by which the monotonic clock has just reached `moment`.
     pub fn when(&self, moment: Moment) -> Duration {
         let nanos =
             (moment - self.origin).as_nanos() as i128 * MILLION / (MILLION + i128::from(self.drift_ppm));
-        Duration::from_nanos(nanos.min(i64::MAX.into()) as u64 + 2)
+        let (running, (from, span)) =
+            (Duration::from_nanos(nanos.min(i64::MAX.into()) as u64 + 2), self.standstill);
+        if running > from { running + span } else { running }
     }
 }
 

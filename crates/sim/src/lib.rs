@@ -22,6 +22,7 @@ mod probe;
 mod races;
 mod run;
 mod scenario;
+mod stalls;
 mod story;
 mod workload;
 mod world;

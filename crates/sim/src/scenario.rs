@@ -40,6 +40,10 @@ pub enum Profile {
     StaleSibling,
     /// A joiner is offered a checkpoint of an epoch that it does not know. It runs only when it is named.
     LaterCheckpoint,
+    /// Nodes stand still for over a minute, at some step of a change of epoch. It runs only when it is named.
+    LongOutage,
+    /// One of two nodes seldom gets to run, but never misses `crash_after` frames. It runs only when it is named.
+    Starvation,
 }
 
 /// One run's cluster, traffic and faults.
@@ -144,6 +148,8 @@ impl Scenario {
             Profile::LaterCheckpoint => {
                 (settings.min_copies, settings.checkpoint_every, tuning.crash_after) = (1, KIB, 400)
             }
+            Profile::LongOutage => settings.min_copies = 1,
+            Profile::Starvation => tuning.crash_after = 500_000 / settings.slot_micros,
             _ => {}
         }
     }
@@ -170,6 +176,8 @@ impl Profile {
                 | Self::Large
                 | Self::StaleSibling
                 | Self::LaterCheckpoint
+                | Self::LongOutage
+                | Self::Starvation
         )
     }
 }
@@ -178,8 +186,8 @@ impl Profile {
 fn grid(dice: &mut Dice, profile: Profile) -> Grid {
     match profile {
         Profile::Large => return Grid { replicas: 2, shards: 32 },
-        Profile::StaleSibling => return Grid { replicas: 2, shards: 1 },
-        Profile::LaterCheckpoint => return Grid { replicas: 3, shards: 1 },
+        Profile::StaleSibling | Profile::Starvation => return Grid { replicas: 2, shards: 1 },
+        Profile::LaterCheckpoint | Profile::LongOutage => return Grid { replicas: 3, shards: 1 },
         _ => {}
     }
     let needs_copies =

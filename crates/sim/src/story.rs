@@ -14,7 +14,7 @@ use crate::judge::Expect;
 use crate::probe::Probe;
 use crate::scenario::Profile;
 use crate::world::{Death, Purpose, World};
-use crate::{changes, races};
+use crate::{changes, races, stalls};
 
 /// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
 const FAILOVER_SLOTS: u32 = 60;
@@ -31,6 +31,8 @@ pub fn tell(world: &mut World) -> Step {
         Profile::Divergence => return divergence(world),
         Profile::StaleSibling => return races::stale_sibling(world),
         Profile::LaterCheckpoint => races::later_checkpoint(world)?,
+        Profile::LongOutage => stalls::long_outage(world)?,
+        Profile::Starvation => stalls::starvation(world)?,
     }
     recover(world)
 }

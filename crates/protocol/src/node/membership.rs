@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{ArbiterReply, ArbiterRequest, Epoch, Grid, Moment, NodeSet, Record, ShardId, ShardSet, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, Epoch, Grid, Moment, NodeSet, Record, ShardId, ShardSet};
 
 use super::{Holding, Node, Role};
-use crate::clock::Walls;
 use crate::context::Context;
 use crate::datagram::Standing;
 use crate::join::CatchUp;
@@ -16,8 +15,6 @@ use crate::plan::{Plan, View, plan};
 use crate::watch::{Scene, Watch};
 use crate::{Cause, Drain, Event, Fatal, Now, Reason, Stuck};
 
-/// Ledger time that is further behind than this jumps instead of slewing.
-const MAX_TIME_LAG: Duration = Duration::from_secs(5);
 /// The head start that a majority gets. It has to cover a slow seal, which takes no longer if slots are long, and
 /// every request waits for it when the majority is really gone.
 const HEAD_START: Duration = Duration::from_millis(25);
@@ -114,6 +111,12 @@ impl Node {
 
     /// Takes up a record: as a member if it names this very incarnation, and otherwise as a joiner.
     fn adopt(&mut self, now: Now, record: Record) {
+        let is_named = record.names(self.cx.me(), self.cx.incarnation);
+        // The record may have been on its way for a whole outage, and the slots since its first are then past.
+        self.clock.set(
+            now,
+            if is_named { self.agreed_time(now).max(record.first_time) } else { record.first_time },
+        );
         let (cx, members) = (&mut self.cx, record.member_set());
         if let Some(old) = self.record.as_ref().filter(|old| old.epoch < record.epoch) {
             let scene = Scene { record: old, peers: &self.peers, own: &self.report, time_is_behind: false };
@@ -127,9 +130,7 @@ impl Node {
             let reason = record.reason.clone();
             cx.tell(Event::Adopted { epoch: record.epoch, members: cx.names(members), reason });
         }
-        self.clock.set(now, record.first_time);
         self.served_shards = ShardSet::EMPTY;
-        let is_named = record.names(cx.me(), cx.incarnation);
         if let Holding::Copy(copy, role) = &mut self.holding {
             let trimmed =
                 if !is_named && Bug::NoTrimming.is_planted() { Ok(()) } else { copy.trim(cx, &record) };
@@ -204,7 +205,7 @@ impl Node {
         if self.report.standing != Standing::Open || !self.diverged.is_empty() {
             return None;
         }
-        let time_is_behind = self.walls(now).earliest - self.clock.steered(now) > MAX_TIME_LAG;
+        let time_is_behind = self.time_is_behind(now);
         let scene =
             Scene { record: self.record.as_ref()?, peers: &self.peers, own: &self.report, time_is_behind };
         if scene.failure(&self.cx).is_none() {
@@ -252,17 +253,12 @@ impl Node {
         let own = Heard { incarnation: self.cx.incarnation, epoch: record.epoch, report: self.report };
         let word_of = |node| if node == self.cx.me() { Some(own) } else { self.peers.heard(node).copied() };
         let heard: Vec<_> = self.cx.grid().nodes().iter().map(word_of).collect();
-        let time = if Bug::TrustOneClock.is_planted() {
-            now.wall
-        } else {
-            self.walls(now).nearest(self.clock.steered(now))
-        };
         let view = View {
             grid: self.cx.grid(),
             record,
             heard: &heard,
             loss_accepted: &self.succession.loss_accepted,
-            time,
+            time: self.agreed_time(now),
         };
 
         let planned = self.plan_with_back_off(view);
@@ -343,16 +339,5 @@ impl Node {
         .into_iter()
         .max()
         .unwrap_or_default()
-    }
-
-    /// What the wall clocks say: one for each replica, as a replica's nodes may share a machine, and the arbiter's.
-    pub(super) fn walls(&self, now: Now) -> Walls {
-        let (grid, own) = (self.cx.grid(), self.cx.grid().replica_of(self.cx.me()));
-        let of_replica =
-            |replica| grid.shard_ids().find_map(|shard| self.peers.wall_of(grid.node(replica, shard), now));
-        let others = (0..grid.replicas).filter(|&replica| replica != own).filter_map(of_replica);
-        let mut readings: Vec<UnixTime> =
-            others.chain(self.liaison.wall(&self.cx, now)).chain([now.wall]).collect();
-        Walls::of(&mut readings)
     }
 }

@@ -5,6 +5,7 @@ mod frames;
 mod membership;
 mod replicas;
 mod report;
+mod time;
 
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub struct Node {
     peers: Peers,
     paths: Paths,
     clock: SlotClock,
+    /// Since when its own wall clock has said that ledger time is far behind.
+    time_doubted_at: Option<Moment>,
     watch: Watch,
     liaison: Liaison,
     succession: Succession,
@@ -101,6 +104,7 @@ impl Node {
             peers: Peers::new(),
             paths: Paths::new(),
             clock: SlotClock::default(),
+            time_doubted_at: None,
             watch: Watch::new(),
             liaison: Liaison::default(),
             succession: Succession::default(),
@@ -295,6 +299,7 @@ impl Node {
     fn observe(&mut self, now: Now) {
         let (gap, limits) = (now.monotonic - self.last_seen, self.cx.limits);
         self.last_seen = self.last_seen.max(now.monotonic);
+        self.cx.wall = now.wall;
         self.cx.awake = self.cx.awake + gap.min(limits.slot * 2);
         if gap > (limits.crash / 2).max(limits.slot * 4) {
             self.peers.listen_afresh(self.cx.awake);
@@ -367,19 +372,17 @@ impl Node {
     fn tick(&mut self, now: Now) {
         let slot = self.cx.limits.slot;
         self.peers.tick(&self.cx, now, &self.clock, self.watch.silence_limit(&self.cx));
-        let mut walls = self.walls(now);
-        // Otherwise a node behind a queue would slew back alone, just when it cannot follow the others.
-        walls.latest = walls.latest + self.peers.longest_queue();
-        self.clock.slew(now, slot, walls, self.report.standing.is_member());
+        self.slew_clock(now);
         self.paths.due = self.cx.others();
         let time = self.clock.schedule_time(now);
         let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
         let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
         self.next_tick = now.monotonic + rest.max(slot / 16);
         self.tend_feed();
+        let may_close = self.report.standing == Standing::Open && self.vouch_for_time(now);
 
         let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else { return };
-        if let Role::Open(open) = role {
+        if may_close && let Role::Open(open) = role {
             let (grid, own_shard) = (self.cx.grid(), self.cx.shard());
             let throttle = |shard: ShardId| {
                 let theirs =

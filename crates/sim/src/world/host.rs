@@ -47,6 +47,8 @@ pub struct Host {
     pub sends_stragglers: bool,
     /// Its datagrams are lost from this size on.
     pub black_hole: Option<usize>,
+    /// Its process loses the core for up to this long, after one turn in two.
+    pub starvation: Option<Duration>,
     pub has_power: bool,
     /// How many replicas its cluster file has.
     pub replicas: u8,
@@ -104,6 +106,7 @@ impl Host {
             faults: Faults::default(),
             sends_stragglers: false,
             black_hole: None,
+            starvation: None,
             has_power: true,
             replicas: scenario.grid.replicas,
             ledger_settings: scenario.settings,
@@ -265,5 +268,16 @@ impl World {
             let pid = process.pid;
             self.wake(pid, self.now);
         }
+    }
+
+    /// Pauses the whole machine, whose monotonic clock stands still with it.
+    pub fn suspend(&mut self, node: NodeId, span: Duration) {
+        self.hosts[node.index()].clock.stand_still(self.now, span);
+        self.pause(node, span);
+    }
+
+    /// Sets [`Host::starvation`].
+    pub fn starve(&mut self, node: NodeId, longest: Option<Duration>) {
+        self.hosts[node.index()].starvation = longest;
     }
 }

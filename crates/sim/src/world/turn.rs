@@ -32,6 +32,12 @@ impl World {
         self.take_inputs(pid, clocks)?;
         let deadline = self.running(pid).core.advance(clocks);
         self.note_applied(pid)?;
+        if let Some(longest) = self.hosts[pid.node.index()].starvation.filter(|_| self.dice.one_in(2)) {
+            let span = self.dice.span(longest / 2, longest);
+            self.running(pid).interrupted = Some(clocks);
+            self.pause(pid.node, span);
+            return Ok(());
+        }
         self.give_outputs(pid, clocks)?;
         if self.process(pid).is_some_and(|process| process.core.has_drained()) {
             return self.crash(pid.node, Death::Killed);

@@ -45,6 +45,17 @@ fn a_joiner_installs_no_checkpoint_of_an_epoch_that_it_does_not_know() {
 }
 
 #[test]
+fn no_request_is_decided_at_the_time_before_an_outage() {
+    (0..200).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::LongOutage), is_plain: true }));
+}
+
+#[test]
+fn a_starved_node_does_not_make_its_sibling_look_skewed() {
+    // About one run in twenty shows it.
+    (0..60).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::Starvation), is_plain: true }));
+}
+
+#[test]
 #[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
 fn the_same_seed_gives_the_same_run_and_another_does_not() {
     let report = |seed| Run::new(seed, None).run(Trace::Off);
