@@ -25,6 +25,7 @@ what was true when they were written; [docs/](../docs/) says what is true now. F
 | --- | --- |
 | [remembering-requests](remembering-requests.md) | 360 million IDs in bounded memory. |
 | [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
+| [ledger-time](ledger-time.md) | Why an epoch that is learned of late no longer begins in the past. |
 | [holds](holds.md) | Holds and card controls, at no cost to the main job. |
 | [log-format](log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
