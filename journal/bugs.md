@@ -423,3 +423,8 @@ With `crash_after` at 352, one of two nodes ran only now and then. The other dec
 times in 15 s. Found while trying the doctor's advice. A window's best reading is good only if there are many, a starved node cannot steer its own
 clock, and between two nodes the blame goes by wall clocks, which is a toss of a coin. The new story `starvation` failed in 9 of 200 seeds. A node
 that ran in under an eighth of a window's slots is now no witness.
+
+## A cold start waited for "nobody"
+
+If the missing copy's replica was gone from the cluster file, the node rightly waited for it, but its message left out every name outside its own
+grid. Found by reading.

@@ -25,8 +25,8 @@ impl Names {
 
 impl fmt::Display for Names {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Names travel in datagrams, so the grid may be one that has no nodes.
-        let nodes = self.nodes.filter(|node| node.index() < self.grid.size());
+        // Names travel in datagrams, so the grid may have no shards. A node of a removed replica still has a name.
+        let nodes = self.nodes.filter(|_| self.grid.shards > 0);
         let names: Vec<_> = nodes.iter().map(|node| self.grid.name(node)).collect();
         f.write_str(if names.is_empty() { "nobody" } else { "" })?;
         f.write_str(&names.join(", "))
@@ -294,4 +294,15 @@ pub enum Fatal {
         /// The last slot in this folder that is known not to be the cluster's.
         slot: Slot,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cold_start_names_the_missing_copy_even_if_its_replica_was_removed() {
+        let missing = Names::one(Grid { replicas: 2, shards: 2 }, NodeId(5));
+        assert!(Stuck::Missing { shard: ShardId(1), missing }.to_string().contains("waits for r2s1,"));
+    }
 }

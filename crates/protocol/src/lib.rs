@@ -9,12 +9,13 @@
 //! | To follow | Read |
 //! | --- | --- |
 //! | A request | `lane`, `open`, `link`, `merge`, `copy` |
-//! | A failover | `peers`, `watch`, `node/membership`, [`plan`], [`trim`] |
-//! | A node that comes back | `join`, `checkpoints` |
+//! | A failover | `peers`, `watch`, `node/membership`, `node/succession`, [`plan`], [`trim`] |
+//! | A node that comes back | `node/transfers`, `join`, `checkpoints` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
 //! | A backup | `lender` |
 //! | The feed | `feed` |
-//! | Time | `clock`, `peers` |
+//! | Time | `clock`, `peer_clock`, `node/time` |
+//! | Copies that disagree | `node/alarms` |
 
 mod checkpoints;
 mod clock;
@@ -33,6 +34,7 @@ mod merge;
 mod node;
 mod open;
 mod paths;
+mod peer_clock;
 mod peers;
 pub mod plan;
 mod status;

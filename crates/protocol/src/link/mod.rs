@@ -52,7 +52,9 @@ pub struct LinkState {
     window: u64,
     /// What it lacks.
     gaps: Vec<Range<u64>>,
-    /// The number of the newest head that it had seen when it looked for gaps.
+    /// The number of the newest head that this link had taken in when it looked for gaps. That is not always
+    /// [`Head::newest_head`](crate::datagram::Head::newest_head), which also counts heads of another epoch or
+    /// incarnation, and so proves nothing about repairs.
     as_of: u64,
 }
 

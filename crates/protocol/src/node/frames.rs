@@ -1,13 +1,11 @@
 //! Datagrams in and out.
 
-use wire::planted::Bug;
-use wire::{Malformed, NodeId, NodeSet, Point, Record, Slot};
+use wire::{Malformed, NodeId, NodeSet, Record, Slot};
 
 use super::Node;
-use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD, Report};
+use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD};
 use crate::link::Link;
-use crate::open::Divergence;
-use crate::{Disagreement, Event, Now};
+use crate::{Event, Now};
 
 /// In a wider grid, confirmations, results and repairs wait for the next slot's frame. Datagrams of their own to so
 /// many peers would delay all the others by more than the wait that they save.
@@ -63,40 +61,6 @@ impl Node {
             self.cx.tell(Event::RepairsLost { to: self.cx.name(from) });
         }
         Ok(())
-    }
-
-    /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
-    fn heed_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
-        if !(report.standing.is_member() && self.report.standing.is_member()) {
-            return;
-        }
-        for shard in self.cx.grid().shards_where(|shard| report.diverged.contains(shard)).iter() {
-            self.diverge((shard, Disagreement::Reported(self.cx.name(from))));
-        }
-        if report.checkpoint != earlier {
-            self.compare_checkpoint_with(from);
-        }
-    }
-
-    /// Copies take their checkpoints at the same slots, so they can compare their whole states now and then.
-    pub(super) fn compare_checkpoint_with(&mut self, node: NodeId) {
-        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.siblings().contains(node));
-        let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
-        match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
-            Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
-            Some((_, own)) => self.diverge((self.cx.shard(), Disagreement::Checkpoint(own.slot))),
-            None => {}
-        }
-    }
-
-    /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
-    pub(super) fn diverge(&mut self, (shard, about): Divergence) {
-        if !self.diverged.contains(shard) && !Bug::IgnoreDigests.is_planted() {
-            self.diverged = self.diverged.with(shard);
-            self.served_shards = self.served_shards.without(shard);
-            self.lane.give_up(shard);
-            self.cx.tell(Event::Diverged { shard, about });
-        }
     }
 
     /// Makes a frame due at once on each link with news. A path in doubt carries nothing but padding anyway.

@@ -1,0 +1,47 @@
+//! Rule 4: noticing that copies disagree, and stopping their shard.
+//!
+//! Logs and results are compared on the path of every request, in `open` and `lane`. Whole states are compared here.
+
+use wire::planted::Bug;
+use wire::{NodeId, Point};
+
+use super::Node;
+use crate::datagram::Report;
+use crate::open::Divergence;
+use crate::{Disagreement, Event};
+
+impl Node {
+    /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
+    pub(super) fn heed_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
+        if !(report.standing.is_member() && self.report.standing.is_member()) {
+            return;
+        }
+        for shard in self.cx.grid().shards_where(|shard| report.diverged.contains(shard)).iter() {
+            self.diverge((shard, Disagreement::Reported(self.cx.name(from))));
+        }
+        if report.checkpoint != earlier {
+            self.compare_checkpoint_with(from);
+        }
+    }
+
+    /// Copies take their checkpoints at the same slots, so they can compare their whole states now and then.
+    pub(super) fn compare_checkpoint_with(&mut self, node: NodeId) {
+        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.siblings().contains(node));
+        let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
+        match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
+            Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
+            Some((_, own)) => self.diverge((self.cx.shard(), Disagreement::Checkpoint(own.slot))),
+            None => {}
+        }
+    }
+
+    /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
+    pub(super) fn diverge(&mut self, (shard, about): Divergence) {
+        if !self.diverged.contains(shard) && !Bug::IgnoreDigests.is_planted() {
+            self.diverged = self.diverged.with(shard);
+            self.served_shards = self.served_shards.without(shard);
+            self.lane.give_up(shard);
+            self.cx.tell(Event::Diverged { shard, about });
+        }
+    }
+}

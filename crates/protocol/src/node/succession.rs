@@ -1,0 +1,165 @@
+//! Proposing the next epoch. [`plan`] says what is safe to propose, and this file only chooses the moment.
+
+use std::time::Duration;
+
+use wire::{ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId};
+
+use super::Node;
+use crate::context::Context;
+use crate::datagram::Standing;
+use crate::peers::Heard;
+use crate::plan::{Plan, View, plan};
+use crate::watch::Watch;
+use crate::{Cause, Event, Now, Stuck};
+
+/// The head start that a majority gets. It has to cover a slow seal, which takes no longer if slots are long, and
+/// every request waits for it when the majority is really gone.
+const HEAD_START: Duration = Duration::from_millis(25);
+
+/// How far the next epoch has come.
+#[derive(Default)]
+pub struct Succession {
+    /// What made this node seal.
+    pub cause: Option<Cause>,
+    /// Since when this node could have proposed it.
+    possible_since: Option<Moment>,
+    /// What stands in the way, and since when.
+    stuck: Option<(Stuck, Moment)>,
+    has_told: bool,
+    loss_accepted: Vec<ShardId>,
+}
+
+impl Succession {
+    pub fn stuck(&self) -> Option<Stuck> {
+        self.stuck.map(|(stuck, _)| stuck)
+    }
+
+    /// The next plan has to wait its turn from the start.
+    pub fn wait_afresh(&mut self) {
+        self.possible_since = None;
+    }
+
+    /// For a node that leaves the proposing to others.
+    pub fn stand_by(&mut self) {
+        (self.stuck, self.possible_since) = (None, None);
+    }
+}
+
+impl Node {
+    /// The operator's word that `shard` may leave `epoch` without its missing copies (Rule 10).
+    pub fn accept_loss(&mut self, epoch: Epoch, shard: ShardId) {
+        if epoch == self.epoch() && !self.succession.loss_accepted.contains(&shard) {
+            self.succession.loss_accepted.push(shard);
+            self.cx.tell(Event::LossAccepted { shard });
+        }
+    }
+
+    /// Works out the next epoch, or notes what stands in its way.
+    pub(super) fn plan_next(&mut self, now: Now) -> Option<Plan> {
+        let record = self.record.as_ref()?;
+        let own = Heard { incarnation: self.cx.incarnation, epoch: record.epoch, report: self.report };
+        let word_of = |node| if node == self.cx.me() { Some(own) } else { self.peers.heard(node).copied() };
+        let heard: Vec<_> = self.cx.grid().nodes().iter().map(word_of).collect();
+        let view = View {
+            grid: self.cx.grid(),
+            record,
+            heard: &heard,
+            loss_accepted: &self.succession.loss_accepted,
+            time: self.agreed_time(now),
+        };
+
+        let planned = self.plan_with_back_off(view);
+        let (cx, succession) = (&mut self.cx, &mut self.succession);
+        let since = succession.stuck.map_or(cx.awake, |(_, since)| since);
+        succession.stuck = planned.as_ref().err().map(|&stuck| (stuck, since));
+        if let Err(stuck) = planned {
+            succession.possible_since = None;
+            if cx.since(since) > cx.limits.hung && !std::mem::replace(&mut succession.has_told, true) {
+                cx.tell(Event::Stuck(stuck));
+            }
+        }
+        planned.ok()
+    }
+
+    pub(super) fn propose(&mut self, now: Now) {
+        let planned = self.plan_next(now);
+        let (cx, succession) = (&mut self.cx, &mut self.succession);
+        match planned.zip(self.record.as_ref()) {
+            Some((plan, record)) if self.liaison.is_in_touch() => {
+                let waited = cx.since(*succession.possible_since.get_or_insert(cx.awake));
+                if waited >= Self::patience(cx, &self.watch, self.peers.alive(), record, &plan)
+                    && self.liaison.is_free()
+                {
+                    let (epoch, members) = (plan.record.epoch, cx.names(plan.record.member_set()));
+                    cx.tell(Event::Proposed { epoch, members, cold: plan.cold });
+                    let proposal = Record { reason: self.explain(&plan), ..plan.record };
+                    return self.liaison.ask(&mut self.cx, ArbiterRequest::Swap(proposal));
+                }
+            }
+            Some(_) => return self.liaison.read(cx, Duration::ZERO),
+            None => {}
+        }
+        self.liaison.read(cx, cx.limits.settle);
+    }
+
+    /// An epoch that evicts a member admits no joiner that has yet to wait out its back-off. Otherwise two bad
+    /// nodes would take turns for ever. Any other epoch was sealed by a member that thinks the wait is over.
+    fn plan_with_back_off(&self, view: View<'_>) -> Result<Plan, Stuck> {
+        let planned = plan(view)?;
+        if (view.record.member_set() - planned.record.member_set()).is_empty() {
+            return Ok(planned);
+        }
+        let mut heard = view.heard.to_vec();
+        for node in view.grid.nodes().filter(|node| !self.watch.has_waited(&self.cx, node)).iter() {
+            if let Some(Standing::Joining { ready, .. }) =
+                heard[node.index()].as_mut().map(|it| &mut it.report.standing)
+            {
+                *ready = false;
+            }
+        }
+        plan(View { heard: &heard, ..view })
+    }
+
+    /// How long to hope for a better plan than this one.
+    fn patience(cx: &Context, watch: &Watch, alive: NodeSet, old: &Record, plan: &Plan) -> Duration {
+        let (limits, members) = (cx.limits, plan.record.member_set());
+        let is_minority = 2 * (members & old.member_set()).len() < old.members.len();
+        let head_start = HEAD_START.clamp(limits.slot * 10, limits.settle / 2);
+        let unless_empty = |nodes: NodeSet, wait| if nodes.is_empty() { Duration::ZERO } else { wait };
+        [
+            unless_empty(plan.sealing, limits.hung),
+            unless_empty(
+                plan.fetching,
+                if plan.cold { limits.hung } else { watch.patience_for(cx, plan.fetching) },
+            ),
+            unless_empty(plan.asking, limits.settle),
+            // A node that goes deaf misses the others one by one. Its first report would blame a healthy one.
+            unless_empty(
+                (alive & old.member_set()) - members - plan.drained,
+                limits.slot * (cx.config.tuning.loss_bound + 2),
+            ),
+            // If there is a larger side, it should win the swap.
+            if is_minority { head_start } else { Duration::ZERO },
+            // Those that are in it know best whether they can reach the arbiter.
+            unless_empty(NodeSet::only(cx.me()) - members, limits.settle * 2),
+        ]
+        .into_iter()
+        .max()
+        .unwrap_or_default()
+    }
+
+    /// The reason that goes in the record, from which even a node that slept through the change learns it.
+    fn explain(&self, plan: &Plan) -> String {
+        if self.epoch() == Epoch(0) {
+            return "the cluster started".to_owned();
+        }
+        let cause = self.succession.cause.or_else(|| self.cause_heard());
+        let sealed = |Cause { seen_by, reason }| format!("{reason} (seen by {})", self.cx.name(seen_by));
+        let parts = [
+            cause.map(sealed),
+            plan.cold.then(|| "a cold start, as a shard had no copy that kept running".to_owned()),
+            (!self.succession.loss_accepted.is_empty()).then(|| "the operator accepted a loss".to_owned()),
+        ];
+        parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
+    }
+}
