@@ -397,7 +397,7 @@ and settlement kept changes that the ledger had lost. The reader now fails if it
 ## A repeated import called an account without a profile a conflict
 
 An account that has no profile reads zeros once another in its shard has one. `import` compared those with the row's empty profile, so
-without its bookmark it reported the line as wrong and opened nothing. Found by reading; the guide's own example shows it. Zeros
+without its bookmark it reported the line as wrong and opened nothing. Found by reading, and shown with two lines. Zeros
 now match an empty profile.
 
 ## A web page could read accounts through an edge without TLS

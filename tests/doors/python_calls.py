@@ -1,7 +1,8 @@
-"""Calling a cluster with the Python package, on a machine that may be busy."""
+"""Calling a cluster with the Python package, on a machine that may be busy. A test file imports the fixtures."""
 
 import secrets
 
+import pytest
 from clockwork import Client, Endpoints, Options, new_id
 from processes import PATIENCE
 
@@ -21,3 +22,14 @@ def open_card(client, balance):
     card = secrets.randbits(64)
     assert client.open(card, new_id(), balance)
     return card
+
+
+@pytest.fixture
+def client(cluster):
+    with connect(cluster) as client:
+        yield client
+
+
+@pytest.fixture
+def card(client):
+    return open_card(client, 10_000)

@@ -25,7 +25,7 @@ from clockwork import (
 )
 from documents import blocks, run
 from processes import PATIENCE, ROOT, Cluster
-from python_calls import connect, endpoints_of, open_card
+from python_calls import card, client, connect, endpoints_of
 
 DAY = timedelta(days=1)
 
@@ -35,17 +35,6 @@ def cluster(tmp_path_factory):
     """Not the shared one, whose extreme accounts and size of profiles other tests may have chosen."""
     with Cluster(tmp_path_factory.mktemp("python"), crash_after=5000) as cluster:
         yield cluster
-
-
-@pytest.fixture(scope="module")
-def client(cluster):
-    with connect(cluster) as client:
-        yield client
-
-
-@pytest.fixture
-def card(client):
-    return open_card(client, 10_000)
 
 
 def gist(decision):

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from clockwork import AsyncClient, Outcome, Refused, Unknown, new_id
 from processes import PATIENCE, Cluster, eventually
-from python_calls import PATIENT, connect, endpoints_of, open_card
+from python_calls import PATIENT, card, client, connect, endpoints_of, open_card
 
 OPENING = 10**9
 
@@ -23,17 +23,6 @@ def cluster(tmp_path_factory):
     """It waits for a paused replica, rather than going on without it."""
     with Cluster(tmp_path_factory.mktemp("paused"), crash_after=30_000) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with connect(cluster) as client:
-        yield client
-
-
-@pytest.fixture
-def card(client):
-    return open_card(client, 10_000)
 
 
 @contextmanager
