@@ -184,7 +184,7 @@ def test_the_guide_shows_what_happens_and_type_checks(cluster, tmp_path):
     cluster.run("certificate issue frankfurt-17")
     script = blocks("python.md", "python")
     here = {"ledger/": "", "/etc/clockwork/": ""}
-    here |= {'[["ledger-a:7400"], ["ledger-b:7400"]]': str(endpoints_of(cluster).addresses)}
+    here |= {'[["ledger-a:7401"], ["ledger-b:7401"]]': str(endpoints_of(cluster).addresses)}
     here |= {"connect(endpoints)": f"connect(endpoints, clockwork.Options(timeout={PATIENCE}))"}
     for written, meant in here.items():
         script = script.replace(written, meant)
