@@ -4,7 +4,7 @@ use std::path::Path;
 
 use wire::Grid;
 
-use crate::{Cluster, ConfigError, Mistake, invalid, read};
+use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
 
 /// A cluster whose grid and addresses are as its file last gave them. The rest stays as it was read first.
 #[derive(Debug)]
@@ -57,10 +57,22 @@ impl Cluster {
 
     /// For a gateway: each call gives the grid and its nodes' addresses for gateways, as the file has them then.
     pub fn follow_gateways(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
+        self.follow_addresses(|node| &node.gateways)
+    }
+
+    /// The same for a reader of the feed, with the addresses for administration.
+    pub fn follow_feed(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
+        self.follow_addresses(|node| &node.admin)
+    }
+
+    fn follow_addresses(
+        &self,
+        of: fn(&NodeConfig) -> &Address,
+    ) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
         let mut follower = self.follow();
         move || {
             let Cluster { grid, nodes, .. } = follower.look();
-            (*grid, nodes.iter().map(|node| node.gateways.to_string()).collect())
+            (*grid, nodes.iter().map(|node| of(node).to_string()).collect())
         }
     }
 }

@@ -42,18 +42,18 @@ pub(super) struct Copies {
     shard: ShardId,
     /// The one that answered last comes first.
     copies: Vec<Source>,
-    patience: Duration,
+    sources: Sources,
 }
 
 impl Copies {
     pub fn new(sources: &Sources, shard: ShardId) -> Self {
-        let Sources { credentials, grid, addresses, patience } = sources;
+        let Sources { credentials, grid, addresses, .. } = sources;
         let copies = grid.copies_of(shard).iter().map(|node| {
             let identity = Identity::node(credentials.identity().cluster(), *grid, node);
             let link = Link::new(addresses[node.index()].clone(), identity, Terms::FEED, credentials.clone());
             Source { name: grid.name(node), link }
         });
-        Self { shard, copies: copies.collect(), patience: *patience }
+        Self { shard, copies: copies.collect(), sources: sources.clone() }
     }
 
     /// Has each copy answer once, by replica.
@@ -83,7 +83,9 @@ impl Copies {
                     Err(refusal) => refusals.push(refusal),
                 }
             }
-            if let Some(error) = self.verdict(&refusals, began.elapsed()) {
+            if let Some(sources) = self.sources.successor() {
+                *self = Self::new(&sources, self.shard);
+            } else if let Some(error) = self.verdict(&refusals, began.elapsed()) {
                 return Err(error);
             }
             thread::sleep(BETWEEN_ROUNDS);
@@ -105,7 +107,7 @@ impl Copies {
                 .filter_map(|it| if let Refusal::Gone(slot) = it { Some(*slot) } else { None });
             return Some(oldest.min().map_or(FeedError::Off, |oldest| FeedError::Behind { shard, oldest }));
         }
-        (waited >= self.patience).then(|| {
+        (waited >= self.sources.patience).then(|| {
             let mut reasons = String::new();
             for (copy, refusal) in self.copies.iter().zip(refusals) {
                 _ = write!(reasons, "{}: {refusal}; ", copy.name);

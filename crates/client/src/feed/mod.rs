@@ -27,7 +27,8 @@
 mod copies;
 mod merge;
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -102,12 +103,23 @@ pub enum FeedError {
 }
 
 /// Where a cluster serves its feed, and what to show there.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Sources {
     credentials: Credentials,
+    /// As they were at first.
     grid: Grid,
     addresses: Vec<String>,
+    /// Says what they are now.
+    directory: Arc<Mutex<Directory>>,
     patience: Duration,
+}
+
+type Directory = dyn FnMut() -> (Grid, Vec<String>) + Send;
+
+impl fmt::Debug for Sources {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Sources").field("addresses", &self.addresses).finish_non_exhaustive()
+    }
 }
 
 impl Sources {
@@ -118,8 +130,27 @@ impl Sources {
         addresses: impl IntoIterator<Item = impl Display>,
     ) -> Result<Self, Error> {
         let addresses: Vec<String> = addresses.into_iter().map(|address| address.to_string()).collect();
+        Self::follow(credentials, move || (grid, addresses.clone()))
+    }
+
+    /// The same, but asks `directory` for the grid and the addresses now, and again whenever no copy of a shard
+    /// serves. So a running reader finds nodes that have moved, and replicas that were added.
+    pub fn follow(
+        credentials: Credentials,
+        mut directory: impl FnMut() -> (Grid, Vec<String>) + Send + 'static,
+    ) -> Result<Self, Error> {
+        let (grid, addresses) = directory();
         Error::check_address_count(grid, addresses.len())?;
-        Ok(Self { credentials, grid, addresses, patience: Duration::from_secs(60) })
+        let directory = Arc::new(Mutex::new(directory));
+        Ok(Self { credentials, grid, addresses, directory, patience: Duration::from_secs(60) })
+    }
+
+    /// The sources as they are now, if they have changed in a way that a cluster can.
+    fn successor(&self) -> Option<Self> {
+        let (grid, addresses) = self.directory.lock().unwrap()();
+        let fits =
+            grid.shards == self.grid.shards && Error::check_address_count(grid, addresses.len()).is_ok();
+        (fits && addresses != self.addresses).then(|| Self { grid, addresses, ..self.clone() })
     }
 
     /// Says how long a shard may have no copy that serves before that is an error. It is a minute unless told.

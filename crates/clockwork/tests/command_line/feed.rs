@@ -166,6 +166,31 @@ fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of
     assert!(read(&fixture, "--from start").starts_with(&feed));
 }
 
+/// The options of `move` that put the node on another loopback address.
+fn elsewhere(fixture: &Fixture, node: NodeId) -> String {
+    format!(
+        "{} --host 127.0.1.1 --port {}",
+        PAIR.name(node),
+        fixture.local.cluster().node(node).frames.port()
+    )
+}
+
+#[test]
+fn a_running_reader_finds_nodes_that_have_all_moved() {
+    let mut fixture = start(PAIR, "4MiB");
+    let mut reader = Background::start(fixture.path(), "feed --from start");
+    fixture.decide("open --account 41 --balance 1").exits(0);
+    reader.wait_for(r#""account":41,"#);
+    for node in PAIR.nodes().iter() {
+        fixture.run(&format!("move {}", elsewhere(&fixture, node))).exits(0);
+        fixture.local.wipe(node).unwrap();
+        fixture.local.start(node).unwrap();
+        fixture.run("wait --seconds 90").exits(0);
+    }
+    fixture.decide("open --account 42 --balance 1").exits(0);
+    assert_eq!(reader.wait_for(r#""account":42,"#).matches(r#""account":41,"#).count(), 1);
+}
+
 #[test]
 fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     let fixture = start(PAIR, "1MiB");

@@ -95,7 +95,7 @@ impl FromStr for Start {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
     let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
-    let sources = Sources::new(credentials, cluster.grid, cluster.nodes.iter().map(|node| &node.admin))?
+    let sources = Sources::follow(credentials, cluster.follow_feed())?
         .with_patience(Duration::from_secs(args.patience_seconds));
     if args.reach {
         return Ok(reach::show(&cluster, &sources, args.json));
