@@ -8,6 +8,7 @@ use std::str::FromStr;
 use toml::{Table, Value};
 use wire::{ClusterId, Grid, NodeId};
 
+use crate::edit::edit;
 use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};
 use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, absolute, invalid, resolve};
 
@@ -57,7 +58,11 @@ impl FromStr for Override {
 
 /// A cluster file that is being put together. It is checked when it is written.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Draft(Table);
+pub struct Draft {
+    keys: Table,
+    /// The file that it was read from, if it is not new.
+    text: Option<String>,
+}
 
 impl Draft {
     /// A new cluster with a random identity. `addresses` gives each node's, in the order of
@@ -67,7 +72,7 @@ impl Draft {
         arbiter: &Address,
         mut addresses: impl FnMut(NodeId) -> [Address; NodeConfig::PORTS],
     ) -> Self {
-        let mut draft = Self(Table::new());
+        let mut draft = Self { keys: Table::new(), text: None };
         draft.insert("id", ClusterId(rand::random()).to_string().into());
         draft.insert("replicas", grid.replicas.into());
         draft.insert("shards", grid.shards.into());
@@ -87,7 +92,7 @@ impl Draft {
     /// Gives the node the `data_dir` that `model` has, if any, with its own name in place of that one's.
     #[must_use]
     pub fn with_folder_like(mut self, name: &str, model: &str) -> Self {
-        let theirs = self.0.get("nodes").and_then(|nodes| nodes.get(model)?.get("data_dir")?.as_str());
+        let theirs = self.keys.get("nodes").and_then(|nodes| nodes.get(model)?.get("data_dir")?.as_str());
         if let Some(folder) = theirs.map(|folder| folder.replace(model, name)) {
             self.insert(&format!("nodes.{name}.data_dir"), folder.into());
         }
@@ -97,22 +102,23 @@ impl Draft {
     /// Takes out the node's table.
     #[must_use]
     pub fn without_node(mut self, name: &str) -> Self {
-        if let Some(nodes) = self.0.get_mut("nodes").and_then(Value::as_table_mut) {
+        if let Some(nodes) = self.keys.get_mut("nodes").and_then(Value::as_table_mut) {
             nodes.retain(|key, _| key != name);
         }
         self
     }
 
-    /// The settings of an existing file, without its comments.
+    /// An existing file. Writing it changes only the lines that have to change.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
         let text = crate::read(path)?;
-        text.parse().map(Self).map_err(|error| invalid(path, file::locate(&error, &text)))
+        let keys = text.parse().map_err(|error| invalid(path, file::locate(&error, &text)))?;
+        Ok(Self { keys, text: Some(text) })
     }
 
     /// Has the etcd at `urls` keep the record, in place of the built-in arbiter.
     #[must_use]
     pub fn with_etcd(mut self, urls: &[EtcdUrl]) -> Self {
-        self.0.remove("arbiter");
+        self.keys.remove("arbiter");
         self.with(&[Override::etcd(urls)])
     }
 
@@ -135,7 +141,8 @@ impl Draft {
     pub fn write(&self, path: &Path) -> Result<Cluster, ConfigError> {
         let cluster = self.check(path)?;
         let temporary = path.with_extension("new");
-        fs::write(&temporary, self.render(&cluster))
+        let text = self.text.as_ref().map_or_else(|| self.render(&cluster), |text| edit(text, &self.keys));
+        fs::write(&temporary, text)
             .and_then(|()| fs::File::open(&temporary)?.sync_all())
             .and_then(|()| fs::rename(&temporary, path))
             .map_err(|error| ConfigError::Write { path: path.into(), error })?;
@@ -153,11 +160,11 @@ impl Draft {
             descend(&mut inner, rest, value);
             *place = inner.into();
         }
-        descend(&mut self.0, key, value);
+        descend(&mut self.keys, key, value);
     }
 
     fn file(&self) -> Result<File, Mistake> {
-        self.0.clone().try_into().map_err(|error| Mistake(error.to_string().trim().replace('\n', " ")))
+        self.keys.clone().try_into().map_err(|error| Mistake(error.to_string().trim().replace('\n', " ")))
     }
 
     fn render(&self, cluster: &Cluster) -> String {
@@ -168,7 +175,7 @@ impl Draft {
             ..File::default()
         };
         let defaults = Table::try_from(defaults).expect("every default can be written in TOML");
-        let mut unwritten = self.0.clone();
+        let mut unwritten = self.keys.clone();
         let mut text = OPENING.to_owned();
         for section in SECTIONS {
             text += &format!("\n# ---- {} ----\n", section.heading);

@@ -7,6 +7,7 @@ mod address;
 mod arbiter;
 mod certificates;
 mod draft;
+mod edit;
 mod file;
 mod follower;
 mod resolve;

@@ -38,6 +38,28 @@ fn a_written_file_reads_back_the_same_with_or_without_its_defaults_spelled_out()
 }
 
 #[test]
+fn changing_a_file_keeps_the_operators_comments_and_every_line_that_need_not_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let addresses = [1, 2, 3, 4, 5].map(|port| format!("127.0.1.1:{port}").parse().unwrap());
+    draft(2, 1, &[]).write(&path).unwrap();
+    let ours = fs::read_to_string(&path)
+        .unwrap()
+        .replace("\nreplicas = 2", "\n# Ask Ada first.\nlane_bytes = 8_000_000\nreplicas = 2 # since May")
+        .replace("[nodes.r1s0]", "# In the cellar.\n[nodes.r1s0]");
+    fs::write(&path, &ours).unwrap();
+
+    let larger =
+        Draft::read(&path).unwrap().with(&[Override::new("replicas", 3)]).with_node("r2s0", &addresses);
+    assert_eq!(larger.write(&path).unwrap(), Cluster::load(&path).unwrap());
+    assert!(fs::read_to_string(&path).unwrap().starts_with(&ours.replace("= 2 # since", "= 3 # since")));
+
+    let smaller = Draft::read(&path).unwrap().with(&[Override::new("replicas", 2)]).without_node("r2s0");
+    smaller.write(&path).unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), ours);
+}
+
+#[test]
 fn folders_start_from_the_file() {
     let cluster = meaning(&draft(3, 1, &["nodes.r1s0.data_dir=./fast/one", "nodes.r2s0.data_dir=/mnt/two"]));
     let folders: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.to_str().unwrap()).collect();
