@@ -192,6 +192,34 @@ fn a_running_reader_finds_nodes_that_have_all_moved() {
 }
 
 #[test]
+fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
+    let mut fixture = start(PAIR, "16MiB");
+    load(fixture.path(), "--rate 20000 --seconds 3");
+    // A new disk, and a feed too short to hold what the other copy has, as if it had yet to fetch that.
+    fixture.local.kill(R0S0);
+    fixture.local.wipe(R0S0).unwrap();
+    let file = fs::read_to_string(fixture.local.file()).unwrap();
+    let short = file.replace("feed_bytes = \"16MiB\"", "feed_bytes = \"1MiB\"");
+    fs::write(fixture.path().join("short.toml"), short).unwrap();
+    let _node = Background::start(fixture.path(), "node --name r0s0 --cluster short.toml");
+    status_when(fixture.path(), "both to serve", |status| states(status) == ["serving"; 2]);
+
+    eventually("wait to say what is missing", || {
+        fixture
+            .run("wait --seconds 0")
+            .exits(1)
+            .stderr
+            .contains("r0s0 has the feed only from slot")
+            .then_some(())
+    });
+    for change in ["replica remove".to_owned(), format!("move {}", elsewhere(&fixture, R1S0))] {
+        fixture.run(&change).fails_with("r1s0 has the feed from slot 1, and no other copy");
+    }
+    assert_eq!(fs::read_to_string(fixture.local.file()).unwrap(), file);
+    fixture.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
+}
+
+#[test]
 fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     let fixture = start(PAIR, "1MiB");
     let mut stalled = Follower::start(fixture.path(), "--from start --format binary", Stdio::piped());

@@ -8,7 +8,8 @@ use config::{Cluster, Draft, Override, Size};
 use trust::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
 use wire::{Grid, NodeSet};
 
-use super::drain::drain;
+use super::drain::{drain, expect_spare};
+use super::feed::OlderFeed;
 use super::wait::Patience;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -29,6 +30,8 @@ pub struct MoveArgs {
     port: u16,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    older_feed: OlderFeed,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -50,6 +53,8 @@ pub enum ReplicaCommand {
         cluster: ClusterFile,
         #[command(flatten)]
         patience: Patience,
+        #[command(flatten)]
+        older_feed: OlderFeed,
     },
 }
 
@@ -58,6 +63,8 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let moved = NodeSet::only(before.find(&args.node)?);
     let draft = Draft::read(path)?.with_node(&args.node, &addresses_on([&*args.host], args.port)?[0]);
     draft.check(path)?;
+    expect_spare(&before, moved)?;
+    args.older_feed.expect_kept_without(&before, moved)?;
     drain(&before, moved, args.patience)?;
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved)?;
@@ -70,7 +77,7 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
     match command {
         ReplicaCommand::Add { cluster, hosts, port } => add(cluster, hosts, *port),
-        ReplicaCommand::Remove { cluster, patience } => remove(cluster, *patience),
+        ReplicaCommand::Remove { cluster, patience, older_feed } => remove(cluster, *patience, *older_feed),
     }
 }
 
@@ -94,7 +101,7 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn remove(file: &ClusterFile, patience: Patience) -> anyhow::Result<()> {
+fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed) -> anyhow::Result<()> {
     let before = file.load()?;
     let grid = Grid { replicas: before.grid.replicas - 1, ..before.grid };
     let removed = before.grid.nodes() - grid.nodes();
@@ -103,6 +110,8 @@ fn remove(file: &ClusterFile, patience: Patience) -> anyhow::Result<()> {
     draft
         .check(&file.path)
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
+    expect_spare(&before, removed)?;
+    older_feed.expect_kept_without(&before, removed)?;
     drain(&before, removed, patience)?;
     let revoked = revoke(&before, removed)?;
     say_next_steps(&write(&draft, file)?, file, revoked, NodeSet::EMPTY);

@@ -1,6 +1,7 @@
 //! Changing a cluster while it serves: `drain`, `restart`, `wait`, `move` and `replica`.
 
 mod drain;
+mod feed;
 mod layout;
 mod restart;
 mod wait;
@@ -13,7 +14,7 @@ pub enum Command {
     Drain(drain::Args),
     /// Restart nodes in place and in turn, each once the cluster is whole again
     Restart(restart::Args),
-    /// Wait until every node serves
+    /// Wait until every node serves, and has fetched the older feed
     Wait(wait::Args),
     /// Drain a node, and give it another host in the cluster file
     Move(layout::MoveArgs),

@@ -8,6 +8,7 @@ use config::Cluster;
 use node::admin::{self, NodeReport};
 use protocol::State;
 
+use super::feed;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
 use crate::survey::survey;
@@ -32,6 +33,7 @@ pub struct Patience {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.patience.until_whole(&cluster)?;
+    feed::wait_until_level(&cluster, args.patience)?;
     say!("All {} nodes serve.", cluster.grid.size());
     Ok(())
 }
