@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use config::{Address, Cluster};
 use local::{Layout, LocalEdge, Process};
+use serde_json::{Value, json};
 use trust::{Identity, Role, Session};
 use wire::Digest;
 use wire::gateway::{self, Outbox, ToNode};
@@ -151,4 +152,23 @@ fn a_new_replica_keeps_its_files_where_the_others_do() {
     fixture.run("replica add --hosts 127.0.1.1").exits(0).says("clockwork node --name r2s0");
     let cluster = Cluster::load(&fixture.local.file()).unwrap();
     assert_eq!(cluster.nodes[2].data_dir.to_str(), Some("/srv/ledger/r2s0"));
+}
+
+#[test]
+fn every_change_can_speak_json_and_nothing_else() {
+    let mut fixture = Fixture::serving();
+    let run = |fixture: &Fixture, line: &str| -> Value {
+        serde_json::from_str(&fixture.run(&format!("{line} --json")).exits(0).stdout).unwrap()
+    };
+    assert_eq!(run(&fixture, "restart r1s0")["restarted"], "r1s0");
+    assert_eq!(run(&fixture, "wait"), json!({ "serving": ["r0s0", "r1s0"] }));
+    assert_eq!(run(&fixture, "drain r1"), json!({ "drained": ["r1s0"] }));
+    fixture.local.kill(R1S0);
+    let (one, start) = (["r1s0"], [json!({ "name": "r1s0", "host": "127.0.1.1" })]);
+    let moved = json!({ "replicas": 2, "drained": one, "revoked": one, "issued": one, "start": start });
+    assert_eq!(run(&fixture, "move r1s0 --host 127.0.1.1"), moved);
+    let removed = json!({ "replicas": 1, "drained": one, "revoked": one, "issued": [], "start": [] });
+    assert_eq!(run(&fixture, "replica remove"), removed);
+    let added = json!({ "replicas": 2, "drained": [], "revoked": [], "issued": one, "start": start });
+    assert_eq!(run(&fixture, "replica add --hosts 127.0.1.1"), added);
 }

@@ -5,12 +5,13 @@
 use anyhow::{Context, ensure};
 use config::Cluster;
 use node::admin::{self, AdminError, Afterward};
+use serde_json::json;
 use trust::Role;
 use wire::{NodeSet, Record};
 
+use super::voice::{Voice, name_list};
 use super::wait::Patience;
 use crate::cluster_file::{ClusterFile, names, select};
-use crate::output::say;
 use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
@@ -22,15 +23,20 @@ pub struct Args {
     nodes: Vec<String>,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    voice: Voice,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    drain(&cluster, select(&cluster, args.nodes.iter().map(String::as_str))?, args.patience)
+    let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
+    drain(&cluster, nodes, args.patience, args.voice)?;
+    args.voice.report(&json!({ "drained": name_list(&cluster, nodes) }));
+    Ok(())
 }
 
 /// Returns once `nodes` are no members and no longer answer. One that was down and left out already will do.
-pub fn drain(cluster: &Cluster, nodes: NodeSet, patience: Patience) -> anyhow::Result<()> {
+pub fn drain(cluster: &Cluster, nodes: NodeSet, patience: Patience, voice: Voice) -> anyhow::Result<()> {
     let members = expect_spare(cluster, nodes)?.member_set();
     for (node, outcome) in survey(nodes, |node| admin::drain(cluster, node, Afterward::Exit)) {
         if members.contains(node) || !matches!(outcome, Err(AdminError::Unreachable { .. })) {
@@ -46,7 +52,7 @@ pub fn drain(cluster: &Cluster, nodes: NodeSet, patience: Patience) -> anyhow::R
         ensure!(left.is_empty(), "the record still names {}", names(cluster, left));
         Ok(())
     })?;
-    say!("Drained {}.", names(cluster, nodes));
+    voice.say(format!("Drained {}.", names(cluster, nodes)));
     Ok(())
 }
 

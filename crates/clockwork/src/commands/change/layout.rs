@@ -5,15 +5,17 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use config::{Cluster, Draft, Override, Size};
+use serde_json::json;
 use trust::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
 use wire::{Grid, NodeSet};
 
 use super::drain::{drain, expect_spare};
 use super::feed::OlderFeed;
+use super::voice::{Voice, name_list};
 use super::wait::Patience;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
-use crate::output::{say, table};
+use crate::output::table;
 use crate::placement::Placement;
 
 #[derive(Debug, clap::Args)]
@@ -32,6 +34,8 @@ pub struct MoveArgs {
     patience: Patience,
     #[command(flatten)]
     older_feed: OlderFeed,
+    #[command(flatten)]
+    voice: Voice,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -46,6 +50,8 @@ pub enum ReplicaCommand {
         /// The first port on each host. A node takes five
         #[arg(long, default_value_t = FIRST_PORT)]
         port: u16,
+        #[command(flatten)]
+        voice: Voice,
     },
     /// Drain the replica with the highest number, take it out of the cluster file, and revoke its certificates
     Remove {
@@ -55,6 +61,8 @@ pub enum ReplicaCommand {
         patience: Patience,
         #[command(flatten)]
         older_feed: OlderFeed,
+        #[command(flatten)]
+        voice: Voice,
     },
 }
 
@@ -65,23 +73,25 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     draft.check(path)?;
     expect_spare(&before, moved)?;
     args.older_feed.expect_kept_without(&before, moved)?;
-    drain(&before, moved, args.patience)?;
+    drain(&before, moved, args.patience, args.voice)?;
     // Two processes with one name would keep taking each other's keys for frames.
-    let revoked = revoke(&before, moved)?;
-    let after = write(&draft, &args.cluster)?;
-    issue(&after, moved)?;
-    say_next_steps(&after, &args.cluster, revoked, moved);
+    let revoked = revoke(&before, moved, args.voice)?;
+    let after = write(&draft, &args.cluster, args.voice)?;
+    let issued = issue(&after, moved, args.voice)?;
+    Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.voice);
     Ok(())
 }
 
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
     match command {
-        ReplicaCommand::Add { cluster, hosts, port } => add(cluster, hosts, *port),
-        ReplicaCommand::Remove { cluster, patience, older_feed } => remove(cluster, *patience, *older_feed),
+        ReplicaCommand::Add { cluster, hosts, port, voice } => add(cluster, hosts, *port, *voice),
+        ReplicaCommand::Remove { cluster, patience, older_feed, voice } => {
+            remove(cluster, *patience, *older_feed, *voice)
+        }
     }
 }
 
-fn add(file: &ClusterFile, hosts: &[String], port: u16) -> anyhow::Result<()> {
+fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow::Result<()> {
     let before = file.load()?;
     let Grid { replicas, shards } = before.grid;
     ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
@@ -92,16 +102,19 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16) -> anyhow::Result<()> {
         let (name, sibling) = (grid.name(node), grid.name(grid.node(0, grid.shard_of(node))));
         draft = draft.with_node(&name, &addresses).with_folder_like(&name, &sibling);
     }
-    draft
-        .check(&file.path)
-        .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
-    let after = write(&draft, file)?;
-    issue(&after, added)?;
-    say_next_steps(&after, file, false, added);
+    draft.check(&file.path).with_context(|| {
+        format!(
+            "the fixed settings do not allow {} replicas; restore a backup into a new cluster",
+            grid.replicas
+        )
+    })?;
+    let after = write(&draft, file, voice)?;
+    let issued = issue(&after, added, voice)?;
+    Change { new: added, issued, ..Change::default() }.tell(&after, file, voice);
     Ok(())
 }
 
-fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed) -> anyhow::Result<()> {
+fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed, voice: Voice) -> anyhow::Result<()> {
     let before = file.load()?;
     let grid = Grid { replicas: before.grid.replicas - 1, ..before.grid };
     let removed = before.grid.nodes() - grid.nodes();
@@ -112,9 +125,15 @@ fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed) -> anyh
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_spare(&before, removed)?;
     older_feed.expect_kept_without(&before, removed)?;
-    drain(&before, removed, patience)?;
-    let revoked = revoke(&before, removed)?;
-    say_next_steps(&write(&draft, file)?, file, revoked, NodeSet::EMPTY);
+    drain(&before, removed, patience, voice)?;
+    let revoked = revoke(&before, removed, voice)?;
+    let after = write(&draft, file, voice)?;
+    if grid.replicas == 1 {
+        eprintln!(
+            "warning: one replica is left, so any failure stops payments, and a lost disk loses accounts"
+        );
+    }
+    Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, voice);
     Ok(())
 }
 
@@ -124,9 +143,9 @@ fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow:
     Ok(Draft::read(&file.path)?.with(&[Override::new("replicas", replicas), frame_bytes]))
 }
 
-fn write(draft: &Draft, file: &ClusterFile) -> anyhow::Result<Cluster> {
+fn write(draft: &Draft, file: &ClusterFile, voice: Voice) -> anyhow::Result<Cluster> {
     let cluster = draft.write(&file.path)?;
-    say!("Wrote {}.", file.path.display());
+    voice.say(format!("Wrote {}.", file.path.display()));
     Placement::of(&cluster).warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(cluster)
 }
@@ -143,42 +162,70 @@ fn identities(cluster: &Cluster, nodes: NodeSet) -> Vec<Identity> {
     nodes.iter().map(|node| cluster.identity_of(node)).collect()
 }
 
-/// Returns whether the list of revoked certificates has changed.
-fn revoke(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<bool> {
+/// Returns the nodes for which it could be done here.
+fn revoke(cluster: &Cluster, nodes: NodeSet, voice: Voice) -> anyhow::Result<NodeSet> {
     let (holders, names) = (identities(cluster, nodes), names(cluster, nodes));
     let Some(mut authority) = authority(cluster)? else {
-        say!("The authority is not here. Have it revoke the certificates that {names} had.");
-        return Ok(false);
+        voice.say(format!("The authority is not here. Have it revoke the certificates that {names} had."));
+        return Ok(NodeSet::EMPTY);
     };
     authority.revoke(|issued| holders.contains(&issued.certificate.identity))?;
-    say!("Revoked the certificates that {names} had.");
-    Ok(true)
+    voice.say(format!("Revoked the certificates that {names} had."));
+    Ok(nodes)
 }
 
-fn issue(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<()> {
+/// Returns the nodes for which it could be done here.
+fn issue(cluster: &Cluster, nodes: NodeSet, voice: Voice) -> anyhow::Result<NodeSet> {
     let holders = identities(cluster, nodes);
     let Some(mut authority) = authority(cluster)? else {
-        say!("The authority is not here. Have it issue certificates for {}.", names(cluster, nodes));
-        return Ok(());
+        voice.say(format!(
+            "The authority is not here. Have it issue certificates for {}.",
+            names(cluster, nodes)
+        ));
+        return Ok(NodeSet::EMPTY);
     };
     authority.issue(&holders, SystemTime::now() + DEFAULT_LIFETIME)?;
     for holder in holders {
-        say!("Wrote {}.", cluster.certificates.folder.holder(holder.name()).display());
+        voice.say(format!("Wrote {}.", cluster.certificates.folder.holder(holder.name()).display()));
     }
-    Ok(())
+    Ok(nodes)
 }
 
-fn say_next_steps(cluster: &Cluster, file: &ClusterFile, has_revoked: bool, new: NodeSet) {
-    let list = if has_revoked { " and revoked.pem" } else { "" };
-    say!("Copy the cluster file{list} to every host, gateways and edges too. Nothing needs a restart.");
-    if !new.is_empty() {
-        let steps = new.iter().map(|node| cluster.node(node)).map(|node| {
-            let command = format!("clockwork node --name {} --cluster {}", node.name, file.path.display());
-            [node.frames.host().to_owned(), command]
-        });
-        say!(
-            "Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:"
-        );
-        say!("\n{}\n\n`clockwork wait` ends when they serve.", table(["HOST", "COMMAND"], steps));
+/// What has been done, and so what is left to the operator.
+#[derive(Default)]
+struct Change {
+    drained: NodeSet,
+    revoked: NodeSet,
+    /// Nodes that are yet to be started.
+    new: NodeSet,
+    issued: NodeSet,
+}
+
+impl Change {
+    fn tell(&self, cluster: &Cluster, file: &ClusterFile, voice: Voice) {
+        let new = || self.new.iter().map(|node| cluster.node(node));
+        voice.report(&json!({
+            "replicas": cluster.grid.replicas,
+            "drained": name_list(cluster, self.drained),
+            "revoked": name_list(cluster, self.revoked),
+            "issued": name_list(cluster, self.issued),
+            "start": new().map(|node| json!({ "name": node.name, "host": node.frames.host() })).collect::<Vec<_>>(),
+        }));
+        let list = if self.revoked.is_empty() { "" } else { " and revoked.pem" };
+        voice.say(format!(
+            "Copy the cluster file{list} to every host, gateways and edges too. Nothing needs a restart."
+        ));
+        if !self.new.is_empty() {
+            let steps = new().map(|node| {
+                let command =
+                    format!("clockwork node --name {} --cluster {}", node.name, file.path.display());
+                [node.frames.host().to_owned(), command]
+            });
+            voice.say("Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:");
+            voice.say(format!(
+                "\n{}\n\n`clockwork wait` ends when they serve.",
+                table(["HOST", "COMMAND"], steps)
+            ));
+        }
     }
 }

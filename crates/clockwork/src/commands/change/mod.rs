@@ -4,6 +4,7 @@ mod drain;
 mod feed;
 mod layout;
 mod restart;
+mod voice;
 mod wait;
 
 use std::process::ExitCode;

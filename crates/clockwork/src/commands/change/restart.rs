@@ -6,12 +6,13 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use config::Cluster;
 use node::admin::{self, Afterward};
+use serde_json::json;
 use wire::{NodeId, NodeSet};
 
 use super::drain::{expect_spare, read_record};
+use super::voice::Voice;
 use super::wait::{Patience, expect_whole};
 use crate::cluster_file::{ClusterFile, select};
-use crate::output::say;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -25,20 +26,24 @@ pub struct Args {
     nodes: Vec<String>,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    voice: Voice,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
     if expect_whole(&cluster).is_err() {
-        say!("Waiting until every node serves.");
+        args.voice.say("Waiting until every node serves.");
         args.patience.until_whole(&cluster).context("no node was restarted")?;
     }
     for node in nodes.iter() {
         let (name, started) = (cluster.grid.name(node), Instant::now());
         restart(&cluster, node, args.patience).with_context(|| format!("stopped at {name}"))?;
         let version = admin::status(&cluster, node)?.version;
-        say!("{name} serves again after {:.1} s, with version {version}.", started.elapsed().as_secs_f64());
+        let seconds = started.elapsed().as_secs_f64();
+        args.voice.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
+        args.voice.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
     }
     Ok(())
 }

@@ -7,10 +7,11 @@ use anyhow::{Context, ensure};
 use config::Cluster;
 use node::admin::{self, NodeReport};
 use protocol::State;
+use serde_json::json;
 
 use super::feed;
+use super::voice::{Voice, name_list};
 use crate::cluster_file::{ClusterFile, names};
-use crate::output::say;
 use crate::survey::survey;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
@@ -21,6 +22,8 @@ pub struct Args {
     cluster: ClusterFile,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    voice: Voice,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -34,7 +37,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.patience.until_whole(&cluster)?;
     feed::wait_until_level(&cluster, args.patience)?;
-    say!("All {} nodes serve.", cluster.grid.size());
+    args.voice.say(format!("All {} nodes serve.", cluster.grid.size()));
+    args.voice.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
     Ok(())
 }
 
