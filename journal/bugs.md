@@ -428,3 +428,10 @@ that ran in under an eighth of a window's slots is now no witness.
 
 If the missing copy's replica was gone from the cluster file, the node rightly waited for it, but its message left out every name outside its own
 grid. Found by reading.
+
+## `accept-loss` forked a shard that was serving
+
+Found by [following the runbook](runbook.md). A restarted node that cannot hear its sibling says that the shard "waits for" it, and sets off
+`ClockworkEpochStuck`, while the sibling serves. `recover accept-loss` then named the *serving* copy's slot as the bound of the loss, and let the
+stale copy begin an epoch: both served, and the check found 3,519 breaches of "an acknowledged request keeps its effect". It now refuses while
+the awaited copy answers the operator. One that the operator cannot reach either must still be made sure of by hand.

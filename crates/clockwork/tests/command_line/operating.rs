@@ -183,6 +183,20 @@ fn going_on_without_a_lost_copy_takes_a_stuck_shard_and_explicit_consent() {
 }
 
 #[test]
+fn a_copy_that_runs_is_not_given_up_because_another_cannot_hear_it() {
+    let mut fixture = Fixture::serving();
+    fixture.run("fault partition r0s0,arbiter r1s0").exits(0);
+    fixture.decide("authorize --account 1 --amount 1").exits(0);
+    fixture.local.restart(R1S0).unwrap();
+    status_when(fixture.path(), "r1s0 to wait", |status| has_note(status, "waits for r0s0"));
+
+    fixture.run("recover accept-loss --shard 0 --lose-acknowledged-answers").fails_with("r0s0 is not lost");
+    fixture.run("fault clear").exits(0);
+    fixture.wait_until_serving(PAIR.nodes());
+    assert_eq!(fixture.balance(), 999);
+}
+
+#[test]
 fn a_shard_with_no_disk_left_is_never_started_empty() {
     let mut fixture = Fixture::serving();
     fixture.local.kill_all();

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use config::Cluster;
 use node::admin;
 use protocol::{Stage, Status, Stuck};
-use wire::{Epoch, NodeId, ShardId, Slot};
+use wire::{Epoch, NodeId, NodeSet, ShardId, Slot};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
@@ -33,6 +33,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     ensure!(shard.0 < shards, "there is no shard {}; give one from 0 to {}", shard.0, shards - 1);
     let statuses = gather(cluster);
     let (epoch, stuck) = why_stuck(shard, &statuses)?;
+    expect_out_of_reach(cluster, stuck, &statuses)?;
     say!("In epoch {epoch}, {stuck}.");
     explain_loss(cluster, shard, stuck, &statuses)?;
     ensure!(
@@ -81,6 +82,20 @@ fn why_stuck(shard: ShardId, statuses: &[(NodeId, Status)]) -> anyhow::Result<(E
     }
 }
 
+/// A node that is cut off waits for a copy that may well be serving. Going on would fork the shard, and lose all
+/// that this copy has answered.
+fn expect_out_of_reach(cluster: &Cluster, stuck: Stuck, statuses: &[(NodeId, Status)]) -> anyhow::Result<()> {
+    let Stuck::Missing { missing, .. } = stuck else { return Ok(()) };
+    let running = missing.nodes & statuses.iter().map(|&(node, _)| node).collect::<NodeSet>();
+    ensure!(
+        running.is_empty(),
+        "{} is not lost: it runs, but another node does not hear it; nothing was changed, so mend the network \
+         between them, at the `frames` and `transfer` ports",
+        names(cluster, running)
+    );
+    Ok(())
+}
+
 fn explain_loss(
     cluster: &Cluster,
     shard: ShardId,
@@ -118,7 +133,8 @@ fn explain_loss(
     }
     if let Stuck::Missing { missing, .. } = stuck {
         say!(
-            "Nothing is lost if {missing} can be started again with the old data. Keep those disks in any case."
+            "Nothing is lost if {missing} can be started again with the old data. Keep those disks in any case.\n\
+             Make sure that {missing} is off, and not only out of reach."
         );
     }
     Ok(())
