@@ -435,3 +435,8 @@ Found by [following the runbook](runbook.md). A restarted node that cannot hear 
 `ClockworkEpochStuck`, while the sibling serves. `recover accept-loss` then named the *serving* copy's slot as the bound of the loss, and let the
 stale copy begin an epoch: both served, and the check found 3,519 breaches of "an acknowledged request keeps its effect". It now refuses while
 the awaited copy answers the operator. One that the operator cannot reach either must still be made sure of by hand.
+
+## `init --etcd` ignored `--data-dir` for etcd
+
+Found by following the runbook: etcd's members kept their data beside the cluster file, which is `/etc/clockwork` on a deployed host.
+Choosing etcd replaced the whole `[arbiter]` table, after the folder had been put in it. The order is now the other way round.

@@ -199,8 +199,8 @@ impl Args {
                 Override::new(&format!("{table}{name}.data_dir"), folder.join(name).display())
             })
         });
-        let draft = draft.with(&folders.collect::<Vec<_>>());
-        Ok(if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) })
+        let draft = if self.etcd.is_empty() { draft } else { draft.with_etcd(&self.etcd) };
+        Ok(draft.with(&folders.collect::<Vec<_>>()))
     }
 }
 
