@@ -83,6 +83,7 @@ impl<'a> Overview<'a> {
         match &self.arbiter {
             Ok(Report { record: Some(_), .. }) => "serving",
             Ok(Report { record: None, .. }) => "no record",
+            Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
             Err(_) => "down",
         }
     }

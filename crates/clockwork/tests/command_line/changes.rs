@@ -64,6 +64,7 @@ fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
     be_a_later_release(cluster, &identity, cluster.arbiter.built_in().unwrap(), net::Service::Arbiter);
 
     fixture.run("status").says(&both_versions());
+    assert_eq!(fixture.run("status --json").json()["arbiter_state"], "incompatible");
     fixture.local.restart(R1S0).unwrap();
     eventually("a complaint", || fixture.local.log(R1S0).contains(&both_versions()).then_some(()));
 }
