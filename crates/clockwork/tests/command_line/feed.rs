@@ -13,7 +13,9 @@ use local::Layout;
 use serde::Deserialize;
 use wire::{Grid, NodeId, NodeSet};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id};
+use crate::support::{
+    Background, Fixture, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
+};
 
 const GRID: Grid = Grid { replicas: 2, shards: 2 };
 const TERMS: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
