@@ -422,7 +422,7 @@ make an answer plainly wrong. The new story `long-outage` failed in 40 of 60 see
 With `crash_after` at 352, one of two nodes ran only now and then. The other declared its own clock outside the bound, and was left out three
 times in 15 s. Found while trying the doctor's advice. A window's best reading is good only if there are many, a starved node cannot steer its own
 clock, and between two nodes the blame goes by wall clocks, which is a toss of a coin. The new story `starvation` failed in 9 of 200 seeds. A node
-that ran in under an eighth of a window's slots is now no witness.
+that ran in under an eighth of a window's slots is now no witness, and 600 seeds pass. The real run was not repeated.
 
 ## A cold start waited for "nobody"
 

@@ -37,7 +37,7 @@ So **the rule was wrong for a starved host**. On a shared core a node's many thr
 patience did end the evictions, it made every request wait for the sick node. The doctor also blamed the disk for syncs that had only waited for
 the core. Now a host whose usual wake-up is over 5 ms late gets one warning, not to run a node there, and the usual timing.
 
-The last row is a weakness of the protocol, and is not fixed: the starved node's late frames looked like skew, and with only two nodes the
+The last row was a weakness of the protocol, since fixed ([bugs.md](bugs.md)): the starved node's late frames looked like skew, and with only two nodes the
 healthy one declared itself unfit. We saw it in that one run.
 
 For a host that is healthy but stalls now and then, the rule holds, and a test keeps it so: a doctor is stopped for 400 ms three times, and a

@@ -13,6 +13,7 @@ answer, which is to believe the local wall clock.
 
 The first version of the doubt failed 1 of 200 seeds of `long-outage`. Three nodes were suspended, the first to wake heard the arbiter agree with
 it, and was outvoted by what its two peers had said before the outage. So a doubt that the arbiter shares now stands for twice `crash_after`.
+Then 1,500 seeds passed, as did the audit's two stories.
 
 What is left: while the arbiter is down no epoch can change, so machines that wake from a suspension then serve at the old time. We prefer that
 to stopping whenever a time server steps all clocks during an outage of the arbiter.
