@@ -163,6 +163,21 @@ async def etcd_random_blows(trial):
         await sleep(random.uniform(0, 0.6))
 
 
+@story("3x1", extras="cards")
+async def partition_races_the_swap(trial):
+    """Two replicas lose the third, and then the arbiter too: before their swap, after it, or before its reply.
+
+    Nobody can tell which side wins, so service is demanded only once it is healed.
+    """
+    for milliseconds in range(0, 100, 8):
+        await trial.expect_everybody()
+        await trial.fault("partition r0,r1 r2")
+        await sleep(milliseconds / 1_000)
+        await trial.fault("partition r0,r1 r2,arbiter")
+        await sleep(1)
+        await trial.fault("clear")
+
+
 async def answer_a_swap_late(trial, seconds):
     """The arbiter freezes between the survivor's seal and its proposal, which so waits in a socket."""
     await trial.expect_everybody()

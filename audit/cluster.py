@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 
 import wire
-from record import SECOND, now
+from record import GHOST, SECOND, now
 
 PATIENCE = 30 * SECOND
 HTTP_PORT, ISO_PORT = 8443, 8583
@@ -39,7 +39,12 @@ def has_ended(pidfd):
 
 def as_options(settings):
     options = " ".join(f"--set {key}={value}" for key, value in settings.items())
-    return options.replace("--set replicas=", "--replicas ")
+    return options.replace("--set replicas=", "--replicas ").replace("--set shards=", "--shards ")
+
+
+def loopback(number):
+    """An address that no other story has."""
+    return "127.{}.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256), number)
 
 
 class Cluster:
@@ -47,6 +52,7 @@ class Cluster:
         self.binary, self.folder = binary, folder
         self.environment = {**os.environ, "CLOCKWORK_CLUSTER": str(folder / "cluster.toml")}
         self.children, self.gateways, self.edges = [], [], {}
+        self.file = {"nodes": {}}
         # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
         self.running = {}
 
@@ -60,11 +66,12 @@ class Cluster:
     def launch(self, name, command, **streams):
         return self.spawn(name, [self.binary, *command.split()], **streams)
 
-    async def run(self, command, may_fail=False):
+    async def try_to(self, command):
         words = [self.binary, *command.split()]
-        done = await asyncio.to_thread(
-            subprocess.run, words, env=self.environment, capture_output=True, text=True
-        )
+        return await asyncio.to_thread(subprocess.run, words, env=self.environment, capture_output=True, text=True)
+
+    async def run(self, command, may_fail=False):
+        done = await self.try_to(command)
         if done.returncode and not may_fail:
             raise Stuck(f"`{command}` failed: {done.stderr}")
         return done.stdout
@@ -76,9 +83,7 @@ class Cluster:
         await until(f"{name} says '{text}'", is_there)
 
     async def create(self, settings):
-        options = as_options(settings)
-        options = options.replace("--set shards=", "--shards ")
-        self.launch("dev", f"dev --dir {self.folder} {options}")
+        self.launch("dev", f"dev --dir {self.folder} {as_options(settings)}")
         await self.wait_for_log("dev", "Every node is serving")
         self.read_file()
         status = await self.status()
@@ -88,9 +93,8 @@ class Cluster:
     async def create_with_etcd(self, settings):
         """As docs/operating.md says to. Each node has a loopback address of its own for a host."""
         settings = {**settings, "allow_faults": "true", "touch_id_memory": "false"}
-        network = "127.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256))
         count = int(settings["replicas"]) * int(settings.pop("shards"))
-        hosts = ",".join(f"{network}.{number + 1}" for number in range(count))
+        hosts = ",".join(loopback(number + 1) for number in range(count))
         # etcd wants a peer's certificate to name the address that it calls from, which is always this one.
         port = 8_000 + os.getpid() % 300 * 2 * len(ETCD)
         members = ",".join(f"https://127.0.0.1:{port + 2 * number}" for number in range(len(ETCD)))
@@ -103,8 +107,7 @@ class Cluster:
 
     async def add_edges(self):
         """As docs/http.md says to, with TLS. Each has a loopback address of its own."""
-        network = "127.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256))
-        self.edges = {name: f"{network}.{200 + number}" for number, name in enumerate(EDGES)}
+        self.edges = {name: loopback(200 + number) for number, name in enumerate(EDGES)}
         for name, host in self.edges.items():
             await self.run(f"certificate issue {name} --role issuer --host {host}")
         self.start(EDGES)
@@ -121,8 +124,10 @@ class Cluster:
         return leaders[0]
 
     def read_file(self):
-        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        """A node that has left the file keeps its addresses here, so that the probe goes on asking it."""
+        known, self.file = self.file["nodes"], tomllib.loads((self.folder / "cluster.toml").read_text())
         self.nodes = sorted(self.file["nodes"])
+        self.file["nodes"] = known | self.file["nodes"]
 
     async def relay(self, seed):
         """Starts a bad network before the nodes. Returns a cluster file that leads through it."""
@@ -167,6 +172,8 @@ class Cluster:
             command = "arbiter" if name == "arbiter" else f"node --name {name}"
             if name in ETCD:
                 command = f"arbiter --member {ETCD.index(name)}"
+            elif name.endswith(GHOST):
+                command = f"node --name {name.removesuffix(GHOST)} --cluster {self.folder / name / 'cluster.toml'}"
             elif name in EDGES:
                 host, holder = self.edges[name], self.folder / "certificates" / "holders" / f"{name}.pem"
                 command = (f"edge --tls --http {host}:{HTTP_PORT} --iso8583 {host}:{ISO_PORT}"

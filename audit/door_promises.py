@@ -40,7 +40,7 @@ def doors_word_their_answers_as_documented(record):
 
 def the_client_ends_calls_by_their_deadline(record):
     for attempt in through_doors(record):
-        if attempt.door == RUST and attempt.took > LONGEST_CALL:
+        if attempt.door == RUST and not 0 < attempt.took <= LONGEST_CALL:
             yield f"{attempt}"
 
 

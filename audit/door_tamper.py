@@ -44,6 +44,7 @@ def ledger_forgeries(record, door):
     if door == RUST:
         yield "a call without end", doors.the_client_ends_calls_by_their_deadline, [
             payment._replace(took=6 * SECOND)]
+        yield "a call that nobody timed", doors.the_client_ends_calls_by_their_deadline, [payment._replace(took=0)]
 
 
 def clock_forgeries(record):

@@ -25,8 +25,15 @@ class Probe:
         self.decided = []
         self.decided_names = set()
         self.in_doubt = {}
-        self.listeners = [asyncio.create_task(self.listen(node)) for node in cluster.nodes]
+        self.listeners = {node: asyncio.create_task(self.listen(node)) for node in cluster.nodes}
         self.sender = asyncio.create_task(self.send_for_ever())
+
+    async def redial(self, node):
+        """For a node that is new, or has a new address."""
+        if old := self.listeners.get(node):
+            old.cancel()
+            await asyncio.wait([old])
+        self.listeners[node] = asyncio.create_task(self.listen(node))
 
     async def listen(self, node):
         context = self.cluster.credentials("issuer")
@@ -130,7 +137,7 @@ class Probe:
         await asyncio.sleep(0.2)
 
     async def close(self):
-        tasks = [self.sender, *self.listeners]
+        tasks = [self.sender, *self.listeners.values()]
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)

@@ -7,6 +7,7 @@ from itertools import accumulate
 from account import Account
 from door_promises import DOOR_CHECKS
 from record import *
+from upkeep_promises import UPKEEP_CHECKS
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
@@ -170,6 +171,17 @@ def copies_end_alike(record):
             yield f"{copy['name']} differs from {first['name']}"
 
 
+def restored_clusters_keep_every_promise(record):
+    """Each is judged as if it were the old cluster, gone on from the backup's slot.
+
+    So its balances are exactly those of that slot, what it inherited is never applied again, and the rest is applied once.
+    """
+    for restoration in record.restorations:
+        for check in CHECKS:
+            for why in check(restoration.record):
+                yield f"after {restoration.backup}, {check.__name__}: {why}"
+
+
 def nothing_else_went_wrong(record):
     yield from record.incidents
 
@@ -185,6 +197,8 @@ CHECKS = [
     lost_datagrams_cost_no_answer,
     nodes_that_cannot_know_stay_silent,
     *DOOR_CHECKS,
+    *UPKEEP_CHECKS,
+    restored_clusters_keep_every_promise,
     copies_end_alike,
     nothing_else_went_wrong,
 ]

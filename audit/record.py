@@ -9,6 +9,7 @@ AUTHORIZE_UP_TO, PLACE_HOLD, PLACE_HOLD_UP_TO = 5, 6, 7
 ON_A_HOLD = INCREASE_HOLD, CAPTURE, RELEASE, CLOSE_HOLD = 8, 9, 10, 11
 STATEMENTS = READ_SUMMARY, READ_STATEMENT = 12, 24
 FREEZE, UNFREEZE, SET_PAYMENT_CAP, SET_DAILY_CAP, SET_LIMIT = 19, 20, 21, 22, 23
+EXPIRE_HOLD = 128
 REVERSIBLE = AUTHORIZE, AUTHORIZE_UP_TO, PLACE_HOLD, PLACE_HOLD_UP_TO, INCREASE_HOLD, CAPTURE
 
 UNKNOWN, OK, INSUFFICIENT_FUNDS, UNKNOWN_ACCOUNT, ALREADY_REVERSED = 0, 1, 2, 3, 4
@@ -35,6 +36,9 @@ SPARSE_ACCOUNTS = [0, 2**32, 2**40 + 7, 2**63 - 1, 2**63, 2**64 - 1]
 
 # The probe uses these all the time. There are enough to fall on every shard.
 HOT_ACCOUNTS = range(1, 13)
+
+# Ends the name of a node's process on a host that the cluster has given up.
+GHOST = "-ghost"
 
 _ANCHOR = time.time_ns() - time.monotonic_ns()
 
@@ -137,6 +141,54 @@ class Window(NamedTuple):
         return self.holds(attempt) and attempt.is_decided() and attempt.answered <= self.end
 
 
+class Change(NamedTuple):
+    """One record of the feed."""
+
+    position: tuple
+    time: int
+    account: int
+    id: int
+    kind: int
+    outcome: int
+    amount: int
+    available_change: int
+    posted_change: int
+    balance: int
+    hold: int | None
+
+
+class Reading(NamedTuple):
+    """All that one reader got. It must have whatever was answered before `asked`."""
+
+    reader: str
+    asked: int
+    changes: list
+
+
+class Backup(NamedTuple):
+    label: str
+    began: int
+    slot: int
+
+
+class Restoration(NamedTuple):
+    """A restored cluster's record: what it inherited up to the backup's slot, and then its own `answers`."""
+
+    backup: Backup
+    answers: list
+    record: "Record"
+
+
+class Poll(NamedTuple):
+    """The status that a node gave for `/readyz` or `/healthz`."""
+
+    node: str
+    path: str
+    sent: int
+    answered: int
+    status: int
+
+
 @dataclass
 class Record:
     retry_window: int
@@ -155,5 +207,14 @@ class Record:
     is_harmless: bool = False
     # The nodes' entries in `clockwork status`, once the traffic has ended.
     copies: list = field(default_factory=list)
+    # The first reading of the feed is the one that followed it all along.
+    readings: list = field(default_factory=list)
+    backups: list = field(default_factory=list)
+    restorations: list = field(default_factory=list)
+    # Times in which nodes only drain and join, so that the load tool must get every request decided.
+    calms: list = field(default_factory=list)
+    polls: list = field(default_factory=list)
+    # The rows that `import` said it had opened: the balance and the profile, by account.
+    imported: dict = field(default_factory=dict)
     # What went wrong in plain sight, such as a process that ended by itself.
     incidents: list = field(default_factory=list)

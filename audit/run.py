@@ -21,6 +21,8 @@ import door_rules  # noqa: F401 (so do these two)
 import door_stories  # noqa: F401
 import door_tamper
 import tamper
+import upkeep_stories  # noqa: F401
+import upkeep_tamper
 from cluster import Stuck
 from promises import CHECKS
 from record import Attempt
@@ -32,6 +34,7 @@ FORGED = {
     "stale_replica_alone_2x1": tamper.unnoticed,
     "cards_everything_dies_2x1": tamper.unnoticed_in_cards,
     "doors_through_an_outage_2x1": door_tamper.unnoticed,
+    "upkeep_of_every_kind_2x2": upkeep_tamper.unnoticed,
 }
 
 

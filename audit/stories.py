@@ -273,12 +273,16 @@ async def disks_fail(trial):
     trial.start("r0s0")
 
 
-@story("2x1", retry_window_millis=4_000, id_memory="6MiB", **PATIENT)
-async def forgetting(trial):
+async def wait_for_forgetting(trial):
     async def has_forgotten():
         return any(attempt.outcome == TOO_OLD for attempt in trial.record.attempts[-1_000:])
 
     await until("an ID is forgotten", has_forgotten)
+
+
+@story("2x1", retry_window_millis=4_000, id_memory="6MiB", **PATIENT)
+async def forgetting(trial):
+    await wait_for_forgetting(trial)
     await trial.kill("r1s0")
     trial.start("r1s0")
     await trial.lean_on("r1s0")

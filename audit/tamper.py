@@ -6,6 +6,7 @@ import promises as check
 from cards import CARDS
 from door_promises import DOOR_CHECKS
 from record import *
+from upkeep_promises import UPKEEP_CHECKS
 
 
 def forgeries(record):
@@ -62,7 +63,7 @@ def forgeries(record):
 
 def unnoticed(record):
     """Yields a complaint for each forgery that passes, and for each check that has none."""
-    untried = set(check.CHECKS) - set(DOOR_CHECKS)
+    untried = set(check.CHECKS) - {*DOOR_CHECKS, *UPKEEP_CHECKS, check.restored_clusters_keep_every_promise}
     for planted, objector, forged in forgeries(record):
         untried.discard(objector)
         if not any(objector(forged)):

@@ -11,6 +11,7 @@ from door_promises import doors_that_served
 from probe import Probe
 from record import DOORS, HOT_ACCOUNTS, MILLISECOND, Record, Window, now
 from shoppers import Shoppers
+from upkeep import Upkeep
 
 # A small log wraps within seconds, so checkpoints and whole copies happen in every story.
 SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
@@ -38,6 +39,8 @@ class Trial:
             if "doors" in extras:
                 await cluster.add_edges()
                 self.shoppers = await Shoppers.start(cluster, self.record, self.seed, ballast=rate * 5)
+            if "upkeep" in extras:
+                self.upkeep = Upkeep(self)
             await self.expect_service()
             await story(self)
             await self.expect_everybody()
@@ -49,6 +52,8 @@ class Trial:
             await self.expect_everybody_in_status()
             self.record.copies = (await self.cluster.status())["nodes"]
             self.record.attempts.extend(background.attempts())
+            if "upkeep" in extras:
+                await self.upkeep.finish()
             return self.record
         except Stuck:
             self.step(await self.cluster.run("status", may_fail=True))
@@ -63,6 +68,12 @@ class Trial:
     async def kill(self, *names):
         self.step(f"kill {names}")
         await self.cluster.kill(names)
+
+    async def kill_if_running(self, *names):
+        """For processes that may have drained."""
+        self.step(f"kill {names}")
+        self.cluster.signal(signal.SIGKILL, names)
+        await self.cluster.wait_for_end(names)
 
     def start(self, *names):
         self.step(f"start {names}")

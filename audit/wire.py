@@ -5,7 +5,7 @@ import itertools
 import ssl
 import struct
 
-from record import Attempt, now
+from record import GHOST, Attempt, now
 
 HELLO, REQUESTS, GOODBYE, WELCOME, ANSWERS = 1, 2, 128, 129, 130
 REQUEST = struct.Struct("<IBH16sQQ")
@@ -29,7 +29,7 @@ class Connection:
     async def dial(cls, cluster, node, context):
         """Returns a connection that was welcomed, or None."""
         host, port = cluster.file["nodes"][node]["gateways"].split(":")
-        name = f"{node}.node.{cluster.file['id']}.clockwork.internal" if context else None
+        name = f"{node.removesuffix(GHOST)}.node.{cluster.file['id']}.clockwork.internal" if context else None
         try:
             streams = await asyncio.open_connection(host, port, ssl=context, server_hostname=name)
         except OSError:
