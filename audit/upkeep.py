@@ -186,6 +186,8 @@ class Upkeep:
             task.cancel()
         await self.wait_for_readers()
         last = await feed.read_until_now(cluster, "the last reader", may_fail=self.has_lost_feed)
+        if self.has_lost_feed and last.asked:
+            raise Stuck("a late reader met no error, so either it has a gap or the story lost nothing")
         record.readings[:0] = [*(reader.finish() for reader in self.readers), last]
         record.attempts += self.openings()
         await asyncio.to_thread(cluster.close)

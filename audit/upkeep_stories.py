@@ -81,17 +81,30 @@ async def upkeep_feed_rots(trial):
     await trial.upkeep.read_from("r0s0", may_fail=True)
 
 
-@story("2x1", "2x2", extras=UPKEEP, copy_bytes_per_s="2MiB", checkpoint_every="512KiB", **PATIENT)
+@story("2x1", "2x2", extras=UPKEEP, feed_bytes="8MiB", log_bytes="1MiB", frame_bytes="16KiB", **PATIENT)
 async def upkeep_feed_has_a_hole(trial):
-    """The second disk goes before the first has fetched what it missed. A late reader may get an error, but no gap."""
+    """One copy has only the beginning, and the other only the end. A late reader must get an error, not a gap."""
     trial.upkeep.has_lost_feed = True
     await sleep(2)
-    await trial.kill(*replica(trial, 0))
+    await trial.kill("r0s0")
     await sleep(25)
-    trial.start(*replica(trial, 0))
-    await trial.expect_everybody()
     await trial.upkeep.wait_for_readers()
-    await replace_disks(trial, replica(trial, 1))
+    await trial.kill("r1s0")
+    for path in sorted((trial.cluster.folder / "r1s0" / "feed").iterdir())[:-2]:
+        path.unlink()
+    trial.start("r0s0", "r1s0")
+
+
+@story("2x1", extras=UPKEEP, feed_bytes="2MiB", **PATIENT)
+async def upkeep_feed_is_trimmed(trial):
+    """Readers that keep up lose nothing, also on a copy that was away while its oldest files were dropped."""
+    trial.upkeep.has_lost_feed = True
+    for node in trial.cluster.nodes:
+        await trial.kill(node)
+        await sleep(12)
+        trial.start(node)
+        await trial.expect_everybody()
+        await trial.upkeep.wait_for_readers()
 
 
 @story("2x1", extras=UPKEEP, **PATIENT)
