@@ -84,6 +84,7 @@ class Upkeep:
     @contextlib.asynccontextmanager
     async def calm(self, why):
         """No fault may come within a call's deadline of its end, or it would be blamed on the drains."""
+        await self.cluster.wait_for_log("load", "sending requests")
         start = now()
         yield
         self.record.calms.append(Window(why, [], start, now()))
@@ -113,7 +114,7 @@ class Upkeep:
         for path in ("cluster.toml", "certificates/revoked.pem"):
             shutil.copy(self.cluster.folder / path, self.cluster.folder / ghost / path)
 
-    async def back_up(self, *shapes, rate="64MiB", may_fail=False):
+    async def back_up(self, *shapes, rate=restores.USUAL_RATE, may_fail=False):
         """Once the story is over, the backup is restored into the first shape, and that cluster into the next."""
         label = f"backup-{now()}"
         self.trial.step(label)

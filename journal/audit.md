@@ -6,7 +6,8 @@ public documents, and uses none of the project's checking code.
 **Result: no answer was lost, doubled or contradicted, but one finding is open.** After a swap that is answered late, ledger time is
 the whole outage behind for a moment, and valid requests can be refused as `invalid` (finding 15). On one machine, at 88a8296, 72 of 75 stories passed (findings 10 and 15).
 On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18).
-The audit must be repeated after the fix. Backups, the feed, draining and the other changes of a running cluster are not audited yet.
+The audit must be repeated after the fix.
+Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited on one machine only (findings 19 to 24).
 
 ## The promises, and how each was checked
 
@@ -69,7 +70,31 @@ the checks above also judge what came through the Rust client, HTTP and ISO 8583
 | A paused node needs no arbiter. A node refuses a record older than its own. | `pause_without_the_arbiter`, `old_record_is_refused` |
 | Ledger time is within 5 s, and `invalid` is only for IDs in the future, after an outage of the arbiter too. | `swap_answered_late`, `swap_answered_after_a_minute` |
 
-`tamper.py` plants 28 faults in real records in each run, and `door_tamper.py` 43, at least one for each check. On separate machines it
+A fourth auditor added these, from the documents and `--help` alone. The checks are in `upkeep_promises.py`, and the stories' names begin with
+`upkeep_`. All the checks above judge them too. In each, one reader of the feed runs throughout, and another is killed and resumed about once a second.
+
+| Promise | Check, and the stories aimed at it |
+| --- | --- |
+| The feed has every decided change once, in order, and nothing that was not committed. `--until-now` has all that was answered. | `feed_equals_the_record`, for every reader. `random_blows`, `pauses`, `partitions`, `applied_and_never_synced`, `everything_dies` |
+| A reader may stop anywhere, and gets the same from any copy, in any form. Parquet files may be taken away. | `readers_agree`. Parquet is read in `random_blows`. |
+| Its changes sum to the available and posted balances. A hold's expiry comes when due, and before the account's next change. | `feed_adds_up` replays it at its own ledger times, so nothing is allowed for clocks. |
+| A copy with a new, old or damaged disk, or with the feed off for a while, fetches what it lacks. | That copy is then read alone. `feed_outlives_every_disk`, `feed_rots`, `feed_is_off_for_a_while` |
+| Beyond its reach a reader gets an error, never a gap. | `feed_has_a_hole`, `feed_is_trimmed` |
+| A backup has all that was answered before it began, also if its source dies or is stale. | `backups_have_all_that_was_answered`; `backup_loses_its_sources`, `backup_beside_a_stale_replica` |
+| A restored cluster has exactly that slot's balances, holds and controls. A retry gets its first answer or `too_old`, and a lost request is applied once. | `restored_clusters_keep_every_promise` joins the old record up to the slot to the new one, and runs every check on that. Every account is read, and up to 8,000 requests retried, on a replaced disk too. Shards are merged and split, twice in a row, and the retry window is lengthened (`backup_after_forgetting`). |
+| Its positions are 2^40 slots on. Its feed and its time go on from the backup's. | `restored_positions_are_old_or_far_ahead`; the two feeds are joined, and checked as one. |
+| In a drain, a rolling restart, a move or a change of replicas, no request ends as refused or unknown. | `drains_cost_no_answer`; `two_operators`, `three_replicas_and_back`, `every_node_moves` |
+| Drains at once leave `min_copies`, and the rest go when they can. The last copy is not drained, moved or removed. | `drains_at_once`, `drains_keep_two_copies`, `last_copy_is_not_removed` |
+| These changes lose nothing when nodes fail in the midst, or when hosts get the file late. | `sibling_dies_in_a_drain`, `under_random_blows`, `one_host_lags`, `two_moves` |
+| A removed or moved copy never counts again. | It wakes with its old files while its siblings are dead, or is added again with its old disk. `removed_replica_returns`, `every_node_moves`, `three_replicas_and_back` |
+| An import opens each row once, as written, through kills and failovers, while its accounts take payments. | `every_row_is_opened_once`, and the replay. Its requests' positions are taken from the feed. `import_...` |
+| `/readyz` is 200 only on a node that can serve, and `/healthz` is 200 on one that waits. | `only_nodes_that_serve_are_ready`, wherever silence is demanded. It allows 1.5 s to notice. |
+
+`upkeep_tamper.py` plants 30 faults, at least one for each of those checks. What a story demands directly, such as a command's refusal, has no forgery.
+Tried once by hand, and right: `--verify` finds a flipped bit in each file of a small backup; folders from another backup than the record's do not serve; and
+Parquet refuses another cluster's folder.
+
+`tamper.py` plants 28 faults in real records in each run, and `door_tamper.py` 44, at least one for each check. On separate machines it
 also plants, for each pair of recorders, a stale read just beyond their clocks' error, which must be noticed, and one just within it, which
 must not. All came out right. The ballast's count and the rules of `door_rules.py` have no forgeries.
 
@@ -77,8 +102,9 @@ must not. All came out right. The ballast's count and the rules of `door_rules.p
 scrub; disk and memory budgets, and `ledger_full`; how soon the client fails over, or leaves a slow node; and in SECURITY.md the other
 ports, frame encryption, renewal and floods. Of what guarantees.md says beyond f: `accept-loss` from an evicted copy, and the loss of every
 disk of a shard. Removing a daily cap, moving its midnight, or increasing a hold under one; and replacing a member of etcd. Of the doors:
-Python; profiles and daily caps by HTTP; raw bitmaps, and New Year; the limits on connections, sizes and time. Backups, the feed, drains,
-moves, changes of replicas and versions, imports and monitoring came during this audit. Stories that need certain members use
+Python; profiles and daily caps by HTTP; raw bitmaps, and New Year; the limits on connections, sizes and time. Of upkeep: S3; a restore
+on several machines, or with clocks that are behind; any of it with etcd, through the edges, or in a power cut; two releases together; the Rust reader of the feed and
+its 32 seats; an import's wrong lines; that a backup or a reader slows nothing; and metrics, alerts and logs. Stories that need certain members use
 `crash_after` 600, because the machine was busy.
 
 ## Runs
@@ -176,11 +202,32 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
 16. In that partition nobody served for its 10 s. The two replicas that had won could not learn it, and the third, which could reach etcd,
     was evicted. guarantees.md allows this, as the members could not reach the arbiter. But "survive the loss of any two machines" (README.md) does not
     warn that one partition can be both an eviction and the loss of the survivors.
-17. **The audit's own, and a changed test that needs review.** The check of the client's deadline first went by the recorder's times, and failed two
+17. **The audit's own, and a changed test, since reviewed.** The check of the client's deadline first went by the recorder's times, and failed two
     stories with calls of 7.5 s. In both the recorder itself had stood still for over 5 s: its other connections show the same gap, and the load tool's none.
     The gateway now times each call itself. The limit is still 5 s.
-18. **The audit's own, and a change that needs review.** Because of finding 16, a demand for service failed. The plan had taken a partition to begin everywhere
+18. **The audit's own, and a change, since reviewed.** Because of finding 16, a demand for service failed. The plan had taken a partition to begin everywhere
     at once, and so to decide who wins. It now cuts the losers off from the arbiter a second earlier, with the same demands. That has not been run.
+
+### From the audit of upkeep
+
+19. **Of two `move`s at once, one is lost.** On 2x2, `move r1s0` and `move r1s1` both said that they had written the cluster file and ended with 0, but it had
+    only one new host. The other node was drained and revoked, and still had its old address. No answer is lost. `upkeep_two_moves` holds it. **Open.**
+20. **A reader could go on from a position that a restore had lost.** `feed --after` with the old cluster's last position ended with 0 on the restored one, so
+    settlement kept changes that the ledger no longer had. Parquet refused, and the runbook's restore did not mention readers. **Closed** by c3510e1 and 9996a39. Every restore now tries it.
+21. `replica remove --seconds 20`, just after the replica froze, failed in 1.3 s with "cannot reach r2s0". That is safe, and it works once the node is evicted. But
+    changing.md did not list this refusal, and the error does not say to try again. **Open.**
+22. feed.md says that a node fetches older feed at an eighth of `copy_bytes_per_s`. With 3 MiB, which would make it 17 s, a node had 6.7 MB within 0.65 s
+    of serving. Seen in one run. **Open.**
+23. backup.md says that `--rate` must be well above the shard's log. Three times the log was not enough: at 1 MiB/s, with 10,000 requests a second and a log of 4 MiB, a
+    backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, and the document gives no figure for that. **Open.**
+24. **The audit's own, and changes to new stories that need review.** Each failed in its first form:
+    - A story killed every node 0.3 ms after its rolling restart, and 39 requests of the last 20 ms were blamed on the drains. It now waits out a call's deadline first. The window is the same.
+    - A restored record left out the old unknown attempts, and so took some requests for sent later than they were. It now keeps those whose requests it inherits.
+    - `removed_replica_returns` met finding 21. It still tries at once, and after a refusal must succeed once service is back.
+    - `backup_loses_its_sources` met finding 23. The slow backup stays. If it gives up for that reason, one at the usual rate must succeed, and is restored instead.
+    - `three_replicas_and_back` added its replica before the load tool had sent anything, and the check said so. Such changes now wait for the load.
+    - `backup_after_forgetting` left a shard without any copy, and a restore asked for frames too large for four shards.
+    - `feed_has_a_hole` passed without making a hole, because of finding 22. It now removes files, and fails unless the late reader meets an error.
 
 ## Fault tests that their authors changed
 
@@ -256,3 +303,12 @@ Found from the diff, by somebody who made none of these changes.
 | The audit's checks, widened to doors and machines | The same demands of the older stories. |
 | The audit cuts a partition's losers off from the arbiter first (finding 18) | **Right, but not as strict.** The old demand was no promise, but the new plan takes away the race that found finding 15. The audit's README now asks for a bare partition as well. **That has not been run.** |
 | On separate machines, SIGSTOP of two replicas in place of a partition that came staggered | **Right that the old run was beyond f,** as an eviction counts as a failure. **Not as strict:** frozen nodes cannot evict anybody. It shows a freeze, and says nothing of a partition, which is still reported as missed. Judged by its author's description. |
+
+### Findings 17 and 18, read once more
+
+By the fourth auditor, who made neither change, and had formed these verdicts before seeing those above.
+
+| Change | Verdict |
+| --- | --- |
+| The client's calls are timed in the gateway (finding 17) | **Right, and as strict but for one gap. Tightened.** The clock starts before the call and stops after its reply, and the limit is the same. But a call without a time counted as 0 and passed, so a gateway that stopped timing would have gone unnoticed. That now fails, and has a forgery. |
+| The losers are cut off from the arbiter first (finding 18) | **Right that the demand was no promise, but not as strict,** as the two sides no longer race. **Tightened** on one machine by `partition_races_the_swap`: 13 partitions, each followed 0 to 96 ms later by the loss of the arbiter, with every check on the record. It does not show that any of them fell between a swap and its reply; `swap_answered_late` does that. The bare partition on separate machines has still not been run. |
