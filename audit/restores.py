@@ -79,22 +79,9 @@ async def question(cluster, old, backup, random):
         cluster.empty_disk(node)
     cluster.start(replaced)
     await cluster.run("wait --seconds 30")
-    await wait_for_whole_feeds(cluster)
     await cluster.kill(others)
     answers += await ask_all(cluster, "r1s0", retries)
     return answers + await ask_all(cluster, "r1s0", reads[:200])
-
-
-async def wait_for_whole_feeds(cluster):
-    """What the runbook asks for before a second disk of a shard is given up."""
-
-    async def reach_alike():
-        lines = (await cluster.run("feed --reach --json", may_fail=True)).splitlines()
-        nodes = json.loads(lines[-1])["nodes"] if lines else []
-        reaches = {(node["name"].split("s")[1], node.get("oldest_slot")) for node in nodes}
-        return len(nodes) == len(cluster.nodes) and len(reaches) == cluster.file["shards"]
-
-    await until("every copy's feed reaches equally far", reach_alike)
 
 
 def up_to(old, slot):

@@ -23,7 +23,7 @@ class Upkeep:
         self.wanted_restores, self.import_times = [], None
         # Whether the story has destroyed a part of the feed on every copy.
         self.has_lost_feed = False
-        # The first reader must find other copies by itself. The others are killed all the time.
+        # The first reader must find other copies by itself, moved ones too. The others are killed all the time.
         self.readers = [feed.Reader(self.cluster, self.record, form) for form in ("binary", "json")]
         if "parquet" in trial.extras:
             self.readers.append(feed.ParquetReader(self.cluster, self.record))
@@ -62,7 +62,6 @@ class Upkeep:
         for node, addresses in self.cluster.file["nodes"].items():
             if addresses != before.get(node):
                 await self.trial.probe.redial(node)
-                self.readers[0].restart()
             if node not in before:
                 self.tasks.append(self.start_polling(node))
         return done.returncode == 0
@@ -133,7 +132,7 @@ class Upkeep:
     async def read_from(self, *nodes, may_fail=False):
         """These copies alone must give the whole feed."""
         await self.trial.expect_everybody()
-        await restores.wait_for_whole_feeds(self.cluster)
+        await self.must("wait --seconds 30")
         others = [node for node in self.cluster.nodes if node not in nodes]
         await self.trial.kill(*others)
         await self.trial.expect_service(*nodes)

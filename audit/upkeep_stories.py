@@ -10,7 +10,6 @@ import stories
 from card_stories import again
 from cluster import Stuck, until
 from record import *
-from restores import wait_for_whole_feeds
 from stories import JUMPY, PATIENT, all_but, replica, story
 
 UPKEEP = "cards upkeep"
@@ -331,7 +330,6 @@ async def upkeep_every_node_moves(trial):
             cluster.empty_disk(node)
             trial.start(node)
             await upkeep.must("wait --seconds 30")
-            await wait_for_whole_feeds(cluster)
     await trial.kill("r0s0", "r1s0")
     trial.wake(ghost)
     await trial.expect_silence("it has moved", ghost)
