@@ -440,3 +440,8 @@ the awaited copy answers the operator. One that the operator cannot reach either
 
 Found by following the runbook: etcd's members kept their data beside the cluster file, which is `/etc/clockwork` on a deployed host.
 Choosing etcd replaced the whole `[arbiter]` table, after the folder had been put in it. The order is now the other way round.
+
+## Of two moves at once, one was lost
+
+Found by the audit. Each read the cluster file, drained its node, and wrote the file back, so both said that they had moved and the file had one
+of them. `move` and `replica` now lock the file, and read it again after the drain, which also keeps an edit by hand.

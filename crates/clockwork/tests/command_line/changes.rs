@@ -8,10 +8,10 @@ use config::{Address, Cluster};
 use local::{Layout, LocalEdge, Process};
 use serde_json::{Value, json};
 use trust::{Identity, Role, Session};
-use wire::Digest;
 use wire::gateway::{self, Outbox, ToNode};
+use wire::{Digest, Grid};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, eventually, states};
+use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, eventually, states};
 
 const LATER: u16 = net::VERSION + 1;
 
@@ -172,4 +172,20 @@ fn every_change_can_speak_json_and_nothing_else() {
     assert_eq!(run(&fixture, "replica remove"), removed);
     let added = json!({ "replicas": 2, "drained": [], "revoked": [], "issued": one, "start": start });
     assert_eq!(run(&fixture, "replica add --hosts 127.0.1.1"), added);
+}
+
+#[test]
+fn of_two_moves_at_once_each_is_in_the_file_or_is_refused() {
+    let fixture = Fixture::started(&Layout::small(Grid { replicas: 2, shards: 2 }));
+    let folder = fixture.path();
+    let ran = thread::scope(|scope| {
+        let start =
+            |options| scope.spawn(move || clockwork(folder, &format!("move --host 127.0.1.1 {options}")));
+        ["r1s0 --port 7400", "r1s1 --port 7410"].map(start).map(|moving| moving.join().unwrap())
+    });
+    let cluster = Cluster::load(&fixture.local.file()).unwrap();
+    assert!(ran.iter().any(|ran| ran.code == Some(0)), "{ran:#?}");
+    for (node, ran) in cluster.nodes[2..].iter().zip(ran) {
+        assert_eq!(node.frames.host() == "127.0.1.1", ran.code == Some(0), "{ran:#?}");
+    }
 }

@@ -39,8 +39,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 pub fn drain(cluster: &Cluster, nodes: NodeSet, patience: Patience, voice: Voice) -> anyhow::Result<()> {
     let members = expect_spare(cluster, nodes)?.member_set();
     for (node, outcome) in survey(nodes, |node| admin::drain(cluster, node, Afterward::Exit)) {
-        if members.contains(node) || !matches!(outcome, Err(AdminError::Unreachable { .. })) {
-            outcome?;
+        match outcome {
+            Err(AdminError::Unreachable { .. }) if !members.contains(node) => {}
+            Err(error @ AdminError::Unreachable { .. }) => {
+                anyhow::bail!("{error}; if it has failed, run this again once the others have left it out")
+            }
+            outcome => outcome?,
         }
     }
     patience.until(|| {

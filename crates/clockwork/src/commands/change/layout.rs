@@ -1,6 +1,9 @@
 //! `clockwork move` and `clockwork replica`. They change the cluster file and the certificates on this machine.
 //! Running processes follow both, once the operator has copied them to their hosts.
+//!
+//! A drain may take minutes, in which somebody may edit the file. So it is read again just before it is written.
 
+use std::fs::{File, TryLockError};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -67,16 +70,18 @@ pub enum ReplicaCommand {
 }
 
 pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
-    let (before, path) = (args.cluster.load()?, &args.cluster.path);
+    let (_lock, before) = load_alone(&args.cluster)?;
+    let path = &args.cluster.path;
     let moved = NodeSet::only(before.find(&args.node)?);
-    let draft = Draft::read(path)?.with_node(&args.node, &addresses_on([&*args.host], args.port)?[0]);
-    draft.check(path)?;
+    let addresses = addresses_on([&*args.host], args.port)?;
+    let draft = || Draft::read(path).map(|draft| draft.with_node(&args.node, &addresses[0]));
+    draft()?.check(path)?;
     expect_spare(&before, moved)?;
     args.older_feed.expect_kept_without(&before, moved)?;
     drain(&before, moved, args.patience, args.voice)?;
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.voice)?;
-    let after = write(&draft, &args.cluster, args.voice)?;
+    let after = write(&draft()?, &args.cluster, args.voice)?;
     let issued = issue(&after, moved, args.voice)?;
     Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.voice);
     Ok(())
@@ -92,7 +97,7 @@ pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
 }
 
 fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow::Result<()> {
-    let before = file.load()?;
+    let (_lock, before) = load_alone(file)?;
     let Grid { replicas, shards } = before.grid;
     ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
     let grid = config::grid(replicas + 1, shards)?;
@@ -115,19 +120,20 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow:
 }
 
 fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed, voice: Voice) -> anyhow::Result<()> {
-    let before = file.load()?;
+    let (_lock, before) = load_alone(file)?;
     let grid = Grid { replicas: before.grid.replicas - 1, ..before.grid };
     let removed = before.grid.nodes() - grid.nodes();
-    let draft = with_replicas(file, &before, grid.replicas)?;
-    let draft = removed.iter().fold(draft, |draft, node| draft.without_node(&grid.name(node)));
-    draft
+    let without =
+        |draft| removed.iter().fold(draft, |draft: Draft, node| draft.without_node(&grid.name(node)));
+    let draft = || with_replicas(file, &before, grid.replicas).map(without);
+    draft()?
         .check(&file.path)
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_spare(&before, removed)?;
     older_feed.expect_kept_without(&before, removed)?;
     drain(&before, removed, patience, voice)?;
     let revoked = revoke(&before, removed, voice)?;
-    let after = write(&draft, file, voice)?;
+    let after = write(&draft()?, file, voice)?;
     if grid.replicas == 1 {
         eprintln!(
             "warning: one replica is left, so any failure stops payments, and a lost disk loses accounts"
@@ -135,6 +141,21 @@ fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed, voice: 
     }
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, voice);
     Ok(())
+}
+
+/// The cluster, and a lock that keeps other changes away from its file.
+fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
+    let path = file.path.display();
+    // This is for the better message if there is no such file. Only what is read under the lock counts.
+    file.load()?;
+    let lock = File::open(&file.path).with_context(|| format!("cannot open {path}"))?;
+    match lock.try_lock() {
+        Ok(()) => Ok((lock, file.load()?)),
+        Err(TryLockError::WouldBlock) => {
+            anyhow::bail!("another `move` or `replica` is changing {path}; run this again when it has ended")
+        }
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {path}")),
+    }
 }
 
 /// `frame_bytes` is in the record, and its default depends on the number of nodes, so it is written down.
