@@ -70,6 +70,7 @@ what was true when they were written; [docs/](../docs/) says what is true now. F
 | [changing](changing.md) | Drains, moves and the number of replicas. |
 | [import](import.md) | Resuming after IDs are forgotten. |
 | [shipping](shipping.md) | The units, under a real systemd. |
+| [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |
 
 ## Evidence
 
