@@ -2,7 +2,7 @@
 
 Somebody who had written none of the system followed each entry of [the runbook](../docs/runbook.md) on real processes. Each "host" was a
 loopback address with a folder, a cluster file and certificates of its own (the etcd cluster's shared theirs), so a forgotten copy showed. Every cluster
-was under `load --history`, at 2,000 to 10,000 requests a second, and `check` judged it afterwards. All checks passed but for the two runs of the
+was under `load --history`, at 2,000 to 20,000 requests a second, and `check` judged it afterwards. All checks passed but for the two runs of the
 [fork](#what-it-found). The two failed tries with etcd had no history, and one whose shaper also cut TCP was abandoned.
 
 What differed from production:
