@@ -140,8 +140,12 @@ def refusals_have_their_reasons(record):
 
 
 def every_doubt_is_settled(record):
+    """An ID that had left the retry window before it was sent has no better answer to get than `too_old`."""
     settled = set(map(identity, decided(record)))
+    forgotten = {identity(each) for each in record.attempts if each.outcome == TOO_OLD}
     for attempt in record.attempts:
+        if attempt.request.made() + record.retry_window < attempt.sent and identity(attempt) in forgotten:
+            continue
         if attempt.is_decided() or attempt.is_refused() or attempt.request.is_read():
             continue
         if identity(attempt) not in settled and not is_invalid(attempt):

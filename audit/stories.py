@@ -114,11 +114,15 @@ async def survivor_loses_its_disk(trial):
 
 @story("2x1", copy_bytes_per_s="1MiB", log_bytes="64MiB", checkpoint_every="1MiB", **PATIENT)
 async def source_dies_during_a_copy(trial):
+    async def has_large_checkpoint():
+        source = (await trial.cluster.status())["nodes"][0]["report"]
+        return source and source["status"]["checkpoint"]["bytes"] > 2 * 2**20
+
+    await until("a copy takes two seconds", has_large_checkpoint)
     await trial.kill("r1s0")
     trial.cluster.empty_disk("r1s0")
     await trial.expect_service()
     trial.start("r1s0")
-    # The profiles alone take longer than this to copy.
     await sleep(0.8)
     await trial.kill("r0s0")
     await trial.expect_silence("it has only a part of the copy", "r1s0")

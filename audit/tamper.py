@@ -51,6 +51,8 @@ def forgeries(record):
         payment._replace(request=request._replace(amount=0)))
     yield "a doubt for ever", check.every_doubt_is_settled, adding(
         payment._replace(outcome=UNKNOWN), to=others)
+    yield "a doubt that outlived its ID", check.every_doubt_is_settled, adding(
+        payment._replace(outcome=UNKNOWN), payment._replace(outcome=TOO_OLD, sent=2**63, answered=2**63), to=others)
     yield "a request lost with its datagram", check.lost_datagrams_cost_no_answer, replace(
         adding(payment._replace(node=None, door=LOAD, outcome=UNKNOWN)), is_harmless=True)
     yield "a stale node that answers", check.nodes_that_cannot_know_stay_silent, adding(

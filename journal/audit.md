@@ -3,11 +3,10 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
 public documents, and uses none of the project's checking code.
 
-**Result: no answer was lost, doubled or contradicted, but one finding is open.** After a swap that is answered late, ledger time is
-the whole outage behind for a moment, and valid requests can be refused as `invalid` (finding 15). On one machine, at 88a8296, 72 of 75 stories passed (findings 10 and 15).
-On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18).
-The audit must be repeated after the fix.
-Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited on one machine only (findings 19 to 24).
+**Result: no answer was lost, doubled or contradicted.** On one machine, at b448772, 114 of 117 stories passed. One failure was the system's (finding 19, since
+mended), and two were the stories' own (finding 25). Two statements of the documents are still not right (findings 22 and 23).
+On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18). That has not been repeated since finding 15 was mended.
+Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited on one machine only.
 
 ## The promises, and how each was checked
 
@@ -94,7 +93,7 @@ A fourth auditor added these, from the documents and `--help` alone. The checks 
 Tried once by hand, and right: `--verify` finds a flipped bit in each file of a small backup; folders from another backup than the record's do not serve; and
 Parquet refuses another cluster's folder.
 
-`tamper.py` plants 28 faults in real records in each run, and `door_tamper.py` 44, at least one for each check. On separate machines it
+`tamper.py` plants 29 faults in real records in each run, and `door_tamper.py` 44, at least one for each check. On separate machines it
 also plants, for each pair of recorders, a stale read just beyond their clocks' error, which must be noticed, and one just within it, which
 must not. All came out right. The ballast's count and the rules of `door_rules.py` have no forgeries.
 
@@ -135,6 +134,11 @@ was about 30 to 50 in the later ones.
 | 8b4afdb, the doors, at a load average of 130 | 10,000 | 1701 | 13 of 16 (findings 10, 17) | 3,271,226 | 271,247 | 43,223 |
 | 8b4afdb, the two late swaps | 10,000 | 1701 | 0 of 2 (finding 15) | 166,311 | 881,387 | 21,258 |
 | 88a8296 | 10,000 | 1701 | 72 of 75 (findings 10, 15) | 8,224,650 | 1,488,425 | 82,514 |
+| 3fe05ae, stopped for a newer commit | 10,000 | 2202 | 89 of 94 (findings 15, 19, 23, 24) | 16,767,487 | 2,046,774 | 174,904 |
+| b448772 | 10,000 | 2202 | 114 of 117 (findings 19, 25) | 19,798,438 | 2,445,819 | 165,967 |
+| 78640bd, those three and seven others, with the audit mended | 10,000 | 2202 | 10 of 10 | 1,639,383 | 220,536 | 13,668 |
+
+Before those three, the stories of upkeep ran at 5,000 a second with seed 2201 while they were written (findings 19, 21, 22 and 24). The load average was 70 to 300.
 
 The doors' stories also carry a ballast of 50,000 a second, which is not in these counts. One more run was spoiled by a build that replaced
 the binary under it: 25 of its 26 stories passed, and in the other the new `status` could not read the old nodes.
@@ -192,13 +196,14 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     under 60 s, a hold could not be reversed between the horizon and 60 s.
 13. It did not say how a capture is reversed.
 14. python.md and the client's rustdoc dialled port 7400, which deploy.md gives to frames. **Findings 11 to 14 are closed** in iso8583.md and python.md.
-15. **After a swap that is answered late, requests are decided at a ledger time that is the whole outage behind. Open.** Found on separate
+15. **After a swap that is answered late, requests are decided at a ledger time that is the whole outage behind.** Found on separate
     machines, where a swap won just as a partition began, and its reply came 10 s later. The epoch began with the proposal's time, and holds that had
     expired up to 10 s before still counted. The replay objected on 32 accounts, and with a lag of 10.5 s allowed it explains the whole record, so nothing else was
     wrong. gateways.md says that ledger time "can lag for a moment", and not by how much; load.md gives its error as 5 s.
     `audit/run.py swap_answered` makes it happen on one machine, by freezing the arbiter between a survivor's seal and its proposal. The survivor
     serves for about 215 ms before it seals again for the time. **After 65 s, valid requests, and retries of unknown ones, are refused as `invalid`,**
     which tells a gateway to fix itself, and the load tool leaves those unknowns unsettled.
+    **Closed** by 4ece70d: both stories fail at 3fe05ae, and pass unchanged at b448772.
 16. In that partition nobody served for its 10 s. The two replicas that had won could not learn it, and the third, which could reach etcd,
     was evicted. guarantees.md allows this, as the members could not reach the arbiter. But "survive the loss of any two machines" (README.md) does not
     warn that one partition can be both an eviction and the loss of the survivors.
@@ -211,11 +216,12 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
 ### From the audit of upkeep
 
 19. **Of two `move`s at once, one is lost.** On 2x2, `move r1s0` and `move r1s1` both said that they had written the cluster file and ended with 0, but it had
-    only one new host. The other node was drained and revoked, and still had its old address. No answer is lost. `upkeep_two_moves` holds it. **Open.**
+    only one new host. The other node was drained and revoked, and still had its old address. No answer is lost. `upkeep_two_moves` holds it.
+    **Closed** by ba83096: the story passes unchanged at 78640bd.
 20. **A reader could go on from a position that a restore had lost.** `feed --after` with the old cluster's last position ended with 0 on the restored one, so
     settlement kept changes that the ledger no longer had. Parquet refused, and the runbook's restore did not mention readers. **Closed** by c3510e1 and 9996a39. Every restore now tries it.
 21. `replica remove --seconds 20`, just after the replica froze, failed in 1.3 s with "cannot reach r2s0". That is safe, and it works once the node is evicted. But
-    changing.md did not list this refusal, and the error does not say to try again. **Open.**
+    changing.md did not list this refusal, and the error did not say to try again. **Closed:** the document lists it.
 22. feed.md says that a node fetches older feed at an eighth of `copy_bytes_per_s`. With 3 MiB, which would make it 17 s, a node had 6.7 MB within 0.65 s
     of serving. Seen in one run. **Open.**
 23. backup.md says that `--rate` must be well above the shard's log. Three times the log was not enough: at 1 MiB/s, with 10,000 requests a second and a log of 4 MiB, a
@@ -228,6 +234,11 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     - `three_replicas_and_back` added its replica before the load tool had sent anything, and the check said so. Such changes now wait for the load.
     - `backup_after_forgetting` left a shard without any copy, and a restore asked for frames too large for four shards.
     - `feed_has_a_hole` passed without making a hole, because of finding 22. It now removes files, and fails unless the late reader meets an error.
+25. **The audit's own, and changes to two older tests that need review.** Both failed at b448772.
+    - `source_dies_during_a_copy` took a copy to last over 0.8 s. That checkpoint had only 1,026,294 bytes, and by its log the joiner had caught up 3 ms before its
+      source was killed, so it was right to serve. The story now first waits for a checkpoint of over 2 MiB. Its rate, pause and demand are the same.
+    - In `forgetting`, a reversal with the ID 0 was unknown once, and then `too_old` 303 times, as promised. `every_doubt_is_settled` now lets `too_old` settle an attempt
+      only if its ID had left the retry window before it was sent. The kept record passes. A new forgery shows that a doubt which outlives its ID still fails.
 
 ## Fault tests that their authors changed
 
