@@ -31,8 +31,9 @@ pub struct Clock {
     wall_offset: i64,
     /// And by how many it has been stepped since.
     pub wall_step: i64,
-    /// When the monotonic clock stood still, and for how long.
-    standstill: (Duration, Duration),
+    /// When the monotonic clock stood still.
+    stood_still_at: Duration,
+    stood_still_for: Duration,
 }
 
 impl Clock {
@@ -43,13 +44,14 @@ impl Clock {
             drift_ppm: dice.random_range(-100..=100),
             wall_offset: dice.signed(1_000..=40_000_000),
             wall_step: 0,
-            standstill: Default::default(),
+            stood_still_at: Duration::ZERO,
+            stood_still_for: Duration::ZERO,
         }
     }
 
     /// Has the monotonic clock miss `span` from `now` on. It happens at most once in a run.
     pub fn stand_still(&mut self, now: Duration, span: Duration) {
-        self.standstill = (now, span);
+        (self.stood_still_at, self.stood_still_for) = (now, span);
     }
 
     /// What the crystal counts in `span`.
@@ -59,8 +61,8 @@ impl Clock {
     }
 
     pub fn monotonic(&self, now: Duration) -> Moment {
-        let (from, span) = self.standstill;
-        self.origin + self.counted(now - now.saturating_sub(from).min(span))
+        let missed = now.saturating_sub(self.stood_still_at).min(self.stood_still_for);
+        self.origin + self.counted(now - missed)
     }
 
     pub fn wall(&self, now: Duration) -> UnixTime {
@@ -71,9 +73,9 @@ impl Clock {
     pub fn when(&self, moment: Moment) -> Duration {
         let nanos =
             (moment - self.origin).as_nanos() as i128 * MILLION / (MILLION + i128::from(self.drift_ppm));
-        let (running, (from, span)) =
-            (Duration::from_nanos(nanos.min(i64::MAX.into()) as u64 + 2), self.standstill);
-        if running > from { running + span } else { running }
+        // This division and the one in `counted` may each lose a nanosecond.
+        let running = Duration::from_nanos(nanos.min(i64::MAX.into()) as u64 + 2);
+        if running > self.stood_still_at { running + self.stood_still_for } else { running }
     }
 }
 

@@ -12,17 +12,14 @@
 
 mod agenda;
 mod campaign;
-mod changes;
 mod clock;
 mod dice;
 mod failure;
 mod fault;
 mod judge;
 mod probe;
-mod races;
 mod run;
 mod scenario;
-mod stalls;
 mod story;
 mod workload;
 mod world;

@@ -33,7 +33,7 @@ struct Args {
     /// Tell this story, whichever the seed would draw.
     #[arg(long, value_enum)]
     profile: Option<Profile>,
-    /// Leave out the holds, partial approvals and controls that an odd seed has
+    /// Leave out the holds, partial approvals and controls of an odd seed, and the feed of every third.
     #[arg(long, requires = "seed")]
     plain: bool,
 }

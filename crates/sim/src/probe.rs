@@ -123,7 +123,6 @@ impl Probe {
             Event::Stuck(Stuck::Split(_)) => Self::StuckBySplit,
             Event::Unfit(Unfit::Disk) => Self::UnfitDisk,
             Event::Unfit(Unfit::Clock) => Self::UnfitClock,
-
             Event::Fit => Self::FitAgain,
             Event::ArbiterLost => Self::ArbiterLost,
             Event::ArbiterBack => Self::ArbiterBack,
@@ -237,13 +236,8 @@ impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (row, name) in names().enumerate() {
             if row == 0 || row == Probe::COUNT {
-                writeln!(
-                    f,
-                    "\n{:34} {:>9} {:>12}",
-                    if row == 0 { "PROBE" } else { "FAULT" },
-                    "RUNS",
-                    "TIMES"
-                )?;
+                let heading = if row == 0 { "PROBE" } else { "FAULT" };
+                writeln!(f, "\n{heading:34} {:>9} {:>12}", "RUNS", "TIMES")?;
             }
             writeln!(f, "{name:34} {:>9} {:>12}", self.runs[row], self.times[row])?;
         }

@@ -66,9 +66,8 @@ impl Run {
     pub fn run(self, trace: Trace) -> Report {
         let mut dice = Dice::new(self.seed);
         let mut scenario = Scenario::draw(&mut dice, self.profile);
-        scenario.traffic.has_cards = self.seed % 2 == 1 && !self.is_plain;
-        if self.seed.is_multiple_of(3) && !self.is_plain {
-            scenario.tuning.feed_bytes = dice.spread(128 << 10..=4 << 20);
+        if !self.is_plain {
+            scenario.add_cards_and_feed(self.seed, &mut dice);
         }
         let mut world = World::new(scenario, dice, trace);
         world.say(Trace::Events, format_args!("{:?}", world.scenario));
@@ -79,12 +78,12 @@ impl Run {
             // A wrong answer is the better clue, and often the cause of whatever else went wrong.
             world.judge.check_histories().and(ending)
         });
+        let decided = world.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count();
         Report {
             was_cut_short: matches!(ending, Err(Halt::BeyondAssumption)),
             failure: if let Err(Halt::Failed(failure)) = ending { Some(failure) } else { None },
             simulated: world.now(),
-            decided: world.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count()
-                as u64,
+            decided: decided as u64,
             fingerprint: world.fingerprint,
             tally: world.tally,
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use strum::VariantArray;
-use wire::{Grid, Request, Settings, Tuning};
+use wire::{Entry, Grid, Request, Settings, Tuning};
 
 use crate::dice::Dice;
 use crate::fault::Fault;
@@ -136,6 +136,15 @@ impl Scenario {
         scenario
     }
 
+    /// Gives odd seeds holds and controls, and every third seed a feed. The seed's number decides and the dice do
+    /// not, so that a test can tell which seeds have them.
+    pub fn add_cards_and_feed(&mut self, seed: u64, dice: &mut Dice) {
+        self.traffic.has_cards = seed % 2 == 1;
+        if seed.is_multiple_of(3) {
+            self.tuning.feed_bytes = dice.spread(128 * KIB..=4 * MIB);
+        }
+    }
+
     /// Fixes what the profile's race depends on, so that every seed runs into it.
     fn make_room_for_race(&mut self) {
         let Self { settings, tuning, .. } = self;
@@ -251,16 +260,17 @@ fn settings(
     traffic: &Traffic,
     tuning: &Tuning,
 ) -> Settings {
-    let most_frame = tuning.log_bytes / 8 / grid.size() as u64 - 5;
+    let most_frame = tuning.log_bytes / 8 / grid.size() as u64 - Entry::FRAME_OVERHEAD as u64;
     assert!(most_frame as usize >= Request::HEAD_BYTES + 8 + traffic.profile_bytes);
     let least_frame = if profile.needs_room() { most_frame.min(8 * KIB) } else { 64 };
-    let spare_copies = grid.replicas
+    // These stories demand service with one copy gone.
+    let lasting_copies = grid.replicas
         - u8::from(matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Changes));
     let is_tight = traffic.is_memory_tight;
     Settings {
         shards: grid.shards,
         slot_micros: slot.as_micros() as u32,
-        min_copies: if spare_copies >= 2 && dice.one_in(5) { 2 } else { 1 },
+        min_copies: if lasting_copies >= 2 && dice.one_in(5) { 2 } else { 1 },
         retry_window_millis: if is_tight { dice.spread(10..=400) } else { 120_000 },
         id_memory: if is_tight { dice.spread(4 * KIB..=32 * KIB) } else { 16 * MIB },
         account_memory: 16 * MIB,

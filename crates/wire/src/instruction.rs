@@ -49,7 +49,10 @@ pub enum Instruction {
 impl Instruction {
     /// The request that carries it, whose payload is kept in `buffer`.
     pub fn request(self, account: AccountId, id: RequestId, buffer: &mut [u8; 16]) -> Request<'_> {
-        let (nothing, number, name) = ((0, 0), |it: u32| (it.into(), 4), |hold: RequestId| (hold.0, 16));
+        // A payload is an integer, and how many of its bytes are sent.
+        let nothing = (0, 0);
+        let number = |it: u32| (it.into(), size_of::<u32>());
+        let name = |hold: RequestId| (hold.0, size_of::<u128>());
         let (kind, amount, (payload, length)) = match self {
             Self::AuthorizeUpTo(amount) => (Kind::AUTHORIZE_UP_TO, amount, nothing),
             Self::PlaceHold { amount, lifetime_millis, up_to } => (

@@ -58,7 +58,7 @@ impl Judge {
             grid: scenario.grid,
             slot: scenario.settings.slot(),
             terms: check::Terms {
-                retry_window: Duration::from_millis(scenario.settings.retry_window_millis),
+                retry_window: scenario.settings.retry_window(),
                 ..check::Terms::new(traffic.accounts, traffic.opening_balance, traffic.limit)
             },
             copies: vec![Copies::default(); scenario.grid.shards.into()],
@@ -66,7 +66,7 @@ impl Judge {
         }
     }
 
-    /// The book of `node`'s shard, unless its copies are excused from agreeing.
+    /// What the copies of `node`'s shard have done, unless they are excused from agreeing.
     fn copies(&mut self, node: NodeId) -> Option<&mut Copies> {
         (self.expect != Expect::LostAnswers).then(|| &mut self.copies[self.grid.shard_of(node).index()])
     }

@@ -70,7 +70,7 @@ impl World {
         if let Reply::Reach(reach) = self.ask_feed(node, Call::Reach)? { Some(reach) } else { None }
     }
 
-    /// Makes a few calls.
+    /// Asks as many nodes as there are shards, each drawn at random.
     pub(super) fn read_feed(&mut self) -> Step {
         if !self.has_feed() {
             return Ok(());

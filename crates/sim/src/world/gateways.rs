@@ -17,7 +17,7 @@ use crate::judge::Judge;
 use crate::scenario::Scenario;
 use crate::workload::Ask;
 
-/// A request that must be decided waits this long before it is tried again. With short deadlines, retries alone
+/// The deadline of each attempt at a request that must be decided. With short deadlines, retries alone
 /// could keep a small cluster overloaded for ever.
 const LONG_DEADLINE: Duration = Duration::from_secs(5);
 
@@ -152,12 +152,10 @@ impl World {
             News::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
             News::Request(ask, purpose) => {
                 let number = self.judge.at_gateways.begin(self.now, gateway, (*ask).clone());
-                let deadline = now
-                    + if purpose == Purpose::Traffic {
-                        self.scenario.traffic.deadline
-                    } else {
-                        LONG_DEADLINE
-                    };
+                let deadline = match purpose {
+                    Purpose::Traffic => now + self.scenario.traffic.deadline,
+                    Purpose::Settlement | Purpose::Proof => now + LONG_DEADLINE,
+                };
                 if let Err(refusal) = station.core.submit(ask.request(), deadline, (number, purpose)) {
                     self.complete(refusal)?;
                 }

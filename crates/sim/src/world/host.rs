@@ -276,7 +276,7 @@ impl World {
         self.pause(node, span);
     }
 
-    /// Sets [`Host::starvation`].
+    /// Has the node lose its core for up to `longest` at a time, or ends that.
     pub fn starve(&mut self, node: NodeId, longest: Option<Duration>) {
         self.hosts[node.index()].starvation = longest;
     }

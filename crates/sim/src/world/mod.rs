@@ -221,6 +221,7 @@ impl World {
         host.process.as_ref().map(|process| process.core.status(host.steady_now(self.now)))
     }
 
+    /// Takes the readings that no event brings, and lets the reader of the feed go on.
     fn patrol(&mut self) -> Step {
         self.after(self.scenario.slots(PATROL_SLOTS), Happening::Patrol);
         if self.scenario.weather.has(Fault::Rollback) {

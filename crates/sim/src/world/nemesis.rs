@@ -25,7 +25,7 @@ pub struct Nemesis {
     storm: u32,
     ambushes_left: u32,
     /// Whether a node that crashes stays down until the world is healed.
-    spares_none: bool,
+    restarts_none: bool,
 }
 
 /// Something that the nemesis has planned.
@@ -70,7 +70,7 @@ impl World {
 
     /// Strikes with a fault that lasts until the world is healed.
     pub fn strike_for_good(&mut self, fault: Fault, node: NodeId) -> Step {
-        self.nemesis.spares_none = true;
+        self.nemesis.restarts_none = true;
         self.inflict(fault, node, Duration::from_secs(3_600))
     }
 
@@ -173,7 +173,7 @@ impl World {
     /// Ends the process, and plans its restart.
     pub(super) fn crash(&mut self, node: NodeId, death: Death) -> Step {
         self.stop(node, death);
-        if !self.nemesis.spares_none {
+        if !self.nemesis.restarts_none {
             let span = self.draw_span();
             self.plan(span, Move::Restart(node));
         }
@@ -215,7 +215,6 @@ impl World {
                 Fault::Delay => (network.delay_micros, network.jitter_micros) = (0, 0),
                 Fault::Duplication => network.duplicate_percent = 0.0,
                 Fault::Reordering => network.reorder_percent = 0.0,
-
                 Fault::Skew | Fault::Drift | Fault::Jitter => *clock = ClockFaults::default(),
                 _ => {
                     (network.cut_to, network.cut_from, network.cut_arbiter) =

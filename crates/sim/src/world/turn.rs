@@ -32,10 +32,7 @@ impl World {
         self.take_inputs(pid, clocks)?;
         let deadline = self.running(pid).core.advance(clocks);
         self.note_applied(pid)?;
-        if let Some(longest) = self.hosts[pid.node.index()].starvation.filter(|_| self.dice.one_in(2)) {
-            let span = self.dice.span(longest / 2, longest);
-            self.running(pid).interrupted = Some(clocks);
-            self.pause(pid.node, span);
+        if self.loses_its_core(pid, clocks) {
             return Ok(());
         }
         self.give_outputs(pid, clocks)?;
@@ -58,6 +55,16 @@ impl World {
     /// The process whose turn it is.
     pub(super) fn running(&mut self, pid: Pid) -> &mut Process {
         self.process(pid).expect("a process dies only between its outputs")
+    }
+
+    /// A starved process is often paused between deciding and acting.
+    fn loses_its_core(&mut self, pid: Pid, clocks: Now) -> bool {
+        let starvation = self.hosts[pid.node.index()].starvation;
+        let Some(longest) = starvation.filter(|_| self.dice.one_in(2)) else { return false };
+        let span = self.dice.span(longest / 2, longest);
+        self.running(pid).interrupted = Some(clocks);
+        self.pause(pid.node, span);
+        true
     }
 
     fn read_clocks(&mut self, pid: Pid) -> Now {
@@ -151,7 +158,7 @@ impl World {
             Event::Began { .. } => {
                 process.is_member = true;
                 self.hosts[pid.node.index()].wear.note_admitted(started);
-                // A node that learns late of its own swap serves with the time of the swap, perhaps only between two patrols.
+                // A node may begin an epoch behind the time and seal it again before any patrol has seen that.
                 if let Some(status) = self.status(pid.node).filter(|_| self.serving().contains(pid.node)) {
                     self.judge.time.note_beginning(self.now, status.ledger_time);
                 }

@@ -4,6 +4,7 @@ mod planted;
 mod release;
 
 use std::num::NonZero;
+use std::ops::Range;
 
 use clap::ValueEnum;
 use clockwork_sim::{Campaign, Profile, Run, Trace};
@@ -12,6 +13,10 @@ fn demand_passes(run: Run) {
     if let Some(failure) = run.run(Trace::Off).failure {
         panic!("{failure}\n  replay: {run}");
     }
+}
+
+fn demand_story_passes(profile: Profile, seeds: Range<u64>) {
+    seeds.for_each(|seed| demand_passes(Run { seed, profile: Some(profile), is_plain: true }));
 }
 
 #[test]
@@ -33,26 +38,23 @@ fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
 
 #[test]
 fn a_rolled_back_disk_does_not_pass_for_good_by_fetching_from_a_stale_sibling() {
-    (0..20)
-        .for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::StaleSibling), is_plain: true }));
+    demand_story_passes(Profile::StaleSibling, 0..20);
 }
 
 #[test]
 fn a_joiner_installs_no_checkpoint_of_an_epoch_that_it_does_not_know() {
-    (0..20).for_each(|seed| {
-        demand_passes(Run { seed, profile: Some(Profile::LaterCheckpoint), is_plain: true })
-    });
+    demand_story_passes(Profile::LaterCheckpoint, 0..20);
 }
 
 #[test]
 fn no_request_is_decided_at_the_time_before_an_outage() {
-    (0..200).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::LongOutage), is_plain: true }));
+    demand_story_passes(Profile::LongOutage, 0..200);
 }
 
 #[test]
 fn a_starved_node_does_not_make_its_sibling_look_skewed() {
     // About one run in twenty shows it.
-    (0..60).for_each(|seed| demand_passes(Run { seed, profile: Some(Profile::Starvation), is_plain: true }));
+    demand_story_passes(Profile::Starvation, 0..60);
 }
 
 #[test]

@@ -27,6 +27,7 @@ const HAS_CHANGES: u16 = 1 << 14;
 /// `hold u128` follows.
 const HAS_HOLD: u16 = 1 << 15;
 
+/// An approved authorization takes its amount from both balances, and a decline takes nothing.
 #[inline]
 fn usual_change(kind: Kind, outcome: Outcome, amount: i64) -> i64 {
     if (kind, outcome) == (Kind::AUTHORIZE, Outcome::OK) { amount.wrapping_neg() } else { 0 }
@@ -80,13 +81,11 @@ impl<'a> BlockWriter<'a> {
         let numbers = [zigzag(age), change.account.0, amount.cast_unsigned(), zigzag(change.balance)];
         let (widths, length) = pack(numbers, &mut fixed[FIELDS..]);
         let flag = |flag, is_set: bool| flag * u16::from(is_set);
+        let is_usual = [available_change, posted_change] == [usual_change(kind, outcome, amount); 2];
         let head = widths as u16
             | flag(HAS_PLACE, position.place != self.next_place)
             | flag(HAS_KIND, (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK))
-            | flag(
-                HAS_CHANGES,
-                [available_change, posted_change] != [usual_change(kind, outcome, amount); 2],
-            )
+            | flag(HAS_CHANGES, !is_usual)
             | flag(HAS_HOLD, change.hold.is_some());
         fixed[..2].copy_from_slice(&head.to_le_bytes());
         fixed[2..FIELDS].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);

@@ -25,6 +25,7 @@ impl FeedPosition {
 
     /// The position of a shard's expiry number `index` in `slot`.
     pub fn of_expiry(slot: Slot, shard: ShardId, index: usize) -> Self {
+        // A shard's number takes 8 bits above the index's 40, so the sum stays negative, and above `start_of`.
         Self { slot, place: -(1 << 48) + (i64::from(shard.0) << 40) + index as i64 }
     }
 
@@ -104,7 +105,7 @@ impl Change {
         self.outcome.name().unwrap_or("declined")
     }
 
-    /// The binary form, for programs that read a pipe.
+    /// The binary form, for programs that read a pipe. `docs/feed.md` lists its fields.
     #[inline]
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let (id, hold) = (self.id.0, self.hold.unwrap_or_default().0);

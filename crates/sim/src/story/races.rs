@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use wire::NodeId;
 
+use super::steps::{demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
 use crate::failure::{Step, demand};
-use crate::story::{demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
 use crate::world::{Death, World};
 
 /// A lone survivor comes back with a disk from before its epoch. Its stale sibling has everything up to the last

@@ -2,8 +2,8 @@
 
 use wire::{Grid, NodeSet};
 
+use super::steps::{demand_all_serve, demand_every_shard_decides, pass_some_time, warm_up};
 use crate::failure::{Step, demand};
-use crate::story::{demand_all_serve, demand_every_shard_decides, pass_some_time, warm_up};
 use crate::world::{Death, World};
 
 pub fn operate(world: &mut World) -> Step {

@@ -1,20 +1,26 @@
 //! What happens in a run of each profile, from the first start to the last comparison.
 //!
-//! A service that always refuses is perfectly safe. So every story but those that must end in refusal ends by
-//! demanding that the cluster recovers.
+//! The stories of faults that a campaign draws are here, and the operator's is in `changes`. Those in `races` and
+//! `stalls` each hold one fix in place, and run only when they are named.
+
+mod changes;
+mod races;
+mod recovery;
+mod stalls;
+mod steps;
 
 use std::time::Duration;
 
 use layers::{ClockFaults, Faults};
 use wire::{NodeId, NodeSet, Outcome};
 
+use self::steps::{demand_all_serve, demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
 use crate::failure::{Step, demand};
 use crate::fault::Fault;
 use crate::judge::Expect;
 use crate::probe::Probe;
 use crate::scenario::Profile;
 use crate::world::{Death, Purpose, World};
-use crate::{changes, races, stalls};
 
 /// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
 const FAILOVER_SLOTS: u32 = 60;
@@ -34,7 +40,7 @@ pub fn tell(world: &mut World) -> Step {
         Profile::LongOutage => stalls::long_outage(world)?,
         Profile::Starvation => stalls::starvation(world)?,
     }
-    recover(world)
+    recovery::recover(world)
 }
 
 fn storm(world: &mut World) -> Step {
@@ -45,19 +51,6 @@ fn storm(world: &mut World) -> Step {
     world.set_traffic(true);
     world.begin_storm();
     world.run_for(world.scenario.weather.length)
-}
-
-/// Starts the cluster, and lets it serve for a while with nothing wrong.
-pub fn warm_up(world: &mut World) -> Step {
-    world.heal()?;
-    demand_all_serve(world)?;
-    world.set_traffic(true);
-    pass_some_time(world)
-}
-
-pub fn pass_some_time(world: &mut World) -> Step {
-    let span = world.dice.span(world.scenario.slots(20), world.scenario.slots(300));
-    world.run_for(span)
 }
 
 /// Skew close to the bound and bursts of K losses on every link, throughout. Whatever `crash_after` leaves
@@ -119,8 +112,8 @@ fn failover(world: &mut World) -> Step {
         let is_whole_replica = world.dice.one_in(3);
         let victims = if is_whole_replica { world.replica_of(first) } else { NodeSet::only(first) };
         victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
-        if round == 0 && matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause) && world.dice.one_in(2)
-        {
+        let is_plainly_gone = matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause);
+        if round == 0 && is_plainly_gone && world.dice.one_in(2) {
             let limit = world.scenario.slots(world.scenario.tuning.crash_after + FAILOVER_SLOTS);
             world.demand_within("the others go on", limit, |world| {
                 world.serving() - victims == grid.nodes() - victims
@@ -136,13 +129,6 @@ fn failover(world: &mut World) -> Step {
         pass_some_time(world)?;
     }
     Ok(())
-}
-
-/// Evicts `node`, and lets the others answer requests that it never sees.
-pub fn leave_behind(world: &mut World, node: NodeId) -> Step {
-    world.stop(node, Death::PowerCut);
-    world.demand("it is evicted", |world| !world.record().member_set().contains(node))?;
-    pass_some_time(world)
 }
 
 /// Whatever the cluster answers afterward must still be right, so it had better not answer.
@@ -213,75 +199,4 @@ fn divergence(world: &mut World) -> Step {
     demand!(wrong.is_none(), History, "the broken copy's answer got out: {wrong:?}");
     demand!(world.tally.has_reached(Probe::Diverged), Alarms, "two copies disagree, and nobody says so");
     Ok(())
-}
-
-/// Heals everything, and demands a cluster that is as good as new.
-fn recover(world: &mut World) -> Step {
-    world.heal()?;
-    demand_all_serve(world)?;
-    world.set_traffic(false);
-    world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
-    demand_every_shard_decides(world)?;
-    demand_sound_disks(world)?;
-    for read in world.workload.audit() {
-        world.submit(Duration::ZERO, read, Purpose::Settlement);
-    }
-    world.demand("every account is read", |world| world.unfinished_errands() == 0)?;
-    demand_every_lane_decides(world)?;
-    world.demand("all copies have applied the same", |world| {
-        let is_idle = world.serving() == world.grid().nodes() && !world.owes_answers();
-        is_idle && agree(world, |it| (it.applied(), it.ahead()))
-    })?;
-    demand!(agree(world, ledger::Ledger::state_digest), Copies, "copies with the same log differ in state");
-    world.audit_feed()
-}
-
-/// The scrub must find and repair whatever rot is left. Some runs then put that to the test.
-fn demand_sound_disks(world: &mut World) -> Step {
-    let mut doubtful = world.grid().nodes();
-    world.demand("every disk is sound", |world| {
-        doubtful = doubtful.filter(|node| !world.could_recover(node));
-        doubtful.is_empty()
-    })?;
-    if world.dice.one_in(4) {
-        world.grid().nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
-        world.heal()?;
-        demand_all_serve(world)?;
-    }
-    Ok(())
-}
-
-pub fn demand_all_serve(world: &mut World) -> Step {
-    world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
-}
-
-pub fn demand_every_shard_decides(world: &mut World) -> Step {
-    for shard in world.grid().shard_ids() {
-        let proof = world.workload.proof(shard, world.gateways_time());
-        world.submit(Duration::ZERO, proof, Purpose::Proof);
-    }
-    world.demand("every shard decides a new request", |world| world.unfinished(Purpose::Proof) == 0)
-}
-
-/// Gateways keep to the nodes that they like, so each node is also asked directly.
-fn demand_every_lane_decides(world: &mut World) -> Step {
-    let (mut unproven, mut seen) = (world.grid().nodes(), world.judge.at_nodes.attempts().len());
-    world.demand("every node decides a request", |world| {
-        if !world.owes_answers() {
-            let attempts = world.judge.at_nodes.attempts();
-            let decided = attempts[seen..].iter().filter(|attempt| attempt.is_decided());
-            (unproven, seen) = (unproven - decided.filter_map(|it| it.node).collect(), attempts.len());
-            unproven.iter().for_each(|node| world.examine(node));
-        }
-        unproven.is_empty()
-    })
-}
-
-/// Whether all copies of each shard have a ledger, and show the same of it.
-fn agree<T: PartialEq>(world: &World, show: impl Fn(&ledger::Ledger) -> T) -> bool {
-    world.grid().shard_ids().all(|shard| {
-        let copies = world.grid().copies_of(shard).iter();
-        let shown: Vec<_> = copies.map(|copy| world.node(copy)?.ledger().map(&show)).collect();
-        shown.iter().all(|copy| copy.is_some() && *copy == shown[0])
-    })
 }

@@ -3,14 +3,41 @@
 use std::time::Duration;
 
 use protocol::State;
-use wire::{NodeSet, Outcome, ShardId};
+use wire::{Epoch, NodeSet, Outcome, ShardId};
 
+use super::steps::{demand_every_shard_decides, leave_behind, warm_up};
 use crate::failure::{Step, demand};
-use crate::story::{demand_every_shard_decides, leave_behind, warm_up};
 use crate::world::{Death, Purpose, World};
 
 /// Longer than an ID may be ahead of ledger time, so a slot that is an outage behind refuses every new request.
 const OUTAGE: Duration = Duration::from_secs(70);
+
+/// How far a change of epoch has come when the outage begins.
+#[derive(Clone, Copy)]
+enum Stage {
+    Unnoticed,
+    Sealed,
+    /// The arbiter has the next record, and its reply may still be on its way.
+    Stored,
+    Begun,
+}
+
+impl Stage {
+    /// A reply that waits out the outage brings the oldest time, so that stage is drawn most often.
+    const CHOICES: [Self; 6] =
+        [Self::Unnoticed, Self::Sealed, Self::Stored, Self::Stored, Self::Stored, Self::Begun];
+
+    fn is_reached(self, world: &World, survivors: NodeSet, ending: Epoch) -> bool {
+        let is_sealed = |node| world.status(node).is_some_and(|status| status.state == State::Sealed);
+        let is_stored = world.record().epoch > ending;
+        match self {
+            Self::Unnoticed => true,
+            Self::Sealed => is_stored || survivors.iter().any(is_sealed),
+            Self::Stored => is_stored,
+            Self::Begun => is_stored && !world.serving().is_empty(),
+        }
+    }
+}
 
 /// Whenever the survivors stop, and whatever waits in their sockets meanwhile, no new request may then be decided at
 /// the time before the outage (Rule 5).
@@ -33,9 +60,9 @@ pub fn long_outage(world: &mut World) -> Step {
         world.stop(victim, Death::PowerCut);
         survivors = survivors.without(victim);
     }
-    let (step, blink) = (world.dice.pick(&[0, 1, 2, 2, 2, 3]), world.scenario.slots(1) / 64);
-    while !has_reached_step(world, survivors, world.record().epoch > epoch, step) {
-        world.run_for(blink)?;
+    let stage = world.dice.pick(&Stage::CHOICES);
+    while !stage.is_reached(world, survivors, epoch) {
+        world.run_for(world.scenario.slots(1) / 64)?;
     }
 
     let is_suspended = world.dice.one_in(3);
@@ -51,19 +78,8 @@ pub fn long_outage(world: &mut World) -> Step {
     }
     demand_every_shard_decides(world)?;
     let wrong = world.judge.at_nodes.attempts()[seen..].iter().find(|it| it.outcome == Outcome::INVALID);
-    demand!(wrong.is_none(), LedgerTime, "a new ID was taken for the future's: {wrong:?}");
+    demand!(wrong.is_none(), LedgerTime, "a new ID was refused as too far in the future: {wrong:?}");
     Ok(())
-}
-
-/// The steps are: nothing noticed yet, a seal, the swap stored, and the new epoch begun.
-fn has_reached_step(world: &World, survivors: NodeSet, is_stored: bool, step: u8) -> bool {
-    let is_sealed = |node| world.status(node).is_some_and(|status| status.state == State::Sealed);
-    match step {
-        0 => true,
-        1 => is_stored || survivors.iter().any(is_sealed),
-        2 => is_stored,
-        _ => is_stored && !world.serving().is_empty(),
-    }
 }
 
 /// A starved node's frames are few and late, and its clock cannot follow. None of that is its sibling's fault.
