@@ -2,7 +2,10 @@
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Entries tell
 what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [arbiter](arbiter.md),
-[peak](peak.md) and [bugs](bugs.md).
+[peak](peak.md) and [bugs](bugs.md). [main-job](main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
+
+A figure with no commit beside it is from the code as it stood when the figure was written down, which `git blame` shows. Where both
+sides of a trade-off were committed, the entry names the commit that has both and the one that removed the loser.
 
 ## The protocol
 

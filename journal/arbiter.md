@@ -4,7 +4,7 @@
 
 Two replicas must survive one crash. When one stops hearing the other, the other may be dead, paused for 40 ms, or
 alive behind a cut cable, and the three look the same. If both go on alone, two answers can spend the same money. If
-neither does, the second replica bought nothing. The brief also says that the timing assumptions may break, so whatever
+neither does, the second replica bought nothing. The timing assumptions may also break, so whatever
 breaks the tie cannot rest on them.
 
 ## Options
@@ -13,7 +13,7 @@ Only the last was built; the rest were reasoned about.
 
 | Option | Why not |
 | --- | --- |
-| Trust the schedule: K + 1 missed frames mean dead | Sound only if pauses and partitions are ruled out, and the brief rules them in. |
+| Trust the schedule: K + 1 missed frames mean dead | Sound only if pauses and partitions are ruled out, and they must be survived. |
 | Leases, or fencing by clock | A node checks its lease, is paused, and answers afterwards. Safety would rest on bounded drift and pauses, and a failover would wait out the lease as well. |
 | A fixed favourite wins every tie | Safe, but the favourite's own death stops the cluster, which is half of all crashes. |
 | Cut the suspect's power | Needs hardware that we lack, and two nodes can shoot each other. |

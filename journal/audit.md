@@ -1,10 +1,10 @@
 # The outside audit
 
-The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the project's brief and the
+The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the requirements and the
 public documents, and uses none of the project's checking code.
 
 **Result: no answer was lost, doubled or contradicted.** On one machine, at b448772, 114 of 117 stories passed. One failure was the system's (finding 19, since
-mended), and two were the stories' own (finding 25). Two statements of the documents are still not right (findings 22 and 23).
+mended), and two were the stories' own (finding 25). Two statements of the documents were not right, and have been reworded (findings 22 and 23).
 On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18). That has not been repeated since finding 15 was mended.
 Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited on one machine only.
 
@@ -223,9 +223,9 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
 21. `replica remove --seconds 20`, just after the replica froze, failed in 1.3 s with "cannot reach r2s0". That is safe, and it works once the node is evicted. But
     changing.md did not list this refusal, and the error did not say to try again. **Closed:** the document lists it.
 22. feed.md says that a node fetches older feed at an eighth of `copy_bytes_per_s`. With 3 MiB, which would make it 17 s, a node had 6.7 MB within 0.65 s
-    of serving. Seen in one run. **Open.**
+    of serving. Seen in one run. **Closed** in the document, which now says that the pace is kept between whole files.
 23. backup.md says that `--rate` must be well above the shard's log. Three times the log was not enough: at 1 MiB/s, with 10,000 requests a second and a log of 4 MiB, a
-    backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, and the document gives no figure for that. **Open.**
+    backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, which the document now says. It still gives no figure for that.
 24. **The audit's own, and changes to new stories that need review.** Each failed in its first form:
     - A story killed every node 0.3 ms after its rolling restart, and 39 requests of the last 20 ms were blamed on the drains. It now waits out a call's deadline first. The window is the same.
     - A restored record left out the old unknown attempts, and so took some requests for sent later than they were. It now keeps those whose requests it inherits.

@@ -21,7 +21,8 @@ wait, a restart in turn would send them to a node to which they have no connecti
 
 ### The stall
 
-`clockwork bench --scenario drain --rate 1M --accounts 5M`, 2x2, a whole replica at once, on 32 cores with no other build or test.
+`clockwork bench --scenario drain --rate 1M --accounts 5M`, 2x2, a whole replica at once, on 32 cores with no other build or test,
+on builds from `9deafc6` to `7c83825`. Sealing after 40 slots was never committed.
 The figure is the longest wait of any request, so it includes the usual 3 to 4 ms. No request was refused or unknown.
 
 | Run | Gateways | Longest wait at the drain | p99 of the run | |

@@ -118,7 +118,8 @@ Steady load of 1M/s on two shards, 4 million accounts, two checkpoints a second 
 | Files reused | 7.05, 7.37 | 9.0, 9.3 |
 | Files removed | 7.57, 7.57 | 10.4, 10.8 |
 
-The gain is small and two runs are few, but it agrees with [log-format.md](log-format.md), so reuse stays.
+The gain is small and two runs are few, but it agrees with [log-format.md](log-format.md), so reuse stays. `d956af2`
+put it in place of the removal that `8ccf5ab` had.
 
 ## Repeats: the 6.9 ms did not hold
 

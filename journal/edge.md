@@ -5,7 +5,7 @@ A payments team has HTTP clients and an ISO 8583 switch, not our Rust client. Th
 
 ## Speed
 
-`clockwork bench-edge` with its defaults (10 s, mutual TLS, two replicas, every answer checked), on a 32-core machine that ran nothing
+At `e2b1a1d`, `clockwork bench-edge` with its defaults (10 s, mutual TLS, two replicas, every answer checked), on a 32-core machine that ran nothing
 else. The doors took turns. Nothing was refused or unknown, and every check was clean.
 
 | Door | Decided a second | p50 ms | p99 ms | Longest ms | Cores of the edge |

@@ -42,7 +42,7 @@ restarts, but not for moving both copies to new machines in turn. Making the joi
 
 ## Measured
 
-`clockwork bench` on one quiet 32-core VM: 2x2 nodes, 2 million accounts, 2,000 gateways, answers checked, `feed_bytes` of 400 MiB, and the reader
+`clockwork bench` at `0ed2020` (`ed82b83` for syncing every row group), on one quiet 32-core VM: 2x2 nodes, 2 million accounts, 2,000 gateways, answers checked, `feed_bytes` of 400 MiB, and the reader
 on the same machine and disk. The runs are 10 to 15 s, each row is one run, and the lag is from a record's ledger time to the far end of the pipe.
 
 | Rate | Feed | p50, ms | p99, ms | Longest sync, ms | Nodes' cores | Reader's lag, p50 and most |

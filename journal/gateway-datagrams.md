@@ -73,7 +73,7 @@ and 170 ms; 172 ms before). The rests and the number of senders stay as they wer
 ## Wrong guesses
 
 - **That cold cache lines in the door could be prefetched away.** Neither prefetching seats nor huge pages showed above
-  the noise, and both were dropped. The door's user time is about 2 µs a message, of which the cipher is about a third.
+  the noise, and both were dropped, the prefetching before it was ever committed. The door's user time is about 2 µs a message, of which the cipher is about a third.
 - **That a repair should carry the newest head, like any note.** A repair that overtook a datagram made that one seem
   lost, whose repair overtook the next. The seeded test, whose stream is the faster way, showed 1% of loss keeping the
   shortcut closed nine tenths of the time. A repair now says nothing of later parcels.

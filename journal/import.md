@@ -21,7 +21,7 @@ cannot fit is now refused whole.
 
 ## Beside a million payments a second
 
-2x2 on one 32-core machine with one disk, otherwise quiet; 2 million accounts, 500 gateways, answers not checked, the default `--rate`. The
+At `9deafc6`, 2x2 on one 32-core machine with one disk, otherwise quiet; 2 million accounts, 500 gateways, answers not checked, the default `--rate`. The
 figures are the p99 of each second, in one run of 52 s with nothing refused or unknown.
 
 | Seconds | Beside the load | Took | p99, ms |

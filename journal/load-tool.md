@@ -35,7 +35,7 @@ At 4 million a second the first second's p99 was 27 to 58 ms in every run, again
 
 Much of a sender's time goes to waking up. Making each round last at least 100 or 200 µs cut its CPU at 4 million a
 second from 40 core-seconds to 37 or 34 (4 s runs, two each). But at lower rates it added 0.1 to 0.3 ms to the
-median, which would be charged to the cluster.
+median, which would be charged to the cluster. It came back in `fff2825`, for busy senders only.
 
 ## Writing the history
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At most K = 3 losses in a row are expected on a link. The brief's warning is the fourth: a design that masks K
+At most K = 3 losses in a row are expected on a link. The danger is the fourth: a design that masks K
 losses and then takes silence for an empty slot, or for a crash, reorders commands when K is wrong.
 
 ## Options

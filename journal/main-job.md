@@ -2,8 +2,8 @@
 
 **The main job** is authorizing a payment: debit one account if its balance stays at or above its limit, durably, once.
 
-**The number that matters** is correct, durable authorizations a second while p99 stays within 10 ms. Kestrel's peak
-is 3 million a second, from 2,000 gateways, over 80 million accounts. After that come the slowest request when a
+**The number that matters** is correct, durable authorizations a second while p99 stays within 10 ms. We design for Kestrel Pay, a made-up
+card network. Its *peak* is 3 million a second, from 2,000 gateways, over 80 million accounts. After that come the slowest request when a
 machine dies at peak, and the cores used.
 
 Each word of that was chosen to rule out a way of fooling ourselves.

@@ -24,7 +24,7 @@ under overload and 28 ms in a failover, and either would count as a crash. On se
 healthy nodes (separate-machines.md).
 
 **The default stays at 50.** It costs a real crash 46 ms more between nodes, but the gateways of a silent node wait 60 ms
-in any case.
+in any case. Both ways are values of one setting, so there was no loser to remove. The runs were recorded in `0e660d4`.
 
 ## The turns after a pause
 

@@ -39,6 +39,8 @@ average 6 to 90), so differences under 15% mean little.
 | The same, 80 million accounts | 6.4 and 6.5 M | 0.45-0.47 ms | 0.7-0.8 ms |
 | The same, 10,000 accounts | 11.2 M | 0.26 ms | 0.6 ms |
 
+`ab11e2d` has the first version, and `c72eca5` replaced it.
+
 Opening accounts runs at 3.0 to 4.3 million a second, and at 1.3 to 1.6 million with profiles of 686 bytes.
 
 | Bytes of `id_memory` for each ID | 3,000 in a slot | 3,800 in a slot |

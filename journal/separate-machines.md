@@ -141,7 +141,7 @@ most differences.
 
 Applying on arrival won the median in five pairs of five, and stayed. News at once won none of four, so grids of over 8 nodes do not
 hurry it. On 2 × 4, three runs each of both slots with and without it could not be told apart. Slots of 2 ms cost no median and
-free a seventh of the tunnel for failures, so `init` chooses them. Aligned turns and news to siblings were dropped. Waking less often
+free a seventh of the tunnel for failures, so `init` chooses them. Aligned turns and news to siblings were dropped, and never committed. Waking less often
 had a steadier tail and a tenth fewer packets; with slots of 2 ms the door rests 0.5 ms anyway, and we ran one sender on each machine.
 
 Not tried: 2 × 6, smaller nodes, and turns that end just before a boundary. None is likely to be enough: at 50,000/s, with no turns at all,

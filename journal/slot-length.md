@@ -33,3 +33,5 @@ The same machine and traffic, single runs of 5 or 6 s, from [gateway-datagrams.m
 
 Shorter turns than these brought the doors and the load tool too near saturation to take a burst. The turn follows from a
 budget, so a survivor with twice the gateways lengthens it by itself.
+
+Every row is a value of a setting that remains, so there was no loser to remove. The slots' runs were recorded in `1ea71da`, and the turns' in `fba79d0`.
