@@ -64,11 +64,11 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         ports.admin,
         cluster,
         credentials.clone(),
-        disk_faults,
+        disk_faults.clone(),
         Arc::clone(&store),
         inbox.clone(),
     )?;
-    let bulletin = monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials)?;
+    let bulletin = monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, &credentials, &inbox)?;
     let signs = datagrams.signs();

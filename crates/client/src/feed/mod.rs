@@ -59,7 +59,8 @@ pub enum FeedError {
     /// The reader has fallen behind, or asks for changes from before the feed was turned on.
     #[error(
         "the feed no longer reaches back that far: shard {shard} has it only from slot {oldest} on; \
-         start again from the oldest position, take what is missing from a backup, and raise feed_bytes (docs/runbook.md)"
+         the changes in between are gone: start again from the oldest position at once, work out their net for each \
+         account from the balances, and raise feed_bytes (\"A reader has fallen behind the feed\" in docs/runbook.md)"
     )]
     Behind {
         /// The first shard of which this was found.

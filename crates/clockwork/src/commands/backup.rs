@@ -24,7 +24,7 @@ pub struct Args {
     /// Check every file of this backup, and rebuild each shard in memory as a restore would. Needs no cluster
     #[arg(long, value_name = "PLACE", group = "task")]
     verify: Option<String>,
-    /// The most to read from each shard in a second. A shard's log alone takes 35 bytes for each request
+    /// The most to read from each shard in a second. It must outrun the log, 35 bytes a request, and the checkpoints
     #[arg(long, value_name = "SIZE", default_value = "64MiB", conflicts_with = "verify")]
     rate: ByteSize,
     /// Print one JSON object

@@ -236,6 +236,7 @@ fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     std::io::copy(&mut output, &mut std::io::sink()).unwrap();
     assert_eq!(stalled.0.wait().unwrap().code(), Some(1));
     fixture.run("feed --from start").fails_with("no longer reaches back that far");
+    fixture.run("feed --from start").fails_with("the changes in between are gone");
     assert!(read(&fixture, "--from oldest").len() > 1_000);
     let on_disk = fs::read_dir(fixture.local.data_dir(R0S0).join("feed")).unwrap();
     assert!(on_disk.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= 1 << 20);

@@ -76,6 +76,15 @@ fn the_metrics_follow_payments_and_a_failover() {
 }
 
 #[test]
+fn the_metrics_show_a_fault_of_the_disk_until_it_is_cleared() {
+    let fixture = Fixture::serving();
+    fixture.run("fault disk r0s0 slow --micros 1").exits(0);
+    assert_eq!(metric(&fixture, R0S0, "faults_injected"), 1.0);
+    fixture.run("fault clear").exits(0);
+    assert_eq!(metric(&fixture, R0S0, "faults_injected"), 0.0);
+}
+
+#[test]
 fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
     let mut fixture = Fixture::serving();
     let wait_for = |fixture: &Fixture, line: &str| {

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use config::Cluster;
 use meter::{Exposition, Resolution};
 use protocol::{State, Status};
+use storage::DiskFault;
 use wire::{Class, Grid, NodeId, NodeSet, Outcome};
 
 use crate::admin::NodeReport;
@@ -18,6 +19,7 @@ pub(super) struct Subject<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) me: NodeId,
     pub(super) report: &'a NodeReport,
+    pub(super) disk_fault: DiskFault,
     pub(super) certificate_expires: SystemTime,
     pub(super) arbiter_is_up: Option<bool>,
 }
@@ -53,8 +55,8 @@ impl Subject<'_> {
         page.flag("ready", "1 if gateways should use this node", self.report.is_serving);
         page.flag(
             "faults_injected",
-            "1 if clock or network faults are injected",
-            !self.report.faults.is_none(),
+            "1 if clock, network or disk faults are injected",
+            !self.report.faults.is_none() || self.disk_fault != DiskFault::None,
         );
         let expires = self.certificate_expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         page.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires", expires);

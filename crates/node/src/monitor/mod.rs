@@ -14,6 +14,7 @@ use config::Cluster;
 use host::Priority;
 use meter::Exposition;
 use net::http::{self, Response};
+use storage::DiskFaults;
 use trust::Credentials;
 use wire::NodeId;
 
@@ -31,6 +32,7 @@ struct Monitor {
     directory: Directory,
     me: NodeId,
     credentials: Credentials,
+    disk_faults: DiskFaults,
     bulletin: Bulletin,
     lookout: Lookout,
 }
@@ -42,6 +44,7 @@ pub(crate) fn serve(
     directory: Directory,
     me: NodeId,
     credentials: &Credentials,
+    disk_faults: DiskFaults,
 ) -> Result<Poster, NodeError> {
     let (bulletin, poster) = Bulletin::new();
     let lookout = Lookout::start(cluster, credentials.clone())?;
@@ -50,6 +53,7 @@ pub(crate) fn serve(
         directory,
         me,
         credentials: credentials.clone(),
+        disk_faults,
         bulletin,
         lookout,
     };
@@ -76,6 +80,7 @@ impl Monitor {
             cluster: &self.cluster,
             me: self.me,
             report,
+            disk_fault: self.disk_faults.get(),
             certificate_expires: self.credentials.certificate().expires,
             arbiter_is_up: self.lookout.arbiter_is_up(report.status.epoch),
         };
