@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cargo run --release -- dev --dir /tmp/ledger
-//! cargo run --example gateway -- /tmp/ledger/cluster.toml
+//! cargo run -p clockwork-client --example gateway -- /tmp/ledger/cluster.toml
 //! ```
 
 use std::path::PathBuf;
