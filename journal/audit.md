@@ -225,7 +225,7 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
 22. feed.md says that a node fetches older feed at an eighth of `copy_bytes_per_s`. With 3 MiB, which would make it 17 s, a node had 6.7 MB within 0.65 s
     of serving. Seen in one run. **Closed** in the document, which now says that the pace is kept between whole files.
 23. backup.md says that `--rate` must be well above the shard's log. Three times the log was not enough: at 1 MiB/s, with 10,000 requests a second and a log of 4 MiB, a
-    backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, which the document now says. It still gives no figure for that.
+    backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, which the document now says. Its formula was [tried at one size](runbook.md#the-second-pass).
 24. **The audit's own, and changes to new stories that need review.** Each failed in its first form:
     - A story killed every node 0.3 ms after its rolling restart, and 39 requests of the last 20 ms were blamed on the drains. It now waits out a call's deadline first. The window is the same.
     - A restored record left out the old unknown attempts, and so took some requests for sent later than they were. It now keeps those whose requests it inherits.

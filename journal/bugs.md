@@ -445,3 +445,8 @@ Choosing etcd replaced the whole `[arbiter]` table, after the folder had been pu
 
 Found by the audit. Each read the cluster file, drained its node, and wrote the file back, so both said that they had moved and the file had one
 of them. `move` and `replica` now lock the file, and read it again after the drain, which also keeps an edit by hand.
+
+## Two alerts stayed silent
+
+Found by [following the runbook](runbook.md#the-second-pass). `ClockworkIdMemoryShort` looked only at the retention, which keeps growing while a full
+memory has nothing old enough to forget and refuses requests. It now fires for that too. `faults_injected` left out the disk's fault, and now has it.
