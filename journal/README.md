@@ -74,6 +74,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [import](import.md) | Resuming after IDs are forgotten. |
 | [shipping](shipping.md) | The units, under a real systemd. |
 | [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |
+| [new-user](new-user.md) | The README and every guide, followed by another. |
 
 ## Evidence
 
