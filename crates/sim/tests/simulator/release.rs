@@ -6,7 +6,7 @@ use std::process::Command;
 fn features_of_wire(edges: &str) -> String {
     let output = Command::new(env!("CARGO"))
         .current_dir(env!("CARGO_MANIFEST_DIR"))
-        .args(["tree", "--offline", "--workspace", "--invert", "clockwork-wire", "--depth", "0"])
+        .args(["tree", "--locked", "--workspace", "--invert", "clockwork-wire", "--depth", "0"])
         .args(["--format", "{f}", "--edges", edges])
         .output()
         .expect("cargo runs this test");
