@@ -75,7 +75,8 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
     let trial = draft.with(&args.overrides).check(&args.cluster.path)?;
     let shards = demand.fewest_shards(replicas, Spread::of(&trial))?;
     let hosts = config::grid(replicas, shards)?.size();
-    say!("This takes {replicas} replicas of {shards} shards: {hosts} machines, besides the arbiter's.");
+    let shards = if shards == 1 { "one shard".to_owned() } else { format!("{shards} shards") };
+    say!("This takes {replicas} replicas of {shards}: {hosts} machines, besides the arbiter's.");
     say!("To write the cluster file, run this again with --hosts, and --arbiter or --etcd.");
     Ok(())
 }
