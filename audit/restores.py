@@ -10,6 +10,8 @@ from wire import Connection
 
 RETRIES = 8_000
 USUAL_RATE = "64MiB"
+# Ends the label of a backup that replaces a slow one.
+FASTER = "-faster"
 # The retry window is the default one. What an old cluster with a shorter one had forgotten must stay `too_old`.
 SETTINGS = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB", "frame_bytes": "32KiB",
             "crash_after": 600, "hung_after": 5_000}
@@ -22,7 +24,7 @@ async def take_backup(cluster, record, label, rate=USUAL_RATE):
     (cluster.folder / f"{label}.log").write_text(done.stderr)
     if done.returncode and "changes faster than it is copied" in done.stderr and rate != USUAL_RATE:
         # A slow copy may give up after ten starts. The operator then does as it says.
-        return await take_backup(cluster, record, f"{label}-faster")
+        return await take_backup(cluster, record, label + FASTER)
     if done.returncode:
         return None
     await cluster.run(f"backup --verify {cluster.folder / label}")

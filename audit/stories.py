@@ -1,5 +1,6 @@
 """The faults. Each story runs under load, and must end with every node serving again."""
 
+import asyncio
 from asyncio import sleep
 
 from cluster import Stuck, until
@@ -118,14 +119,31 @@ async def source_dies_during_a_copy(trial):
         source = (await trial.cluster.status())["nodes"][0]["report"]
         return source and source["status"]["checkpoint"]["bytes"] > 2 * 2**20
 
+    async def has_a_part():
+        return any((trial.cluster.folder / "r1s0").glob("parts/*"))
+
     await until("a copy takes two seconds", has_large_checkpoint)
+    await trial.kill("r1s0")
+    trial.cluster.empty_disk("r1s0")
+    await trial.expect_service()
+    trial.start("r1s0")
+    await asyncio.gather(sleep(0.8), until("the copy has begun", has_a_part))
+    await trial.kill("r0s0")
+    await trial.expect_silence("it has only a part of the copy", "r1s0")
+    trial.start("r0s0")
+    await trial.lean_on("r1s0")
+
+
+@story("2x1", copy_bytes_per_s="1MiB", log_bytes="64MiB", checkpoint_every="1MiB", **PATIENT)
+async def source_dies_as_a_copy_ends(trial):
+    """The first checkpoint takes about this long to copy. The joiner may serve or not, but must lose nothing."""
     await trial.kill("r1s0")
     trial.cluster.empty_disk("r1s0")
     await trial.expect_service()
     trial.start("r1s0")
     await sleep(0.8)
     await trial.kill("r0s0")
-    await trial.expect_silence("it has only a part of the copy", "r1s0")
+    await sleep(2)
     trial.start("r0s0")
     await trial.lean_on("r1s0")
 
@@ -239,6 +257,38 @@ async def one_copy_never_returns(trial):
     await trial.cluster.run("recover accept-loss --shard 0 --lose-acknowledged-answers")
     await trial.expect_service()
     trial.start("r0s0")
+
+
+@story("2x1", "3x1", "2x2", **PATIENT)
+async def loss_of_a_serving_copy_is_refused(trial):
+    """A restarted replica cannot hear the others, and takes them for dead. The operator believes it."""
+    cluster, stale = trial.cluster, replica(trial, 1)
+    others = all_but(trial, stale)
+    partition = f"partition r1 {','.join(others)}"
+
+    async def waits_for_them():
+        return "waits for" in await cluster.run("status", may_fail=True)
+
+    await trial.kill(*stale)
+    await trial.expect_service(*others)
+    # Only the nodes that run take the order.
+    await trial.fault(partition, may_fail=True)
+    trial.start(*stale)
+    await trial.expect_silence("they cannot hear the members", *stale)
+    await trial.fault(partition)
+    await until("the stale replica waits for the others", waits_for_them)
+    consents = [await cluster.try_to(f"recover accept-loss --shard {shard} --lose-acknowledged-answers")
+                for shard in range(len(stale))]
+    trial.step(f"accept-loss ended with {[(each.returncode, each.stderr) for each in consents]}")
+    if not all(each.returncode for each in consents):
+        trial.record.incidents.append("`accept-loss` succeeded although the awaited copy serves")
+    await trial.expect_silence("the awaited copies serve", *stale)
+    await trial.expect_service(*others)
+    await trial.kill(*others)
+    await trial.expect_silence("a refused consent must not count later", *stale)
+    trial.start(*others)
+    await trial.fault(f"clear {','.join(stale)}")
+    await trial.lean_on(*stale)
 
 
 @story("2x2", **PATIENT)

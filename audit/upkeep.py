@@ -124,6 +124,11 @@ class Upkeep:
         if backup and shapes:
             self.wanted_restores.append((backup, shapes))
 
+    def expect_a_slow_backup(self):
+        """One that was taken again at the usual rate has not lived through the story's faults."""
+        if all(backup.label.endswith(restores.FASTER) for backup in self.record.backups):
+            raise Stuck("every slow backup gave up")
+
     async def wait_for_readers(self):
         last = max(each.position for each in self.record.attempts if each.is_decided() and not each.request.is_read())
         for reader in self.readers:

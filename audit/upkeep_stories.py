@@ -41,6 +41,7 @@ async def upkeep_of_every_kind(trial):
     await upkeep.import_accounts([kill_after(1.5)])
     async with upkeep.calm("a rolling restart, with a backup"):
         await asyncio.gather(upkeep.must("restart --seconds 30"), upkeep.back_up("2x3", rate="2MiB"))
+    upkeep.expect_a_slow_backup()
     await trial.kill(*trial.cluster.nodes)
     trial.start(*replica(trial, 0))
     await trial.expect_silence("their siblings may know more", *replica(trial, 0))
@@ -134,6 +135,7 @@ async def upkeep_backup_loses_its_sources(trial):
     await trial.expect_everybody()
     await replace_disks(trial, replica(trial, 1))
     await backups
+    upkeep.expect_a_slow_backup()
 
 
 @story("2x2", extras=UPKEEP, **PATIENT)
@@ -254,7 +256,11 @@ async def upkeep_removed_replica_returns(trial):
     await trial.expect_service(ghost)
     trial.freeze(ghost)
     # The command may refuse while the silent node is still a member.
+    files = [trial.cluster.folder / path for path in ("cluster.toml", "certificates/revoked.pem")]
+    before = [file.read_bytes() for file in files]
     if not await upkeep.order("replica remove --seconds 20"):
+        if [file.read_bytes() for file in files] != before:
+            raise Stuck("`replica remove` refused, but changed the cluster's files")
         await trial.expect_service()
         await upkeep.must("replica remove --seconds 20")
     await trial.kill("r0s0", "r1s0")
