@@ -31,6 +31,7 @@ Checks are in `promises.py`, and stories in `stories.py`.
 | A failed sync ends the process, and a hung disk is left out. | `disks_fail` |
 | Service goes on without the arbiter, failover does not, and a lost record can be rebuilt. | `arbiter_fails` |
 | `accept-loss` loses nothing if another member has a good disk. | `one_copy_never_returns` |
+| `accept-loss` refuses while the awaited copy serves, and leaves no consent behind. | `loss_of_a_serving_copy_is_refused` |
 | A shard with fewer than `min_copies` refuses. | `too_few_copies` |
 | Faults within the bounds cause no refusal and no eviction. | `faults_within_the_bounds` |
 | Once faults end every node comes back, every unknown can be settled, and each request gets one answer. | The end of every story; `every_doubt_is_settled`, `nothing_else_went_wrong` |
@@ -226,7 +227,7 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     of serving. Seen in one run. **Closed** in the document, which now says that the pace is kept between whole files.
 23. backup.md says that `--rate` must be well above the shard's log. Three times the log was not enough: at 1 MiB/s, with 10,000 requests a second and a log of 4 MiB, a
     backup gave up after ten starts, and said why. It must also outrun what each checkpoint rewrites, which the document now says. Its formula was [tried at one size](runbook.md#the-second-pass).
-24. **The audit's own, and changes to new stories that need review.** Each failed in its first form:
+24. **The audit's own, and changes to new stories, since reviewed.** Each failed in its first form:
     - A story killed every node 0.3 ms after its rolling restart, and 39 requests of the last 20 ms were blamed on the drains. It now waits out a call's deadline first. The window is the same.
     - A restored record left out the old unknown attempts, and so took some requests for sent later than they were. It now keeps those whose requests it inherits.
     - `removed_replica_returns` met finding 21. It still tries at once, and after a refusal must succeed once service is back.
@@ -234,11 +235,18 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     - `three_replicas_and_back` added its replica before the load tool had sent anything, and the check said so. Such changes now wait for the load.
     - `backup_after_forgetting` left a shard without any copy, and a restore asked for frames too large for four shards.
     - `feed_has_a_hole` passed without making a hole, because of finding 22. It now removes files, and fails unless the late reader meets an error.
-25. **The audit's own, and changes to two older tests that need review.** Both failed at b448772.
+25. **The audit's own, and changes to two older tests, since reviewed.** Both failed at b448772.
     - `source_dies_during_a_copy` took a copy to last over 0.8 s. That checkpoint had only 1,026,294 bytes, and by its log the joiner had caught up 3 ms before its
       source was killed, so it was right to serve. The story now first waits for a checkpoint of over 2 MiB. Its rate, pause and demand are the same.
     - In `forgetting`, a reversal with the ID 0 was unknown once, and then `too_old` 303 times, as promised. `every_doubt_is_settled` now lets `too_old` settle an attempt
       only if its ID had left the retry window before it was sent. The kept record passes. A new forgery shows that a doubt which outlives its ID still fails.
+
+### From the last audit
+
+26. **`accept-loss` still forks a shard if the awaited copy runs but does not answer the operator.** Since fbf4e40 it refuses one that answers:
+    `loss_of_a_serving_copy_is_refused` fails on all three grids with a build from before, and passes with it. But tried once with the serving copy frozen for the
+    length of the command, it succeeded, and both copies then decided requests for the 10 s that were watched. `status` said that their logs differ. The command and the runbook
+    do say to make sure that the copy is off. guarantees.md did not name the consequence, and now does. The behaviour stands.
 
 ## Fault tests that their authors changed
 
@@ -323,3 +331,18 @@ By the fourth auditor, who made neither change, and had formed these verdicts be
 | --- | --- |
 | The client's calls are timed in the gateway (finding 17) | **Right, and as strict but for one gap. Tightened.** The clock starts before the call and stops after its reply, and the limit is the same. But a call without a time counted as 0 and passed, so a gateway that stopped timing would have gone unnoticed. That now fails, and has a forgery. |
 | The losers are cut off from the arbiter first (finding 18) | **Right that the demand was no promise, but not as strict,** as the two sides no longer race. **Tightened** on one machine by `partition_races_the_swap`: 13 partitions, each followed 0 to 96 ms later by the loss of the arbiter, with every check on the record. It does not show that any of them fell between a swap and its reply; `swap_answered_late` does that. The bare partition on separate machines has still not been run. |
+
+### Findings 24 and 25
+
+By a fifth auditor, who made none of these changes. The first forms of those in finding 24 were judged by their author's description.
+
+| Change | Verdict |
+| --- | --- |
+| `source_dies_during_a_copy` waits for a larger checkpoint | **Right, but not as strict. Tightened.** A joiner that has caught up may serve, so the old demand was no promise. But the old timing, which killed the source 3 ms after a copy ended, was gone. `source_dies_as_a_copy_ends` keeps it, with every check and no demand for silence. And neither form showed that a copy had begun: it now waits for a part too. |
+| `too_old` settles a doubt about an ID that was already out of the window | **Right, and as strict wherever there is a promise.** An attempt within the window still needs a decision. One that is excused gets no allowance in the replay, which would find its money. |
+| The wait after a calm | **Right and as strict.** The window is the same, and its last requests must still be decided. |
+| A restored record keeps the unknown attempts of what it inherits | **Right and as strict.** They are true sendings, and it keeps none of a request that the backup lacks. |
+| `replica remove` may refuse at first | **Right, as changing.md lists that refusal, but not as strict. Tightened:** a refusal must leave the cluster file and the revocations as they were. |
+| A slow backup that gives up is taken again at the usual rate | **Right, as backup.md lets it give up, but not as strict. Tightened.** The excuse held in every story, and the second backup may meet none of the faults. In both stories that demand a slow backup, one must now end without it. Finding 23 stands. |
+| Changes wait for the load; `backup_after_forgetting` keeps a copy; smaller frames in a restore | **Right and as strict.** These stories could not run as they were. No demand changed. |
+| `feed_has_a_hole` removes files | **Stricter:** it could pass without a hole. |
