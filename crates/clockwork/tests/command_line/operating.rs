@@ -53,7 +53,7 @@ fn init_leaves_the_feed_its_part_of_the_disk() {
         clockwork(folder.path(), &format!("init {demand} {more}"))
     };
     let hosts = "--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9";
-    init("").exits(0).says("of 1 shards");
+    init("").exits(0).says("of one shard");
     init("--set feed_bytes=8GiB").exits(0).says("of 2 shards");
     init(&format!("{hosts} --set feed_bytes=8GiB")).fails_with("of disk");
     init(&format!("{hosts} --set feed_bytes=1GiB")).exits(0);
