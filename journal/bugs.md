@@ -450,3 +450,19 @@ of them. `move` and `replica` now lock the file, and read it again after the dra
 
 Found by [following the runbook](runbook.md#the-second-pass). `ClockworkIdMemoryShort` looked only at the retention, which keeps growing while a full
 memory has nothing old enough to forget and refuses requests. It now fires for that too. `faults_injected` left out the disk's fault, and now has it.
+
+## A command printed its answer, and then aborted
+
+In the run of all tests on two busy cores, `clockwork balance` was ended by a signal after it had printed a right answer. A script would
+have taken an approved payment for a failure. 7,000 repeats did not show it again, so we read what runs at exit. AWS-LC wipes its
+random state there, and aborts if a thread then asks for random bytes *for the first time*. The client made its first handshake on the
+caller's thread, so the gateway's own thread first needed them when it dialled a dead node again.
+
+With one node dead, and a preloaded library that makes `exit` last 400 ms, a program that connects and exits aborted 20 times of 20.
+The gateway's thread now makes the first handshake itself, and it aborted in none of 20. No test holds this. A node or an edge could
+in principle end the same way, if one of its threads shook hands for the first time just as it stopped; that has not been seen.
+
+## A test needed a package that nothing had fetched yet
+
+`only_tests_turn_the_planted_bugs_on` ran `cargo tree --offline` over the whole workspace, which fails with an empty cargo home, as
+the Python package is built later. It may now fetch.

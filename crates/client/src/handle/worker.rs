@@ -48,14 +48,23 @@ impl Worker {
     pub fn start(endpoints: Endpoints, options: Options, connect_limit: Duration) -> Result<Self, Error> {
         let mut driver = Driver::new(endpoints)?;
         let index = driver.add_gateway(options);
-        driver.wait_until_serving(connect_limit)?;
         let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
         let has_rung = Arc::<AtomicBool>::default();
         let bell = Bell { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
         let is_served = Arc::new(AtomicBool::new(true));
         let worker = Self { jobs, bell, is_served: Arc::clone(&is_served) };
-        let thread = thread::Builder::new().name("gateway".into());
-        thread.spawn(move || run(driver, index, &taken, &has_rung, &is_served))?;
+        let (tell, connected) = crossbeam_channel::bounded(1);
+        thread::Builder::new().name("gateway".into()).spawn(move || {
+            // The first handshake must be this thread's. AWS-LC aborts a process in which a thread asks for its
+            // first random bytes after `exit` has begun, and this one may be dialling a dead node just then.
+            let outcome = driver.wait_until_serving(connect_limit);
+            let is_connected = outcome.is_ok();
+            tell.send(outcome).expect("the caller waits for this");
+            if is_connected {
+                run(driver, index, &taken, &has_rung, &is_served);
+            }
+        })?;
+        connected.recv().expect("the gateway's thread has panicked")?;
         Ok(worker)
     }
 
