@@ -3,10 +3,17 @@
 The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the requirements and the
 public documents, and uses none of the project's checking code.
 
-**Result: no answer was lost, doubled or contradicted.** On one machine, at b448772, 114 of 117 stories passed. One failure was the system's (finding 19, since
-mended), and two were the stories' own (finding 25). Two statements of the documents were not right, and have been reworded (findings 22 and 23).
-On separate machines, at 8b4afdb, two replicas passed every check, and three with etcd failed two (findings 15 and 18). That has not been repeated since finding 15 was mended.
-Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited on one machine only.
+**Result, at 9a3e172: no answer was lost, doubled or contradicted.** The whole audit was run once on that commit, with fresh seeds.
+
+| Where | Result |
+| --- | --- |
+| One machine | 121 of 121 stories passed, with 17,914,584 decided answers. |
+| Separate machines, two replicas of two shards | Every check passed, on 2,531,415 attempts. |
+| Separate machines, three replicas and etcd | Every check passed, on 2,208,162 attempts. |
+
+Two mistakes of an operator can still fork a shard, and guarantees.md names both: rolling back the arbiter (finding 1), and accepting the loss of
+a copy that runs but does not answer (finding 26). Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited
+on one machine only. The audit does not judge speed or scale; what else it leaves out is listed at the end of the next section.
 
 ## The promises, and how each was checked
 
@@ -138,8 +145,12 @@ was about 30 to 50 in the later ones.
 | 3fe05ae, stopped for a newer commit | 10,000 | 2202 | 89 of 94 (findings 15, 19, 23, 24) | 16,767,487 | 2,046,774 | 174,904 |
 | b448772 | 10,000 | 2202 | 114 of 117 (findings 19, 25) | 19,798,438 | 2,445,819 | 165,967 |
 | 78640bd, those three and seven others, with the audit mended | 10,000 | 2202 | 10 of 10 | 1,639,383 | 220,536 | 13,668 |
+| 4d4ef33 | 10,000 | 2743898772 | 121 of 121 | 19,383,692 | 2,340,312 | 172,563 |
+| 9a3e172 | 10,000 | 1088057925 | 121 of 121 | 17,914,584 | 2,457,501 | 169,432 |
 
-Before those three, the stories of upkeep ran at 5,000 a second with seed 2201 while they were written (findings 19, 21, 22 and 24). The load average was 70 to 300.
+Before the three with seed 2202, the stories of upkeep ran at 5,000 a second with seed 2201 while they were written (findings 19, 21, 22 and 24). The load average was 70 to 300.
+The last two ended at load averages of 67 and 25. Before them, the stories that were new or tightened passed at 4b7176f, 9 of 9, and so did 18 of 18 of upkeep.
+With an older build, 6 of those 9 failed, by findings 20 and 26, and because its `wait` did not yet wait for the feed.
 
 The doors' stories also carry a ballast of 50,000 a second, which is not in these counts. One more run was spoiled by a build that replaced
 the binary under it: 25 of its 26 stories passed, and in the other the new `status` could not read the old nodes.
@@ -153,6 +164,17 @@ ballast was 150,000 a second, and about 11,000 a second were recorded. The recor
 | --- | --- | --- | --- | --- | --- |
 | 2x2, 190 s, 29 epochs | Pauses of 24 to 276 ms; partitions, one way too, and of an edge and a recorder; a frozen node that wakes alone; power cuts of a survivor, both edges, and everything; a kill without the arbiter; loss and jitter; a wall clock an hour ahead; a machine replaced | 140,785, 139,651, 108,529 | 2,260,743 | 25,428,300 | Every check passed. |
 | 3x1 and etcd, 160 s, 18 epochs | Partitions of two, of all three, and of etcd; two replicas lost, then the third; a frozen edge; a slow disk, then a power cut of all nodes and two of etcd; a machine replaced | 109,163, 110,178, 87,586 | 1,852,942 | 19,738,464 | **Two checks failed:** findings 15 and 18. |
+
+The same faults were then repeated, one run each, with two changes. A partition's losers are cut off from the arbiter first (finding 18). And each run
+ends with a bare partition of 10 s, during which nothing is demanded. The clocks were known to within 1.6 ms.
+
+| Commit | Cluster | Seed | Decided by Rust, HTTP, ISO 8583 | All attempts | Ballast approved | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4d4ef33 | 2x2, 32 epochs | 754311807 | 165,608, 161,199, 126,283 | 2,590,793 | 29,870,249 | Every check passed. |
+| 9a3e172 | 3x1 and etcd, 21 epochs | 607723066 | 143,752, 139,734, 109,868 | 2,208,162 | 25,555,099 | Every check passed. |
+| 9a3e172 | 2x2, 33 epochs | 3000214113 | 163,183, 158,360, 122,917 | 2,531,415 | 29,155,936 | Every check passed. |
+
+In all three the side with the arbiter won the bare partition, so the race of finding 15 did not recur. Only `swap_answered_late` and its sibling hold that mend.
 
 ## Findings
 
@@ -212,7 +234,7 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     stories with calls of 7.5 s. In both the recorder itself had stood still for over 5 s: its other connections show the same gap, and the load tool's none.
     The gateway now times each call itself. The limit is still 5 s.
 18. **The audit's own, and a change, since reviewed.** Because of finding 16, a demand for service failed. The plan had taken a partition to begin everywhere
-    at once, and so to decide who wins. It now cuts the losers off from the arbiter a second earlier, with the same demands. That has not been run.
+    at once, and so to decide who wins. It now cuts the losers off from the arbiter a second earlier, with the same demands. That passed at 9a3e172.
 
 ### From the audit of upkeep
 
@@ -320,7 +342,7 @@ Found from the diff, by somebody who made none of these changes.
 | The test of the metrics waits for its counters | Right: they are now up to 100 ms old. It asks for more of them. |
 | The audit times the client's calls in the gateway (finding 17) | **Right and as strict.** The limit is the same, the time includes the call itself, and a call that never ends is an incident. |
 | The audit's checks, widened to doors and machines | The same demands of the older stories. |
-| The audit cuts a partition's losers off from the arbiter first (finding 18) | **Right, but not as strict.** The old demand was no promise, but the new plan takes away the race that found finding 15. The audit's README now asks for a bare partition as well. **That has not been run.** |
+| The audit cuts a partition's losers off from the arbiter first (finding 18) | **Right, but not as strict.** The old demand was no promise, but the new plan takes away the race that found finding 15. The audit's README now asks for a bare partition as well. Both passed at 9a3e172. |
 | On separate machines, SIGSTOP of two replicas in place of a partition that came staggered | **Right that the old run was beyond f,** as an eviction counts as a failure. **Not as strict:** frozen nodes cannot evict anybody. It shows a freeze, and says nothing of a partition, which is still reported as missed. Judged by its author's description. |
 
 ### Findings 17 and 18, read once more
@@ -330,7 +352,7 @@ By the fourth auditor, who made neither change, and had formed these verdicts be
 | Change | Verdict |
 | --- | --- |
 | The client's calls are timed in the gateway (finding 17) | **Right, and as strict but for one gap. Tightened.** The clock starts before the call and stops after its reply, and the limit is the same. But a call without a time counted as 0 and passed, so a gateway that stopped timing would have gone unnoticed. That now fails, and has a forgery. |
-| The losers are cut off from the arbiter first (finding 18) | **Right that the demand was no promise, but not as strict,** as the two sides no longer race. **Tightened** on one machine by `partition_races_the_swap`: 13 partitions, each followed 0 to 96 ms later by the loss of the arbiter, with every check on the record. It does not show that any of them fell between a swap and its reply; `swap_answered_late` does that. The bare partition on separate machines has still not been run. |
+| The losers are cut off from the arbiter first (finding 18) | **Right that the demand was no promise, but not as strict,** as the two sides no longer race. **Tightened** on one machine by `partition_races_the_swap`: 13 partitions, each followed 0 to 96 ms later by the loss of the arbiter, with every check on the record. It does not show that any of them fell between a swap and its reply; `swap_answered_late` does that. The bare partition on separate machines has since passed. |
 
 ### Findings 24 and 25
 
@@ -343,6 +365,6 @@ By a fifth auditor, who made none of these changes. The first forms of those in 
 | The wait after a calm | **Right and as strict.** The window is the same, and its last requests must still be decided. |
 | A restored record keeps the unknown attempts of what it inherits | **Right and as strict.** They are true sendings, and it keeps none of a request that the backup lacks. |
 | `replica remove` may refuse at first | **Right, as changing.md lists that refusal, but not as strict. Tightened:** a refusal must leave the cluster file and the revocations as they were. |
-| A slow backup that gives up is taken again at the usual rate | **Right, as backup.md lets it give up, but not as strict. Tightened.** The excuse held in every story, and the second backup may meet none of the faults. In both stories that demand a slow backup, one must now end without it. Finding 23 stands. |
+| A slow backup that gives up is taken again at the usual rate | **Right, as backup.md lets it give up, but not as strict. Tightened.** The excuse held in every story, and the second backup may meet none of the faults. In both stories that demand a slow backup, one must now end without it. |
 | Changes wait for the load; `backup_after_forgetting` keeps a copy; smaller frames in a restore | **Right and as strict.** These stories could not run as they were. No demand changed. |
 | `feed_has_a_hole` removes files | **Stricter:** it could pass without a hole. |
