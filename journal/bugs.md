@@ -466,3 +466,12 @@ in principle end the same way, if one of its threads shook hands for the first t
 
 `only_tests_turn_the_planted_bugs_on` ran `cargo tree --offline` over the whole workspace, which fails with an empty cargo home, as
 the Python package is built later. It may now fetch.
+
+## A report that named no node stopped its reader
+
+A report says which member sealed first. If a sender with a valid key put a number of 64 or more there, the node that proposed the next epoch
+panicked as it wrote the reason down. The `frames` target found it in a minute and a half. Such a cause is now ignored.
+
+## The doctor could report a loss of over 100%
+
+By rounding, after a forged probe with a huge number. The `probes` target found it. It now divides before it multiplies.

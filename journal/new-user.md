@@ -19,7 +19,16 @@ show what a reader meets who copies one guide after another. So somebody who had
 | import.md | Its first account was the one that http.md opens, so the import was refused. | Another number. |
 | http.md, iso8583.md | The examples have fixed ports, and `dev` picks free ones. The TLS example works only in the cluster file's folder. | They say so. |
 
-Left as it is: `init` says "1 shards".
+## The README's two commands
+
+These were run apart, in a fresh clone of `737046b` with an empty cargo home, on two cores that builds elsewhere kept busy. The demo took
+9 minutes to build and 6 s to run. `cargo xtask test` took 34 minutes, and **three of about 730 tests failed**:
+
+- one needed a package that had not been fetched yet ([bugs.md](bugs.md));
+- in one, a command aborted as it exited, which was a real bug in the client (the same file);
+- one still expected a port that its guide had changed.
+
+All three are mended. The two commands have not been run that way since.
 
 ## What worked as written
 

@@ -146,7 +146,7 @@ impl Link {
     pub fn traffic(&self, header_bytes: usize) -> Option<Traffic> {
         Some(Traffic {
             round_trip: self.round_trips.spread()?,
-            loss_percent: 100.0 * self.lost as f64 / (self.lost as f64 + self.received as f64),
+            loss_percent: 100.0 * (self.lost as f64 / (self.lost as f64 + self.received as f64)),
             longest_loss: self.longest_loss,
             longest_silence_micros: self.longest_silence.as_micros() as u64,
             mtu: usize::from(self.longest_passed) + header_bytes,

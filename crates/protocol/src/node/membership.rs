@@ -162,7 +162,9 @@ impl Node {
     }
 
     pub(super) fn cause_heard(&self) -> Option<Cause> {
-        self.cx.others().iter().find_map(|node| self.peers.report(node, self.epoch())?.cause)
+        let is_of_a_node = |cause: &Cause| cause.seen_by.index() < self.cx.grid().size();
+        let cause_of = |node| self.peers.report(node, self.epoch())?.cause.filter(is_of_a_node);
+        self.cx.others().iter().find_map(cause_of)
     }
 
     fn reason_to_seal(&mut self, now: Now) -> Option<Reason> {
