@@ -19,6 +19,14 @@ After the work on speed, etcd and holds, `238ef44` passed 100,016 fresh seeds fr
 are as strict as before ([audit.md](audit.md)). `3ed2e10` passed 70 random chaos runs (30 from each of the seeds 7700100 and 7700200, and
 10 at 500,000/s from 7700300), and each of the 14 fuzz targets had a minute. That is short of the bar.
 
+With the operator's tools in, `86ed018` passed 204,800 seeds from 77100000000, and 224 chaos runs, half of them with drains. Then, on `4d4ef33`:
+
+| Simulator | Chaos | Fuzzing |
+| --- | --- | --- |
+| 201,600 of 201,600, from 83500705600 | 200 of 200, 20 of them at 500,000/s, and 60 of 60 with drains | 19 targets clean for 30 minutes each. **`frames` and `probes` failed** within two minutes |
+
+Both failures are mended, so the bar has to be met again. A hostile reading of the same code had just missed the one in `frames`.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and

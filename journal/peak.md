@@ -160,3 +160,42 @@ runs. Every check was clean. The host was short of cores in five of the six, tho
 - In the overload 1.3% was refused, at a p99 of 12 ms, and memory stayed at 56.3 GB. It was normal again after 0.1 s, and 661 more were
   refused in that time. Gateways had 91 to 145% of a fair share, by the measure and the door that [rations.md](rations.md) then replaced.
 - After one of three replicas was killed, the other two carried 3.0M/s at p99 12.4 ms.
+
+## After the operator's tools
+
+Monitoring, backups, the feed and drains went in, with a room for each shard in the door and several changes to failover. First we asked whether
+the main job had paid. `22a2ae6` and `4b7176f` ran alternately on a quiet AMD machine, with 4 million accounts, the feed off, and clean checks:
+
+| | Before | After |
+| --- | --- | --- |
+| p99 at 1M/s, ms | 35.9 (the load tool was late), 6.2, 6.8, 6.2 | 7.5, 6.0, 6.3, 6.0 |
+| p99 at 3M/s, after that | 10.9, 9.8, 10.7, 10.2 | 12.2, 10.6, 12.2, 10.2 |
+| p99 at 3M/s, on a new cluster | 10.6, 9.6, 10.5, 10.2 | 10.4, 10.3, 10.2, 9.6 |
+| Its cores | 10.0, 9.8, 9.9, 9.8 | 10.0, 9.9, 9.9, 9.8 |
+| Decided of 8M/s | 6.88, 6.97, 6.79, 6.86 | 7.16, 6.94, 7.10, 6.97 |
+| p99 of the 8 s after the overload | 35, 17, 16, 40 | 14, 12, 34, 13 |
+| "Normal again" | Never, never, 1.5 s, never | Never, 0.1 s, never, never |
+
+The second row leans against the new code and the third does not; over all eight runs the median is 10.35 ms for both. "Normal" demands ten tenths of a
+second in a row at or under the earlier p99, which is itself about 10 ms here, so we suspect the measure. In one run on the Intel machine, refusals
+ended within 0.1 s of the overload and p99 was 8 ms from then on. We left the measure as it is.
+
+Then `9a3e172`, at full size. Every check was clean.
+
+| Run | Machine | Seed | Host | Waits | Cores | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3M/s, 600 s | Intel | 1646085588 | | 4.5, 17, 36, 120 | 7.1 | 55 of 60 windows |
+| Kill, 18 s | AMD | 1584715394 | **29** of 96 | 13, 57, 104, **167** | 7.2 | p99 40 ms in the warming |
+| Freeze | AMD | 3821970702 | **19** of 86 | 12, 98, 175, **254** | 7.2 | p99 36 ms in the warming |
+| Pause | AMD | 1227259441 | 12 of 86 | 8.5, 18, 59, 90 | 10.6 | |
+| 1% loss | AMD | 2238416220 | 4 of 85 | 7.9, 14, 17, 34 | 10.7 | |
+| Hot account | AMD | 1027090696 | 7 of 91 | 8.0, 15, 19, 30 | 10.6 | |
+| 1, 2, 2.5, 3, 4M/s, 10 s each | AMD | 4064626567 | 3 of 139 | p99 8.0, 9.3, 31, 21, 16 | 7.9 to 9.8 | Sync p99 1.4, 1.4, 12, 5.6, 1.7 |
+
+- **The ten minutes** had one spell, from 60 to 100 s, with p99 up to 66 ms, and one window of 19 ms. The machine was not wholly idle: an audit's records were being judged
+  on two cores until about when the spell began, and a build folder of some gigabytes was deleted then. We do not know whether that was the cause.
+- **Had failover become slower?** 254 ms looked so. With 4 million accounts on a quiet host, alternately, the longest waits at a freeze were 203, 185 and 137 ms
+  at `22a2ae6`, and 119, 139 and 135 at `9a3e172`. At a kill they were 126, 125 and 127, and then **141, 165 and 137**. So a freeze is no slower, but a kill
+  seems to cost 10 to 40 ms more. The cause has not been sought.
+
+The earlier comparison with the baseline is under [the final runs](#the-final-runs); docs/performance.md now has that of `9a3e172`.
