@@ -25,7 +25,7 @@ With the operator's tools in, `86ed018` passed 204,800 seeds from 77100000000, a
 | --- | --- | --- |
 | 201,600 of 201,600, from 83500705600 | 200 of 200, 20 of them at 500,000/s, and 60 of 60 with drains | 19 targets clean for 30 minutes each. **`frames` and `probes` failed** within two minutes |
 
-Both failures are mended, so the bar has to be met again. A hostile reading of the same code had just missed the one in `frames`.
+Both failures are mended in `59ae872`, which passed 20,000 seeds from 346666948000 and five minutes of each of the two. The bar has to be met again. A hostile reading of the same code had just missed the one in `frames`.
 
 ## What we learned
 
