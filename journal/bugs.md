@@ -475,3 +475,14 @@ panicked as it wrote the reason down. The `frames` target found it in a minute a
 ## The doctor could report a loss of over 100%
 
 By rounding, after a forged probe with a huge number. The `probes` target found it. It now divides before it multiplies.
+
+## `feed --until-now` took its end from an evicted replica
+
+Found by an outside audit. The reader asked the first replica that called itself a member where its log ended. One that had been cut off or paused
+did so for a while after its eviction, so the reader left out acknowledged payments and exited with 0. `--from now` had the same flaw. Both now take
+their slot from a read that goes through the shard's log ([feed-integrity.md](feed-integrity.md)).
+
+## Clusters restored from one backup accepted each other's feed positions
+
+Found by an outside audit. Each began exactly 2^40 slots after the backup, so they used the same slots, and a reader of one went on in the other
+without a word. The cluster's ID now chooses the first slot, and a reader refuses a position among the skipped slots or beyond the end of the log.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
-use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, ShardId, Slot};
+use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, ShardId};
 
 use crate::{Backup, BackupError, Manifest, Rebuilt};
 
@@ -39,7 +39,7 @@ impl Manifest {
         Ok(Record {
             epoch,
             members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
-            first_slot: Slot(self.slot.0 + Slot::SKIPPED_BY_A_RESTORE),
+            first_slot: self.slot.first_after_restore(cluster.id),
             first_time: self.time + self.settings.slot(),
             ended: (0..epoch.0).map(ended).collect(),
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),

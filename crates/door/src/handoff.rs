@@ -29,12 +29,15 @@ pub struct Origin {
 impl Origin {
     /// How many keepers a ticket can tell apart.
     pub const KEEPERS: usize = 1 << 6;
-    /// How many seats of one keeper it can.
-    pub const SEATS: usize = 1 << 16;
+    /// How many seats of one keeper it can, while leaving the highest tickets to the node itself.
+    pub const SEATS: usize = (1 << 16) - 1;
     const PARTIES: usize = 1 << Party::BITS;
 }
 
-const _: () = assert!(Origin::KEEPERS * Origin::SEATS * Origin::PARTIES * Grid::MAX_NODES <= 1 << 32);
+const _: () = assert!(
+    Origin::KEEPERS * Origin::SEATS * Origin::PARTIES * Grid::MAX_NODES
+        <= (Ticket::FIRST_INTERNAL.0 >> 32) as usize
+);
 
 impl From<Origin> for Ticket {
     fn from(Origin { keeper, seat, party, shard, tag }: Origin) -> Self {

@@ -13,7 +13,7 @@ use door::Doors;
 use layers::{Faults, NetworkLayer};
 use protocol::{Action, Config, Node, Now};
 use storage::Done;
-use wire::{ArbiterReply, Moment, NodeId};
+use wire::{ArbiterReply, Moment, NodeId, Ticket};
 
 use crate::admin::{Afterward, NodeReport, Timings};
 use crate::calls::Callers;
@@ -21,6 +21,7 @@ use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::doorbell::Doorbell;
+use crate::feed::Barriers;
 use crate::inbox::{self, Input, Order};
 use crate::monitor::Poster;
 use crate::open_calls::OpenCalls;
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     faults: Faults,
     slot: Duration,
     open_calls: OpenCalls,
+    barriers: Barriers,
     /// Calls of this turn that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
     /// Lent to the protocol, for each datagram in turn.
@@ -70,6 +72,7 @@ impl Driver {
             network: NetworkLayer::new(!fault_seed),
             faults: Faults::default(),
             open_calls: OpenCalls::default(),
+            barriers: Barriers::default(),
             failed_calls: Vec::new(),
             datagram: Vec::new(),
             afterward: Afterward::Exit,
@@ -114,6 +117,9 @@ impl Driver {
         }
         self.send_datagrams();
         self.node.poll_answers(|ticket, answer| {
+            if ticket.0 >= Ticket::FIRST_INTERNAL.0 {
+                return self.barriers.answer(ticket, &answer);
+            }
             self.outcomes[usize::from(answer.outcome.0)] += 1;
             self.outside.doors.answer(ticket, answer);
         });
@@ -213,6 +219,11 @@ impl Driver {
             }
             Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
             Input::Frontier(responder) => responder.respond(self.node.frontier()),
+            Input::Barrier(responder) => {
+                if let Some(ticket) = self.barriers.open(responder) {
+                    self.node.handle_barrier(ticket);
+                }
+            }
             Input::Order(order) => self.obey(now, order),
         }
         Ok(())

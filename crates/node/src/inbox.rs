@@ -10,7 +10,7 @@ use protocol::{CallId, Hindrance, LoanRequest, TransferReply, TransferRequest};
 use storage::Done;
 use trust::{Opener, Sealer};
 use wire::feed::Frontier;
-use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId};
+use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId, Slot};
 
 use crate::NodeError;
 use crate::addresses::Route;
@@ -44,6 +44,8 @@ pub(crate) enum Input {
     Sealer(NodeId, Box<Sealer>),
     /// Where the copy stands, for a reader of the feed.
     Frontier(Responder<Option<Frontier>>),
+    /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
+    Barrier(Responder<Option<Slot>>),
     Order(Order),
 }
 

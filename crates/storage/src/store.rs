@@ -90,6 +90,11 @@ impl<D: Disk> Store<D> {
         self.replayed_commands.load(Ordering::Relaxed)
     }
 
+    /// Whether it keeps a feed.
+    pub fn has_feed(&self) -> bool {
+        self.feed.is_some()
+    }
+
     /// Answers a reader of the feed. `frontier` is where the copy stood just before, if it is serving.
     pub fn answer_reader(&self, call: Call, frontier: Option<Frontier>) -> Result<Reply, StoreError> {
         match (&self.feed, frontier) {

@@ -172,3 +172,8 @@ impl<'a> Iterator for Requests<'a> {
 /// Where an answer must go. Whoever hands a request to a lane chooses it, and gets it back exactly once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// Tickets from this one on are for requests that a node makes itself. No gateway's request gets one.
+    pub const FIRST_INTERNAL: Self = Self((u32::MAX as u64) << 32);
+}

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{ClusterId, Digest};
+
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -74,9 +76,17 @@ nanoseconds! {
 impl Slot {
     /// No cluster gets this far, so a slot from here on is an error, and arithmetic on the others cannot overflow.
     pub const NEVER: Self = Self(1 << 62);
-    /// A restored cluster begins this many slots after its backup, as the old one may have gone on. At 1 ms it takes
-    /// 34 years to use them.
-    pub const SKIPPED_BY_A_RESTORE: u64 = 1 << 40;
+
+    /// The first slot of `cluster`, if that is restored from a backup at this slot.
+    ///
+    /// Its positions must differ from those of the old cluster, which may have gone on, so it skips 2^40 slots: 34
+    /// years at 1 ms. They must also differ from those of other clusters restored from the same backup, so it skips up
+    /// to 2^50 more, chosen by its random ID. That keeps slots exact in a JSON parser's 53 bits for seven restores.
+    #[must_use]
+    pub fn first_after_restore(self, cluster: ClusterId) -> Self {
+        // An ID may have been written by hand, and the digest spreads similar ones.
+        Self(self.0 + (1 << 40) + (Digest::default().then(&cluster.0.to_le_bytes()).0 >> 14))
+    }
 }
 
 impl UnixTime {

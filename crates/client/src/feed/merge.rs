@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use wire::feed::{Block, Change, FeedPosition, Page, Stamp};
 use wire::planted::Bug;
-use wire::{Malformed, Point, Position, ShardId, Slot};
+use wire::{ClusterId, Malformed, Point, Position, ShardId, Slot};
 
 /// How far one shard has been fetched, from whichever of its copies.
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +26,11 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    /// The backup's slot, if this stretch leaps the slots that a restore skipped and `position` is among them.
-    pub(super) fn restore_around(&self, position: FeedPosition) -> Option<Slot> {
+    /// The backup's slot, if this stretch leaps the slots that the restore of `cluster` skipped, and `position` is
+    /// among them.
+    pub(super) fn restore_around(&self, position: FeedPosition, cluster: ClusterId) -> Option<Slot> {
         let head = self.blocks.first()?.head;
-        let (backup, resumed) = (head.after.slot, Slot(head.after.slot.0 + Slot::SKIPPED_BY_A_RESTORE));
+        let (backup, resumed) = (head.after.slot, head.after.slot.first_after_restore(cluster));
         let is_skipped = FeedPosition::start_of(backup.next()) < position && position.slot < resumed;
         (is_skipped && head.point.slot >= resumed).then_some(backup)
     }
@@ -79,12 +80,14 @@ struct Intake {
 pub struct Merge {
     intakes: Vec<Intake>,
     from: FeedPosition,
+    passed: Slot,
 }
 
 impl Merge {
     /// It gives out nothing before `from`.
     pub fn new(shards: u8, from: FeedPosition) -> Self {
-        Self { intakes: (0..shards).map(|_| Intake::default()).collect(), from }
+        let intakes = (0..shards).map(|_| Intake::default()).collect();
+        Self { intakes, from, passed: Cursor::new(from).after }
     }
 
     /// Takes the next stretch of `shard`.
@@ -101,8 +104,13 @@ impl Merge {
     }
 
     /// Every change up to here has arrived.
-    pub fn complete(&self) -> Stamp {
+    fn complete(&self) -> Stamp {
         self.intakes[self.awaited().index()].complete
+    }
+
+    /// Every change up to this slot has come out. Only a committed entry moves it, never a shard's word that it is idle.
+    pub fn passed(&self) -> Slot {
+        self.passed
     }
 
     /// Appends the changes of the next slot that is whole, and returns whether there was one.
@@ -129,6 +137,7 @@ impl Merge {
         for changes in frames {
             out.extend_from_slice(&changes[changes.partition_point(|change| change.position < self.from)..]);
         }
+        self.passed = next.slot;
         Ok(true)
     }
 }

@@ -36,7 +36,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use trust::Credentials;
 use wire::feed::{Call, Reply};
 pub use wire::feed::{Change, FeedPosition, Reach, Stamp};
-use wire::{Grid, Malformed, NodeId, ShardId, Slot};
+use wire::{ClusterId, Grid, Malformed, NodeId, ShardId, Slot};
 
 use self::copies::Copies;
 pub use self::copies::Refusal;
@@ -68,12 +68,18 @@ pub enum FeedError {
         /// The first slot from which one of its copies has everything.
         oldest: Slot,
     },
-    /// The position comes from the cluster that this one replaces, and from after the backup.
+    /// The position is from after the backup, and comes from the old cluster or from another that was restored.
     #[error(
         "that position is not this cluster's, which was restored from a backup at slot {0}; \
          undo what you took from the old feed after that slot, and start again from the oldest position"
     )]
     LostInRestore(Slot),
+    /// The position lies beyond the end of this cluster's log, which is at this slot.
+    #[error(
+        "that position is not this cluster's, whose log ends at slot {0}; if this one was restored from a backup, \
+         undo what you took from any other feed after the backup's slot, and start again from the oldest position"
+    )]
+    BeyondTheEnd(Slot),
     /// The cluster keeps no feed.
     #[error("the feed is off; set feed_bytes in the cluster file, and restart the nodes in turn")]
     Off,
@@ -179,14 +185,35 @@ impl Sources {
         self.latest(of_shard).map(FeedPosition::start_of)
     }
 
-    /// A position that comes before every request that is sent from now on.
+    /// A position after every change that has been answered by now, and before every request that is sent from now on.
     pub fn now(&self) -> Result<FeedPosition, FeedError> {
-        self.latest(|shard| Ok(self.reach_of(shard)?.frontier.applied.next())).map(FeedPosition::start_of)
+        let earliest = |earliest: Slot, shard| Ok(earliest.min(self.barrier(shard)?));
+        self.grid.shard_ids().try_fold(Slot::NEVER, earliest).map(|slot| FeedPosition::start_of(slot.next()))
     }
 
-    /// A reader that [has passed](FeedReader::has_passed) this has every change that has been answered by now.
-    pub fn answered(&self) -> Result<Stamp, FeedError> {
-        self.latest(|shard| Ok(self.reach_of(shard)?.frontier.answered))
+    /// A reader that [has passed](FeedReader::has_passed) this slot has every change that has been answered by now.
+    pub fn answered(&self) -> Result<Slot, FeedError> {
+        self.latest(|shard| self.barrier(shard))
+    }
+
+    /// The slot of a read that goes through the shard's log now. No single copy can say where the log ends, as it may
+    /// have been evicted without knowing it.
+    fn barrier(&self, shard: ShardId) -> Result<Slot, FeedError> {
+        let open = |reply| if let Reply::Barrier(slot) = reply { Ok(slot) } else { Err(UNFITTING) };
+        Copies::new(self, shard).ask(Call::Barrier, open)
+    }
+
+    /// Refuses a position that lies beyond the end of the log, and so was never given by this cluster.
+    fn expect_reached(&self, position: FeedPosition) -> Result<(), FeedError> {
+        let lies_beyond = |end: Slot| position > FeedPosition::start_of(end.next());
+        // What any copy has applied is committed, which spares most readers the barrier.
+        if lies_beyond(self.latest(|shard| Ok(self.reach_of(shard)?.frontier.applied))?)
+            && let end = self.answered()?
+            && lies_beyond(end)
+        {
+            return Err(FeedError::BeyondTheEnd(end));
+        }
+        Ok(())
     }
 
     fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
@@ -209,25 +236,26 @@ pub struct FeedReader {
     /// By shard.
     fetched: Vec<Receiver<Result<Stretch, FeedError>>>,
     batch: Vec<Change>,
-    /// Every change up to here has been returned.
-    passed: Stamp,
     has_failed: bool,
 }
 
 impl FeedReader {
-    /// A reader whose first change is the first at or after `from`.
+    /// A reader whose first change is the first at or after `from`, which must not lie in the future.
     pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
-        let mut fetched = Vec::new();
+        sources.expect_reached(from)?;
+        let (cluster, mut fetched) = (sources.credentials.identity().cluster(), Vec::new());
         for shard in sources.grid.shard_ids() {
             let (copies, (sender, receiver)) = (Copies::new(sources, shard), bounded(PAGES_AHEAD));
-            thread::Builder::new().name("feed".into()).spawn(move || fetch(copies, from, &sender))?;
+            thread::Builder::new()
+                .name("feed".into())
+                .spawn(move || fetch(copies, cluster, from, &sender))?;
             fetched.push(receiver);
         }
         Ok(Self::new(Merge::new(sources.grid.shards, from), fetched))
     }
 
     fn new(merge: Merge, fetched: Vec<Receiver<Result<Stretch, FeedError>>>) -> Self {
-        Self { merge, fetched, batch: Vec::new(), passed: Stamp::default(), has_failed: false }
+        Self { merge, fetched, batch: Vec::new(), has_failed: false }
     }
 
     /// The next changes, which end with a whole slot. There are none if none came within `wait`, which may be zero.
@@ -249,7 +277,6 @@ impl FeedReader {
                     return Ok(());
                 }
             }
-            self.passed = self.merge.complete();
             if !self.batch.is_empty() {
                 return Ok(());
             }
@@ -263,14 +290,19 @@ impl FeedReader {
         }
     }
 
-    /// Whether it has returned every change up to `stamp`.
-    pub fn has_passed(&self, stamp: Stamp) -> bool {
-        self.passed >= stamp
+    /// Whether it has returned every change up to `slot`, which is one that [`Sources::answered`] gave.
+    pub fn has_passed(&self, slot: Slot) -> bool {
+        !self.has_failed && self.merge.passed() >= slot
     }
 }
 
 /// Fetches one shard, until that fails or the reader is dropped.
-fn fetch(mut copies: Copies, from: FeedPosition, sender: &Sender<Result<Stretch, FeedError>>) {
+fn fetch(
+    mut copies: Copies,
+    cluster: ClusterId,
+    from: FeedPosition,
+    sender: &Sender<Result<Stretch, FeedError>>,
+) {
     let mut cursor = Cursor::new(from);
     loop {
         let mut bytes = 0;
@@ -279,7 +311,7 @@ fn fetch(mut copies: Copies, from: FeedPosition, sender: &Sender<Result<Stretch,
             bytes = page.blocks.len();
             cursor.accept(page)
         });
-        let stretch = stretch.and_then(|stretch| match stretch.restore_around(from) {
+        let stretch = stretch.and_then(|stretch| match stretch.restore_around(from, cluster) {
             Some(backup) => Err(FeedError::LostInRestore(backup)),
             None => Ok(stretch),
         });
@@ -295,8 +327,8 @@ fn fetch(mut copies: Copies, from: FeedPosition, sender: &Sender<Result<Stretch,
 
 #[cfg(test)]
 mod tests {
-    use wire::Epoch;
-    use wire::feed::Page;
+    use wire::feed::{BlockWriter, Head, Page};
+    use wire::{Epoch, Point, UnixTime};
 
     use super::*;
 
@@ -310,15 +342,33 @@ mod tests {
     }
 
     fn idle_stretch() -> Stretch {
-        let page = Page { blocks: Vec::new().into(), idle_through: STAMP };
+        stretch_of(Vec::new())
+    }
+
+    fn barrier_stretch() -> Stretch {
+        let (point, mut block) = (Point { slot: STAMP.slot, ..Point::default() }, Vec::new());
+        let head = Head { after: Point::default(), point, epoch: STAMP.epoch, time: UnixTime(0) };
+        BlockWriter::new(head, &mut block).finish();
+        stretch_of(block)
+    }
+
+    fn stretch_of(blocks: Vec<u8>) -> Stretch {
+        let page = Page { blocks: blocks.into(), idle_through: STAMP };
         Cursor::new(FeedPosition::start_of(Slot(0))).accept(page).unwrap()
     }
 
     #[test]
     fn a_read_that_does_not_wait_still_takes_what_has_been_fetched() {
+        let (mut reader, _fetcher) = reader_of([Ok(barrier_stretch())]);
+        assert!(reader.read(Duration::ZERO).unwrap().is_empty());
+        assert!(reader.has_passed(STAMP.slot));
+    }
+
+    #[test]
+    fn a_copy_that_was_idle_through_the_end_does_not_end_the_reading() {
         let (mut reader, _fetcher) = reader_of([Ok(idle_stretch())]);
         assert!(reader.read(Duration::ZERO).unwrap().is_empty());
-        assert!(reader.has_passed(STAMP));
+        assert!(!reader.has_passed(STAMP.slot), "a later epoch may have filled those slots");
     }
 
     #[test]

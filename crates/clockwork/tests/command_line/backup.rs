@@ -246,6 +246,25 @@ fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup
 }
 
 #[test]
+fn clusters_restored_from_one_backup_refuse_each_others_positions() {
+    let old = Fixture::serving();
+    old.run("backup --to saved").exits(0);
+    let restored = ["first", "second"].map(|name| {
+        old.run(&format!("restore --from saved --dir {name} {SMALL} --set feed_bytes=4MiB")).exits(0);
+        let folder = old.path().join(name);
+        let running = start_restored(&folder);
+        decide(&folder, "credit --account 1 --amount 5").exits(0);
+        let change = clockwork(&folder, "feed --from oldest --until-now").exits(0).json();
+        (folder, format!("feed --until-now --after {}", change["position"].as_str().unwrap()), running)
+    });
+    // One of the two positions lies among the slots that the other cluster skipped, and one beyond its end.
+    for ((folder, own, _), (_, foreign, _)) in restored.iter().zip(restored.iter().rev()) {
+        clockwork(folder, own).exits(0);
+        clockwork(folder, foreign).fails_with("that position is not this cluster's");
+    }
+}
+
+#[test]
 fn ledger_time_goes_on_from_the_backups_even_where_the_clocks_are_behind() {
     let old = Fixture::serving();
     old.run("backup --to saved").exits(0);

@@ -168,6 +168,27 @@ fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of
     assert!(read(&fixture, "--from start").starts_with(&feed));
 }
 
+#[test]
+fn the_end_of_the_feed_never_comes_from_a_replica_that_was_evicted_and_does_not_know_it() {
+    // With slots this long, the evicted replica believes for seconds that it is a member.
+    let layout =
+        Layout::small(PAIR).set("feed_bytes", "4MiB").set("slot_micros", 20_000).set("crash_after", 200);
+    let mut fixture = Fixture::started(&layout.set("allow_faults", true));
+    fixture.decide("open --account 1 --balance 100").exits(0);
+    fixture.run("fault partition r0s0 r1s0,arbiter").exits(0);
+    fixture.local.pause(R0S0);
+    fixture.decide("credit --account 1 --amount 7").exits(0);
+    fixture.local.unpause(R0S0);
+
+    let (everything, from_now) = thread::scope(|scope| {
+        let folder = fixture.path();
+        let from_now = scope.spawn(move || clockwork(folder, "feed --from now --until-now").exits(0).stdout);
+        (read(&fixture, "--from start"), from_now.join().unwrap())
+    });
+    assert_eq!(everything.iter().map(|line| line.balance).collect::<Vec<_>>(), [100, 107]);
+    assert_eq!(from_now, "");
+}
+
 /// The options of `move` that put the node on another loopback address.
 fn elsewhere(fixture: &Fixture, node: NodeId) -> String {
     format!(

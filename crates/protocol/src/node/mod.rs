@@ -14,7 +14,10 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
-use wire::{Answer, Entry, Epoch, Moment, NodeId, Outcome, Record, Request, ShardId, ShardSet, Ticket};
+use wire::{
+    AccountId, Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId,
+    ShardSet, Ticket,
+};
 
 use crate::checkpoints::SCRUB_READER;
 use crate::clock::SlotClock;
@@ -140,6 +143,18 @@ impl Node {
         } else {
             self.lane.refuse(ticket, Outcome::UNAVAILABLE);
         }
+    }
+
+    /// Puts a read through the log of this node's own shard, as a barrier for a reader of the feed.
+    ///
+    /// Reads are linearizable, so a decided one lies after all that the shard has answered. A replica that has been
+    /// evicted cannot get one decided, whatever it believes and however its clock runs.
+    pub fn handle_barrier(&mut self, ticket: Ticket) {
+        // The account need not exist: `unknown_account` has a position too.
+        let is_ours = |&account: &AccountId| self.cx.grid().shard_for(account) == self.cx.shard();
+        let account = (0..=u64::MAX).map(AccountId).find(is_ours).expect("every shard has accounts");
+        let read = Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] };
+        self.handle_request(ticket, read);
     }
 
     /// Takes the result of an [`Action::Disk`].

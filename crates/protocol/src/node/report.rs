@@ -98,7 +98,6 @@ impl Node {
             } else {
                 Stamp::default()
             },
-            answered: Stamp { epoch, slot: copy.held().slot },
         })
     }
 

@@ -106,8 +106,10 @@ impl World {
             demand!(was_harmed || has_overflowed(&all), Feed, "the feed has a hole without cause: {all:?}");
             return Ok(());
         }
-        let answered = all.iter().map(|reach| reach.frontier.answered).max().expect("a cluster has nodes");
-        self.demand("the reader has caught up", |world| world.reader.merge.complete() >= answered)?;
+        // The last answers are reads, which is what a real reader takes its end from.
+        let decided = self.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided());
+        let end = decided.map(|attempt| attempt.position.slot).max().expect("every node has decided a read");
+        self.demand("the reader has caught up", |world| world.reader.merge.passed() >= end)?;
         self.compare_feed_with_answers()?;
         (0..grid.replicas).try_for_each(|replica| self.read_feed_again(replica))
     }

@@ -34,6 +34,8 @@ impl<D: Disk> Feed<D> {
                 }
                 None => Reply::Gone(newest_run_follows().max(after).next()),
             },
+            // Only the log can answer this. The node asks the files when the log has not.
+            Call::Barrier => Reply::NotServing,
         })
     }
 

@@ -29,7 +29,7 @@ fn feed_and_checkpoint(rig: &mut Rig) -> Result<(), StoreError> {
 /// Reads from as far back as the feed reaches to its end, which must be the ledger's. Returns where it began.
 fn read_whole(rig: &Rig) -> Slot {
     let applied = rig.state.ledger.applied().slot;
-    let frontier = Frontier { applied, idle_through: Stamp::default(), answered: Stamp::default() };
+    let frontier = Frontier { applied, idle_through: Stamp::default() };
     let ask = |call| rig.store.answer_reader(call, Some(frontier)).unwrap();
     let Reply::Reach(reach) = ask(Call::Reach) else { panic!("it serves") };
     let mut after = Slot(reach.oldest.0 - 1);

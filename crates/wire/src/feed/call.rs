@@ -17,15 +17,13 @@ pub struct Stamp {
     pub slot: Slot,
 }
 
-/// Where a serving copy stands.
+/// Where a serving copy stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frontier {
     /// The last committed entry that it has applied.
     pub applied: Slot,
     /// The shard will never have an entry after that one and up to here.
     pub idle_through: Stamp,
-    /// Every answer that the shard has given lies at or before this.
-    pub answered: Stamp,
 }
 
 /// How much of the feed a copy has.
@@ -48,6 +46,8 @@ pub enum Call {
     Reach,
     /// Which blocks come after this slot?
     Read(Slot),
+    /// Put a read through the shard's log, and say in which slot it was committed.
+    Barrier,
 }
 
 /// The next blocks of one shard.
@@ -72,4 +72,6 @@ pub enum Reply {
     Off,
     /// It is joining, is cut off, disagrees with another copy or cannot read its files just now.
     NotServing,
+    /// To [`Call::Barrier`]. The shard has a committed entry in this slot, after all that it answered before the call.
+    Barrier(Slot),
 }

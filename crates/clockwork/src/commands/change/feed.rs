@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn only_a_full_copy_may_lack_a_little() {
         let (applied, stamp) = (Slot(2_000), Stamp::default());
-        let frontier = Frontier { applied, idle_through: stamp, answered: stamp };
+        let frontier = Frontier { applied, idle_through: stamp };
         let reach = |oldest, bytes| Reach { oldest: Slot(oldest), since: None, bytes, frontier };
         let is_level = |oldest, bytes| is_level(&reach(oldest, bytes), &reach(1_000, 160), 160);
         assert!(is_level(1_000, 20) && is_level(1_100, 150));
