@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use ledger::{Image, Ledger, PartKey, SnapshotStep};
 use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
+use wire::planted::Bug;
 use wire::{Epoch, Point, Record, Slot};
 
 use crate::context::{Context, Pace};
@@ -156,7 +157,9 @@ impl Checkpoints {
         self.scrub(cx, log);
         match &self.stage {
             Stage::Idle => self.remove_garbage(cx, pinned),
-            Stage::Writing(draft) if draft.is_blank() => return self.remove_garbage(cx, pinned),
+            Stage::Writing(draft) if draft.is_blank() && !Bug::NoCleanupBetweenCheckpoints.is_planted() => {
+                return self.remove_garbage(cx, pinned);
+            }
             _ => return,
         }
         if self.is_wanted || (self.is_hurried && self.next_replay_from(ledger, log) > self.replay_from) {
@@ -168,6 +171,8 @@ impl Checkpoints {
         let mut older = pinned.filter(|pin| !Arc::ptr_eq(pin, &self.published)).peekable();
         if older.peek().is_none() {
             self.garbage.append(&mut self.spared);
+        } else if Bug::JoinerKeepsAllGarbage.is_planted() {
+            return;
         }
         if self.is_removing || self.garbage.is_empty() {
             return;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use storage::Job;
+use wire::planted::Bug;
 use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId, UnixTime};
 
 use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, TransferRequest};
@@ -83,7 +84,9 @@ impl Context {
     /// and the smallest entry takes a whole block of the log.
     pub fn stretch_bytes(&self) -> usize {
         const SIXTEEN_BLOCKS: u32 = 64 * 1024;
-        self.config.tuning.part_bytes.max(self.config.settings.frame_bytes).max(SIXTEEN_BLOCKS) as usize
+        let frame = if Bug::FetchLessThanAFrame.is_planted() { 0 } else { self.config.settings.frame_bytes };
+        let blocks = if Bug::FetchFewBlocks.is_planted() { 0 } else { SIXTEEN_BLOCKS };
+        self.config.tuning.part_bytes.max(frame).max(blocks) as usize
     }
 
     pub fn me(&self) -> NodeId {

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use storage::{Done, Job, Log, LogPosition, Recovered};
+use wire::planted::Bug;
 use wire::{Entry, Epoch, Moment, NodeId, Point, Record, Slot};
 
 use crate::checkpoints::Checkpoints;
@@ -183,7 +184,9 @@ impl ShardCopy {
             self.log_moved = cx.awake;
         }
         // A log that is full of entries which a sibling has yet to confirm waits for that sibling's disk.
-        let has_own_cause = self.checkpoints.is_under_way() || Feed::is_backed_up(&self.ledger);
+        let has_own_cause = self.checkpoints.is_under_way()
+            || Feed::is_backed_up(&self.ledger)
+            || Bug::FullLogIsHungDisk.is_planted();
         if !(self.log.is_writing() || self.is_out_of_room() && has_own_cause) {
             self.disk_moved = cx.awake;
         }

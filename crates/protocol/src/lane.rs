@@ -109,10 +109,11 @@ impl Lane {
         let (shards, frame_bytes) = (usize::from(cx.grid().shards), cx.config.settings.frame_bytes as usize);
         // A request that has to wait more than a second for its frame is better refused.
         let framed_in_a_second = frame_bytes * (1_000_000 / cx.config.settings.slot_micros as usize).max(1);
+        let most_queued = if Bug::QueueBeyondASecond.is_planted() { usize::MAX } else { framed_in_a_second };
         Self {
             me: cx.me(),
             routes: (0..shards).map(|_| Route::default()).collect(),
-            route_bytes: framed_in_a_second.min(cx.config.tuning.lane_bytes as usize / shards),
+            route_bytes: most_queued.min(cx.config.tuning.lane_bytes as usize / shards),
             frame_bytes,
             decided: Vec::new(),
             undecided: Vec::new(),

@@ -5,6 +5,7 @@
 //! lost doubts all its paths: it pads every head to full size until the receiver says that it got one. A bad
 //! sender thus falls silent, a bad receiver becomes deaf, and both are cases that a change of epoch handles.
 
+use wire::planted::Bug;
 use wire::{Grid, NodeId, NodeSet};
 
 #[derive(Clone, Copy, Default)]
@@ -42,7 +43,7 @@ impl Paths {
 
     /// Takes `node`'s word on the newest head that reached it.
     pub fn handle_receipt(&mut self, node: NodeId, newest_head: u64) {
-        let path = &mut self.paths[node.index()];
-        path.doubted_from.take_if(|first| (*first..=path.sent).contains(&newest_head));
+        let (path, may_lapse) = (&mut self.paths[node.index()], !Bug::PathVerdictNeverLapses.is_planted());
+        path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_head));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{Epoch, Grid, Incarnation, Moment, NodeId, NodeSet, UnixTime};
 
 use crate::Now;
@@ -35,7 +36,8 @@ struct Peer {
 
 impl Peer {
     fn has_drained(&self) -> bool {
-        self.heard.report.is_draining && !self.heard.report.standing.is_member()
+        let report = self.heard.report;
+        report.is_draining && !report.standing.is_member() && !Bug::DrainedStaysAlive.is_planted()
     }
 }
 

@@ -132,8 +132,9 @@ impl View<'_> {
             self.copies(self.nodes(|report| matches!(report.standing, Standing::Joining { .. })), shard);
         let ready = self.nodes(|report| matches!(report.standing, Standing::Joining { ready: true, .. }));
         // In a new cluster a bare node is about to have a log, and is worth the wait.
+        let awaits_bare = is_new_cluster && !Bug::StartWithoutAllLogs.is_planted();
         let missing =
-            last - with_log - self.nodes(|report| report.standing == Standing::Bare && !is_new_cluster);
+            last - with_log - self.nodes(|report| report.standing == Standing::Bare && !awaits_bare);
 
         let candidates = if self.loss_accepted.contains(&shard) && !with_log.is_empty() {
             with_log

@@ -1,5 +1,6 @@
 //! Rule 9: how much of a log a record lets stand. It is a pure function, so that the model can check it.
 
+use wire::planted::Bug;
 use wire::{Epoch, Point, Record, ShardId, Slot};
 
 use crate::Fatal;
@@ -33,7 +34,7 @@ pub fn trim(
     let cut_of = |epoch| record.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cuts[shard.index()]);
     // A digest vouches for all that comes before it, even for entries whose own cuts the record has forgotten.
     let last_cut = record.last_cut(shard);
-    if tail.clone().any(|entry| entry.point == last_cut) {
+    if tail.clone().any(|entry| entry.point == last_cut) && !Bug::TrimPastForgottenCut.is_planted() {
         committed = committed.max(last_cut.slot);
     }
     let mut last = applied;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{Grid, Moment, NodeId, NodeSet, Record};
 
 use crate::Reason;
@@ -68,7 +69,7 @@ impl Watch {
     /// change causes the next and nothing is ever answered. So while epochs keep being short, the limit doubles.
     pub fn silence_limit(&self, cx: &Context) -> Duration {
         let Limits { crash, settle, .. } = cx.limits;
-        if cx.since(self.epoch_began) > settle * 10 {
+        if cx.since(self.epoch_began) > settle * 10 || Bug::FixedSilenceLimit.is_planted() {
             return crash;
         }
         let doublings = self.short_epochs.saturating_sub(SHORT_EPOCHS_EXCUSED).min(MAX_DOUBLINGS);
@@ -80,7 +81,7 @@ impl Watch {
         let unease = scene.unease(cx);
         self.uneasy_since = unease.map(|_| self.uneasy_since.unwrap_or(cx.awake));
         let has_lasted = self.uneasy_since.is_some_and(|since| cx.since(since) >= cx.limits.settle);
-        let may_admit = cx.awake >= self.gathering_until;
+        let may_admit = cx.awake >= self.gathering_until || Bug::EpochForEachJoiner.is_planted();
         let joiners = || {
             some(self.due_joiners(cx, scene))
                 .filter(|_| may_admit)
@@ -145,7 +146,11 @@ impl Watch {
     /// than the first wait to sync could never be admitted under load.
     pub fn patience_for(&self, cx: &Context, joiners: NodeSet) -> Duration {
         let strikes = joiners.iter().filter_map(|joiner| self.strikes[joiner.index()]);
-        let missed = strikes.map(|strikes| strikes.admissions_missed).max().unwrap_or(0);
+        let missed = strikes
+            .map(|strikes| strikes.admissions_missed)
+            .max()
+            .filter(|_| !Bug::FixedWaitForJoiner.is_planted())
+            .unwrap_or(0);
         (cx.limits.slot * (JOINER_SLOTS << missed)).min(cx.limits.hung)
     }
 }

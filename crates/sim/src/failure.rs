@@ -27,6 +27,8 @@ pub enum Check {
     Calm,
     /// The cluster serves whenever it can.
     Progress,
+    /// Nothing happens that a script forbids.
+    Forbidden,
     /// No assertion fails.
     Panic,
 }
@@ -52,6 +54,18 @@ pub enum Halt {
     Failed(Failure),
     /// A race left a shard with no good disk in its last epoch, so nothing more is promised.
     BeyondAssumption,
+}
+
+impl Halt {
+    /// For a run that has no excuse to end early.
+    pub fn into_failure(self) -> Failure {
+        match self {
+            Self::Failed(failure) => failure,
+            Self::BeyondAssumption => {
+                Failure { check: Check::Progress, what: "no good disk is left".to_owned() }
+            }
+        }
+    }
 }
 
 /// The result of anything that moves the world on, or judges it.

@@ -8,7 +8,8 @@
 //!
 //! A `scenario` is what the seed decides beforehand. A `story` says what is done to the cluster and what is
 //! demanded of it. The `world` stands in for the node's threads, sockets and clocks, and decides nothing that
-//! the node would. The `judge` watches from outside. `docs/simulator.md` says how to use it.
+//! the node would. The `judge` watches from outside. A `script` takes the place of both scenario and story, and
+//! spells out its faults. `docs/simulator.md` says how to use it.
 
 mod agenda;
 mod campaign;
@@ -20,6 +21,7 @@ mod judge;
 mod probe;
 mod run;
 mod scenario;
+mod script;
 mod story;
 mod workload;
 mod world;
@@ -29,3 +31,4 @@ pub use failure::{Check, Failure};
 pub use probe::Tally;
 pub use run::{Report, Run, Trace};
 pub use scenario::Profile;
+pub use script::{Performance, Script};

@@ -72,12 +72,7 @@ impl Run {
         let mut world = World::new(scenario, dice, trace);
         world.say(Trace::Events, format_args!("{:?}", world.scenario));
 
-        let ending = catch_panic(|| {
-            let ending = story::tell(&mut world);
-            world.grid().nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
-            // A wrong answer is the better clue, and often the cause of whatever else went wrong.
-            world.judge.check_histories().and(ending)
-        });
+        let ending = world.run_and_check(story::tell);
         let decided = world.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count();
         Report {
             was_cut_short: matches!(ending, Err(Halt::BeyondAssumption)),
@@ -87,6 +82,18 @@ impl Run {
             fingerprint: world.fingerprint,
             tally: world.tally,
         }
+    }
+}
+
+impl World {
+    /// Lets `events` happen, and then checks every answer that was given. A panic is a failure like any other.
+    pub(crate) fn run_and_check(&mut self, events: impl FnOnce(&mut Self) -> Step) -> Step {
+        catch_panic(|| {
+            let ending = events(self);
+            self.grid().nodes().iter().for_each(|node| self.stop(node, Death::PowerCut));
+            // A wrong answer is the better clue, and often the cause of whatever else went wrong.
+            self.judge.check_histories().and(ending)
+        })
     }
 }
 

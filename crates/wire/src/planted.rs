@@ -1,10 +1,12 @@
 //! Bugs planted on purpose, at least one for each rule of the protocol, to prove that the checkers would notice.
+//! Past bugs are planted again in the same way, to prove that their scenarios in `crates/sim/scenarios` catch them.
 //!
 //! Without the `planted-bugs` feature [`Bug::is_planted`] is the constant `false`, and the code that it
 //! guards is not compiled in. Only the simulator and the model ask for the feature.
 
-/// A way to break one numbered rule of `docs/protocol.md`, or the feed.
+/// A way to break one numbered rule of `docs/protocol.md` or the feed, or to revert a fix in `journal/bugs.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "planted-bugs", derive(strum::EnumString))]
 pub enum Bug {
     /// Rule 1: a copy takes a late lane's slot to be empty.
     SilenceIsEmpty,
@@ -40,6 +42,63 @@ pub enum Bug {
     IdleAcrossEpochs,
     /// A checkpoint is published although the feed behind it is not durable.
     FeedNotSynced,
+
+    /// A node fetches from a peer before it has read the arbiter's record.
+    FetchBeforeRecord,
+    /// A member's disk that is short of the last cut fetches up to it.
+    OldDiskFetches,
+    /// Entries whose epoch the record has forgotten are trimmed, although the last cut contains them.
+    TrimPastForgottenCut,
+    /// A joiner installs a checkpoint of an epoch that it does not know.
+    InstallLaterCheckpoint,
+    /// A node with no log goes by the record in its damaged folder.
+    RebuildBeforeRecord,
+    /// A node clears its disk whenever its source says that the log is gone.
+    GiveUpListedDisk,
+    /// A new cluster does not wait for a node that is still making its log.
+    StartWithoutAllLogs,
+    /// A log that is full of entries which a peer has yet to confirm counts as a hung disk.
+    FullLogIsHungDisk,
+    /// A node that is still heard is evicted before the reports have settled.
+    EvictOnFirstReport,
+    /// An epoch that evicts one node admits another that has not waited out its back-off.
+    AdmitWhileEvicting,
+    /// A proposer applies its own back-off to a joiner that another member has sealed for.
+    BackOffInEveryPlan,
+    /// The failure timeout does not grow while epochs keep being short.
+    FixedSilenceLimit,
+    /// A process that has drained counts as alive for the whole failure timeout.
+    DrainedStaysAlive,
+    /// Joiners that catch up moments apart each get an epoch of their own.
+    EpochForEachJoiner,
+    /// The wait for a joiner's last sync does not grow when it is missed.
+    FixedWaitForJoiner,
+    /// A joiner discards at each new epoch whatever it has fetched or asked for.
+    DiscardFetchedAtNewEpoch,
+    /// A joiner says that it is not ready while it applies what it has fetched.
+    BusyJoinerNotReady,
+    /// A joiner counts its gain in bytes of commands, and eases its throttle after any gain.
+    EaseThrottleOnAnyGain,
+    /// A joiner whose source keeps letting go of its checkpoint does not slow the shard.
+    NoThrottleForLostCopies,
+    /// A joiner may fetch less than one frame in a round trip.
+    FetchLessThanAFrame,
+    /// A joiner may fetch only a few blocks of the log in a round trip.
+    FetchFewBlocks,
+    /// No part of any old checkpoint is removed while a joiner copies one.
+    JoinerKeepsAllGarbage,
+    /// Old parts are removed only while no checkpoint is under way.
+    NoCleanupBetweenCheckpoints,
+    /// A retransmission that was lost is sent just once more.
+    RetransmitOnce,
+    /// One datagram may be as large as the receiver's whole window.
+    PieceFillsWindow,
+    /// A sender whose retransmissions keep being lost does not pad its heartbeats.
+    NoPathProbe,
+    /// A path that once lost long datagrams counts as broken for ever.
+    PathVerdictNeverLapses,
+    /// A sequencer queues more than it can frame in a second.
+    QueueBeyondASecond,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Point, Slot};
 
 use super::pipeline::{Arrival, Pipeline};
@@ -105,6 +106,10 @@ impl CatchUp {
     /// That much is kept, or a joiner would get nowhere while epochs change faster than its calls return.
     pub fn handle_new_epoch(&mut self, copy: &ShardCopy) {
         self.fetched.keep_committed(copy.end());
+        if Bug::DiscardFetchedAtNewEpoch.is_planted() {
+            self.fetched.entries.clear();
+            self.pipeline.clear();
+        }
     }
 
     /// Moves fetched entries into the log, and asks one of the `sources` for more.
@@ -126,6 +131,8 @@ impl CatchUp {
         }
         if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy) {
             self.applied_level_at = self.level_at;
+        } else if Bug::BusyJoinerNotReady.is_planted() {
+            self.applied_level_at = None;
         }
 
         // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
@@ -169,7 +176,8 @@ impl CatchUp {
         let was_level = self.level_at.is_some_and(|level_at| level_at >= at);
         // It eases off only if it would still gain on twice the traffic. Otherwise it could win and lose the same
         // ground for ever.
-        if fetched == 0 || was_level || gained > fetched / 8 * 5 {
+        let enough = fetched / 8 * if Bug::EaseThrottleOnAnyGain.is_planted() { 1 } else { 5 };
+        if fetched == 0 || was_level || gained > enough {
             self.throttle = self.throttle.saturating_sub(1);
         } else if gained < fetched / 8 {
             self.throttle = (self.throttle + 1).min(MAX_THROTTLE);
@@ -223,6 +231,7 @@ impl CatchUp {
         let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
 
         let bytes: u64 = fetched.entries.iter().map(|entry| entry.body.len() as u64).sum();
+        let covered_bytes = if Bug::EaseThrottleOnAnyGain.is_planted() { bytes } else { covered_bytes };
         self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
         cx.counters.fetched_bytes += bytes;
         if end.slot >= held.slot {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use storage::{Checkpoint, Done, Job, PartId};
+use wire::planted::Bug;
 use wire::{Epoch, Moment, NodeId, NodeSet, Record};
 
 use super::{choose_source, time_left};
@@ -67,6 +68,9 @@ impl Rebuild {
 
     /// Copying must converge, so a joiner that keeps outlasting its source's log slows the lanes down.
     pub fn throttle(&self) -> u8 {
+        if Bug::NoThrottleForLostCopies.is_planted() {
+            return 0;
+        }
         self.copies_lost.saturating_sub(1).min(MAX_THROTTLE)
     }
 
@@ -93,7 +97,12 @@ impl Rebuild {
                 *call = self.source.map(|source| (cx.call(source, TransferRequest::Checkpoint), cx.awake));
             }
             // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
-            Step::Offered(checkpoint) if checkpoint.image.applied_epoch > record.epoch => self.start_over(cx),
+            Step::Offered(checkpoint)
+                if checkpoint.image.applied_epoch > record.epoch
+                    && !Bug::InstallLaterCheckpoint.is_planted() =>
+            {
+                self.start_over(cx)
+            }
             Step::Offered(checkpoint) if cx.jobs_in_flight == 0 => {
                 cx.run(Job::Clear { keep: checkpoint.parts.clone() });
                 self.step = Step::Clearing(checkpoint.clone());

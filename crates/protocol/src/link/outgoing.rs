@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use wire::planted::Bug;
+
 /// This many lost rounds of one repair, each sent K+1 times, are not bad luck.
 const DOUBTFUL_ROUNDS: u32 = 8;
 
@@ -69,11 +71,12 @@ impl Outgoing {
 
     pub fn next_piece(&mut self, number: u64, room: usize) -> Piece {
         // A piece as large as the window would, with its header, never fit the receiver's buffer.
-        let room = (room as u64).min(self.window / 2);
+        let most = if Bug::PieceFillsWindow.is_planted() { self.window } else { self.window / 2 };
+        let room = (room as u64).min(most);
         let cut = |range: Range<u64>| range.start..range.end.min(range.start + room);
         if let Some(gap) = self.asked.pop_front() {
             let range = cut(gap.clone());
-            if self.repeats > 0 {
+            if self.repeats > 0 && !Bug::RetransmitOnce.is_planted() {
                 self.repeats -= 1;
                 self.asked.push_front(gap);
             } else if range.end < gap.end {
@@ -132,7 +135,7 @@ impl Outgoing {
     }
 
     pub fn take_doubt(&mut self) -> bool {
-        let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS;
+        let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS && !Bug::NoPathProbe.is_planted();
         self.rounds_lost %= DOUBTFUL_ROUNDS;
         is_doubtful
     }

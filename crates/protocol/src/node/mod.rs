@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
+use wire::planted::Bug;
 use wire::{
     AccountId, Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId,
     ShardSet, Ticket,
@@ -275,7 +276,8 @@ impl Node {
         match &mut self.holding {
             Holding::Recovering | Holding::Copy(_, Role::Sealed) => {}
             // A damaged disk's record may be old. A folder born under it would claim to have been there since.
-            Holding::Bare(_) if !self.liaison.has_seen_record() => {}
+            Holding::Bare(_) if !self.liaison.has_seen_record() && !Bug::RebuildBeforeRecord.is_planted() => {
+            }
             Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
             Holding::Copy(copy, Role::Joiner(catch_up)) => {
                 match catch_up.advance(cx, copy, record.epoch, sources) {

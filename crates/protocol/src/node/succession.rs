@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId};
 
 use super::Node;
@@ -106,7 +107,8 @@ impl Node {
     /// nodes would take turns for ever. Any other epoch was sealed by a member that thinks the wait is over.
     fn plan_with_back_off(&self, view: View<'_>) -> Result<Plan, Stuck> {
         let planned = plan(view)?;
-        if (view.record.member_set() - planned.record.member_set()).is_empty() {
+        let evicts = !(view.record.member_set() - planned.record.member_set()).is_empty();
+        if (!evicts && !Bug::BackOffInEveryPlan.is_planted()) || Bug::AdmitWhileEvicting.is_planted() {
             return Ok(planned);
         }
         let mut heard = view.heard.to_vec();
@@ -135,7 +137,8 @@ impl Node {
             unless_empty(plan.asking, limits.settle),
             // A node that goes deaf misses the others one by one. Its first report would blame a healthy one.
             unless_empty(
-                (alive & old.member_set()) - members - plan.drained,
+                ((alive & old.member_set()) - members - plan.drained)
+                    .filter(|_| !Bug::EvictOnFirstReport.is_planted()),
                 limits.slot * (cx.config.tuning.loss_bound + 2),
             ),
             // If there is a larger side, it should win the swap.

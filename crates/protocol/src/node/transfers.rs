@@ -1,5 +1,6 @@
 //! Calls for checkpoints, entries and the feed: who serves those that come in, and whom this node may ask.
 
+use wire::planted::Bug;
 use wire::{NodeId, NodeSet};
 
 use super::{Holding, Node, Role};
@@ -51,7 +52,8 @@ impl Node {
         let is_listed = self.record.as_ref().is_some_and(|record| record.members.contains_key(&self.cx.me()));
         let theirs = self.peers.report(source, self.epoch()).and_then(|report| report.checkpoint);
         let would_help = theirs.zip(self.holding.copy()).is_some_and(|(it, copy)| it.slot > copy.end().slot);
-        if is_listed || !would_help || !self.member_sources().contains(source) {
+        let must_keep = (is_listed || !would_help) && !Bug::GiveUpListedDisk.is_planted();
+        if must_keep || !self.member_sources().contains(source) {
             return;
         }
         let bare = Holding::Bare(Rebuild::new(&self.cx, Some(source)));
@@ -83,8 +85,10 @@ impl Node {
     /// A member's disk that is short of the last cut was rolled back. Brought up to the cut, it would pass for good
     /// in a cold start (Rule 10), so it waits for the next epoch. Only the arbiter knows which cut is the last.
     fn may_be_too_old(&self, copy: &ShardCopy) -> bool {
-        self.record.as_ref().filter(|_| self.liaison.has_seen_record()).is_none_or(|record| {
-            record.members.contains_key(&self.cx.me())
+        let is_current = self.liaison.has_seen_record() || Bug::FetchBeforeRecord.is_planted();
+        self.record.as_ref().filter(|_| is_current).is_none_or(|record| {
+            !Bug::OldDiskFetches.is_planted()
+                && record.members.contains_key(&self.cx.me())
                 && copy.checkpoints.born_in() < record.epoch
                 && copy.end().slot < record.last_cut(self.cx.shard()).slot
         })

@@ -14,6 +14,7 @@ use std::time::Duration;
 use layers::{ClockFaults, Faults};
 use wire::{NodeId, NodeSet, Outcome};
 
+pub use self::recovery::recover;
 use self::steps::{demand_all_serve, demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
 use crate::failure::{Step, demand};
 use crate::fault::Fault;

@@ -7,7 +7,7 @@ use protocol::Now;
 use wire::{ArbiterReply, ArbiterRequest, NodeId, Record, UnixTime};
 
 use super::host::{Input, Pid};
-use super::{CLUSTER, Happening, World};
+use super::{CLUSTER, Happening, Observation, World};
 use crate::Trace;
 use crate::clock::{Clock, lead};
 use crate::dice::Dice;
@@ -128,6 +128,7 @@ impl World {
             format_args!("ARBITER: epoch {epoch} has {members:?} from slot {first_slot}, after {cuts:?}"),
         );
 
+        self.observations.push(Observation::Epoch(members));
         if new.members == old.members {
             self.tally.reach(Probe::SameMembersAgain);
         }

@@ -17,14 +17,18 @@ use crate::probe::Probe;
 pub struct DiskTrouble {
     /// Each job takes up to this much longer.
     pub slowness: Duration,
+    /// And exactly this much.
+    pub delay: Duration,
     pub is_hung: bool,
+    /// It is hung, but for the first reading by a process that starts.
+    pub is_hung_once_read: bool,
     /// Whether some operation has been set to fail.
     pub is_trapped: bool,
 }
 
 impl World {
     pub(super) fn queue_job(&mut self, pid: Pid, job: Job) {
-        let wait = self.half_a_job(pid.node);
+        let wait = self.half_a_job(pid.node) + self.disk_trouble(pid.node).delay;
         self.after(wait, Happening::DiskJob(pid, Box::new(job)));
     }
 
@@ -32,7 +36,8 @@ impl World {
         if self.process(pid).is_none() {
             return Ok(());
         }
-        if self.hosts[pid.node.index()].trouble.is_hung {
+        let trouble = self.disk_trouble(pid.node);
+        if trouble.is_hung || (trouble.is_hung_once_read && !matches!(*job, Job::Recover)) {
             let wait = self.dice.about(self.scenario.slots(4));
             self.after(wait, Happening::DiskJob(pid, job));
             return Ok(());

@@ -9,6 +9,7 @@ use rand::Rng;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
 use wire::{ArbiterReply, Epoch, Grid, NodeId, Point, Settings, ShardId};
 
+use super::controls::LinkFaults;
 use super::damage::Wear;
 use super::disk::DiskTrouble;
 use super::door::{Door, Line};
@@ -49,6 +50,10 @@ pub struct Host {
     pub black_hole: Option<usize>,
     /// Its process loses the core for up to this long, after one turn in two.
     pub starvation: Option<Duration>,
+    /// Its process stands still for this long whenever it begins an epoch.
+    pub stall_at_epochs: Option<Duration>,
+    /// Its links to the other nodes, by node.
+    pub links: Vec<LinkFaults>,
     pub has_power: bool,
     /// How many replicas its cluster file has.
     pub replicas: u8,
@@ -107,6 +112,8 @@ impl Host {
             sends_stragglers: false,
             black_hole: None,
             starvation: None,
+            stall_at_epochs: None,
+            links: vec![LinkFaults::default(); scenario.grid.size()],
             has_power: true,
             replicas: scenario.grid.replicas,
             ledger_settings: scenario.settings,

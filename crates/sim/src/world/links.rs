@@ -20,8 +20,8 @@ impl World {
         let (bytes, most) = (datagram.len(), self.scenario.machines.datagram_bytes);
         demand!(bytes <= most, Messages, "a datagram has {bytes} bytes, where {most} fit");
         self.fingerprint = self.fingerprint.then(datagram);
-        let host = &self.hosts[pid.node.index()];
-        if host.black_hole.is_some_and(|least| bytes >= least) {
+        let host = &mut self.hosts[pid.node.index()];
+        if host.black_hole.is_some_and(|least| bytes >= least) || host.links[to.index()].drops(bytes) {
             return Ok(());
         }
         if host.sends_stragglers && self.dice.one_in(20) {
@@ -38,7 +38,8 @@ impl World {
         if let Some(pid) = self.pid_of(to) {
             // A link that is in good order keeps its datagrams in order, so each has a latency of its own.
             let share = 8 + u32::from(from.0 * 3 % 9 + to.0) % 9;
-            self.deliver(pid, self.scenario.machines.latency * share / 16, Input::Datagram(from, datagram));
+            let delay = self.scenario.machines.latency * share / 16 + self.link_faults(from, to).delay;
+            self.deliver(pid, delay, Input::Datagram(from, datagram));
         }
     }
 
@@ -60,13 +61,14 @@ impl World {
         request: TransferRequest,
     ) {
         self.say_of(Trace::Jobs, pid.node, format_args!("calls {}: {request:?}", self.grid().name(to)));
-        let is_open = self.running(pid).network_layer.can_send(clocks.monotonic, to);
+        let link = *self.link_faults(pid.node, to);
+        let is_open = !link.is_cut && self.running(pid).network_layer.can_send(clocks.monotonic, to);
         match self.pid_of(to).filter(|_| is_open) {
             Some(source) if let Some(held) = &mut self.held_calls => {
                 held.push((source, Input::Call(pid, call, request)));
             }
             Some(source) => {
-                let delay = self.stream_latency(pid.node);
+                let delay = self.stream_latency(pid.node) + link.call_delay;
                 self.deliver(source, delay, Input::Call(pid, call, request));
             }
             None => self.lose_call(pid, call),
@@ -111,7 +113,9 @@ impl World {
         let Some((caller, theirs)) = process.callers.remove(&call) else {
             fail!(AnsweredOnce, "{:?} replied to {call:?}, which is not open", pid.node);
         };
-        if process.network_layer.can_send(clocks.monotonic, caller.node) {
+        if process.network_layer.can_send(clocks.monotonic, caller.node)
+            && !self.link_faults(pid.node, caller.node).is_cut
+        {
             let delay = self.stream_latency(pid.node);
             self.deliver(caller, delay, Input::Reply(theirs, Some(Box::new(reply))));
         } else {

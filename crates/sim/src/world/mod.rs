@@ -5,6 +5,7 @@
 
 mod arbiter;
 mod blows;
+mod controls;
 mod damage;
 mod disk;
 mod door;
@@ -23,6 +24,7 @@ use storage::Job;
 use wire::{ArbiterRequest, ClusterId, Digest, Grid, NodeId, NodeSet, Record};
 
 use self::arbiter::Arbiter;
+pub use self::controls::{LinkFaults, Observation};
 use self::feed::FeedReader;
 pub use self::gateways::Purpose;
 use self::gateways::{Gateways, News};
@@ -73,6 +75,8 @@ pub struct World {
     pub judge: Judge,
     pub workload: Workload,
     pub tally: Tally,
+    /// Every record and every event so far, in order.
+    pub observations: Vec<Observation>,
     /// Covers everything that any node has sent or answered, and when.
     pub fingerprint: Digest,
     now: Duration,
@@ -94,6 +98,7 @@ impl World {
             judge: Judge::new(&scenario),
             workload: Workload::new(&scenario, Dice::new(dice.random())),
             tally: Tally::default(),
+            observations: Vec::new(),
             fingerprint: Digest::default(),
             now: Duration::ZERO,
             agenda: Agenda::new(),
@@ -248,7 +253,7 @@ impl World {
     }
 
     /// Where everything stands, for a failure's message.
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let Record { epoch, .. } = self.record();
         let (members, errands) = (self.record().member_set(), self.unfinished_errands());
         let head =

@@ -10,7 +10,7 @@ use rand::Rng;
 use wire::{NodeId, NodeSet};
 
 use super::disk::DiskTrouble;
-use super::{Death, Happening, World};
+use super::{Death, Happening, LinkFaults, World};
 use crate::Trace;
 use crate::failure::Step;
 use crate::fault::Fault;
@@ -70,8 +70,13 @@ impl World {
 
     /// Strikes with a fault that lasts until the world is healed.
     pub fn strike_for_good(&mut self, fault: Fault, node: NodeId) -> Step {
-        self.nemesis.restarts_none = true;
+        self.keep_crashed_nodes_down();
         self.inflict(fault, node, Duration::from_secs(3_600))
+    }
+
+    /// Until the world is healed, a process that ends is not started again.
+    pub fn keep_crashed_nodes_down(&mut self) {
+        self.nemesis.restarts_none = true;
     }
 
     /// Ends every fault, and starts every process. Data that was destroyed stays so.
@@ -87,6 +92,8 @@ impl World {
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node.index()];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
+            (host.starvation, host.stall_at_epochs) = (None, None);
+            host.links.fill(LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fuse = None);
             self.start(node)?;
         }

@@ -9,7 +9,7 @@ use protocol::{Action, Event, Fatal, Now};
 use wire::{AccountId, NodeId};
 
 use super::host::{Input, Pid, Process};
-use super::{Death, World};
+use super::{Death, Observation, World};
 use crate::Trace;
 use crate::failure::{Step, demand, fail};
 use crate::judge::Expect;
@@ -152,12 +152,16 @@ impl World {
     fn hear_event(&mut self, pid: Pid, event: &Event) -> Step {
         let is_routine = matches!(event, Event::Checkpointed { .. });
         self.say_of(if is_routine { Trace::Jobs } else { Trace::Events }, pid.node, format_args!("{event}"));
+        self.observations.push(Observation::Event(pid.node, event.clone()));
         let process = self.running(pid);
         let started = process.started;
         match event {
             Event::Began { .. } => {
                 process.is_member = true;
                 self.hosts[pid.node.index()].wear.note_admitted(started);
+                if let Some(span) = self.hosts[pid.node.index()].stall_at_epochs {
+                    self.pause(pid.node, span);
+                }
                 // A node may begin an epoch behind the time and seal it again before any patrol has seen that.
                 if let Some(status) = self.status(pid.node).filter(|_| self.serving().contains(pid.node)) {
                     self.judge.time.note_beginning(self.now, status.ledger_time);

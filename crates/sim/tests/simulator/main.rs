@@ -6,7 +6,6 @@ mod release;
 use std::num::NonZero;
 use std::ops::Range;
 
-use clap::ValueEnum;
 use clockwork_sim::{Campaign, Profile, Run, Trace};
 
 fn demand_passes(run: Run) {
@@ -66,16 +65,4 @@ fn the_same_seed_gives_the_same_run_and_another_does_not() {
     let again = std::thread::scope(|scope| scope.spawn(|| (0..12).map(report).collect::<Vec<_>>()).join());
     assert_eq!(reports, again.unwrap());
     assert!(reports.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
-}
-
-#[test]
-fn the_seeds_of_past_failures_pass() {
-    let lines = include_str!("past-failures.txt").lines();
-    for line in lines.filter_map(|line| line.split('#').next()).filter(|line| !line.trim().is_empty()) {
-        let (mut words, is_plain) =
-            (line.split_whitespace().filter(|&word| word != "plain"), line.contains("plain"));
-        let seed = words.next().and_then(|seed| seed.parse().ok()).expect("a line starts with a seed");
-        let profile = words.next().map(|name| Profile::from_str(name, false).expect("a profile may follow"));
-        demand_passes(Run { seed, profile, is_plain });
-    }
 }
