@@ -178,6 +178,8 @@ impl Checkpoints {
             return;
         }
         self.spared.extend(older.flat_map(|pin| &pin.parts).filter(|id| self.garbage.remove(id)));
+        let is_needed = self.published.parts.iter().any(|id| self.garbage.contains(id));
+        assert!(!is_needed, "no part of the published checkpoint is ever removed");
         self.is_removing = true;
         cx.run(Job::Remove(std::mem::take(&mut self.garbage).into_iter().collect()));
     }
@@ -191,6 +193,12 @@ impl Checkpoints {
             return false;
         }
         if let Some(image) = draft.image.take_if(|image| draft.in_flight == 0 && image.applied.slot <= fed) {
+            let slots = self.published.image.applied.slot..=ledger.applied().slot;
+            assert!(
+                slots.contains(&image.applied.slot),
+                "a checkpoint is committed, and no older than the last"
+            );
+            assert!(draft.replay_from >= self.replay_from, "a checkpoint needs no log that the last gave up");
             let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
             let checkpoint = Arc::new(checkpoint);
             let (replay_from, record, born_in) = (draft.replay_from, record.clone(), self.born_in);

@@ -141,6 +141,8 @@ impl Context {
     }
 
     pub fn run(&mut self, job: Job) {
+        let runs_alone = matches!(job, Job::Recover | Job::Clear { .. } | Job::Install { .. });
+        assert!(!runs_alone || self.jobs_in_flight == 0, "a job that replaces the folder runs alone");
         self.jobs_in_flight += 1;
         self.act(Action::Disk(job));
     }

@@ -124,6 +124,11 @@ impl ShardCopy {
                 self.ledger.apply(&entry, |lane, answers| results(&entry, lane, answers));
                 bytes += entry.body.len();
             }
+            assert_eq!(
+                self.ledger.applied(),
+                entry.point,
+                "the ledger commits entries in the order of the log"
+            );
             if self.ledger.checkpoint_is_due() {
                 self.checkpoints.begin(cx, &mut self.ledger, &self.log);
             }
@@ -167,6 +172,7 @@ impl ShardCopy {
         let Trimmed { keep, committed } = trim(record, cx.shard(), applied, self.committed, tail)?;
         let kept = self.tail.partition_point(|entry| entry.point.slot <= keep.slot);
         if kept < self.tail.len() {
+            assert!(self.tail[kept].point.slot > self.committed, "a cut never drops a committed entry");
             let undone = self.ledger.undo_after(keep.slot);
             cx.tell(Event::Trimmed { keep: keep.slot, entries: self.tail.len() - kept, undone });
             self.tail_bytes -= self.tail.drain(kept..).map(|entry| entry.body.len()).sum::<usize>();
@@ -178,6 +184,7 @@ impl ShardCopy {
 
     /// Starts the next write, if there is one. `pinned` is the oldest position that a joiner still needs.
     pub fn write(&mut self, cx: &mut Context, pinned: Option<LogPosition>) {
+        self.assert_invariants();
         let own = self.checkpoints.replay_from();
         self.log.keep_from(pinned.map_or(own, |pinned| pinned.min(own)));
         if self.log.is_synced() && !self.is_blocked {
@@ -193,6 +200,20 @@ impl ShardCopy {
         if let Some(batch) = self.log.poll_batch() {
             cx.run(Job::Append(batch));
         }
+    }
+
+    /// The picture at the top of this file. It is checked before every write, so that a broken copy stops
+    /// before its disk takes on the damage.
+    fn assert_invariants(&self) {
+        let applied = self.ledger.applied();
+        assert!(self.checkpoints.fingerprint().slot <= applied.slot, "a checkpoint has only applied entries");
+        assert!(applied.slot <= self.committed, "only committed entries are applied for good");
+        assert!(self.ledger.ahead() <= self.tail.len(), "what is applied ahead is still in the log");
+        let first = self.tail.front().map(|entry| entry.point);
+        assert!(first.is_none_or(|first| first.slot > applied.slot), "no entry waits to be applied twice");
+        let last = self.tail.back().map_or(applied, |entry| entry.point);
+        assert_eq!(last, self.end(), "the ledger and the entries that wait for it add up to the log");
+        assert!(first.is_some() || self.tail_bytes == 0, "the tail's size counts only its entries");
     }
 
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {

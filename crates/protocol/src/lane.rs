@@ -150,6 +150,10 @@ impl Lane {
         let quota = share.max(SMALLEST_QUOTA.min(self.frame_bytes));
         route.next_frame = Slot(slot.0 + ((quota / share) as u64).min(LONGEST_SPACING));
         let batch = route.queue.take(quota);
+        assert!(!batch.tickets.is_empty(), "a frame has at least one request");
+        let previous = route.frames.back().map(|frame| frame.slot);
+        assert!(previous < Some(slot), "slots are framed once each, in order (Rule 2)");
+        assert!(!copies.is_empty(), "an answer needs the word of at least one replica (Rule 3)");
         route.frames.push_back(Frame { slot, batch, awaited: copies, digest: None, results: Vec::new() });
         route.frames.back().map(|frame| &frame.batch.commands[..])
     }
@@ -182,6 +186,8 @@ impl Lane {
             route.bytes -= frame.batch.commands.len();
             self.decided.push((shard, frame));
         }
+        let is_idle = route.frames.is_empty() && route.queue.is_empty();
+        assert_eq!(is_idle, route.bytes == 0, "a route's size counts just its unanswered requests");
         Ok(())
     }
 

@@ -70,10 +70,12 @@ impl Merge {
     pub fn take(&mut self, (slot, bytes): (Slot, usize)) -> Bytes {
         let mut body = Vec::with_capacity(bytes);
         for intake in &mut self.intakes {
+            assert!(intake.closed >= slot, "an entry is made only of a slot that all have closed (Rule 1)");
             if let Some((_, commands)) = intake.frames.pop_front_if(|frame| frame.0 == slot) {
                 Entry::push_frame(&mut body, intake.lane, &commands);
             }
         }
+        assert_eq!(body.len(), bytes, "an entry has the size for which the log made room");
         body.into()
     }
 }

@@ -47,6 +47,7 @@ pub struct OpenEpoch {
 
 impl OpenEpoch {
     pub fn new(cx: &Context, record: &Record) -> Self {
+        assert!(record.names(cx.me(), cx.incarnation), "only a named incarnation opens an epoch (Rule 8)");
         let (members, closed) = (record.member_set(), Slot(record.first_slot.0 - 1));
         let window = Link::window(cx.config.receive_buffer_bytes, members.len() - 1);
         let link = |node| members.contains(node).then(|| Link::new(window, cx.config.tuning.loss_bound));
@@ -154,6 +155,8 @@ impl OpenEpoch {
     pub fn hold(&mut self, cx: &mut Context, record: &Record, copy: &mut ShardCopy) {
         while let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| copy.admits(bytes)) {
             let body = self.merge.take(next);
+            assert!(slot >= record.first_slot, "an epoch logs only its own slots");
+            assert!(slot <= self.closed, "a slot is logged only once this node has closed it too (Rule 1)");
             let entry = Entry::new(copy.end().digest, record.epoch, slot, record.time_of(slot), body);
             self.unconfirmed.push_back(entry.point);
             copy.append(cx, entry);
@@ -182,6 +185,7 @@ impl OpenEpoch {
             if !agree && !Bug::IgnoreDigests.is_planted() {
                 return Err(Disagreement::Log(point.slot));
             }
+            assert!(point.slot <= copy.held().slot, "a member commits only what is durable on its own disk");
             self.confirmed.iter_mut().for_each(|(_, points)| _ = points.pop_front());
             copy.commit(point.slot);
         }

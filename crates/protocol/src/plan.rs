@@ -78,6 +78,11 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     if let Some(node) = ((chosen & anchors) - members).iter().next() {
         return Err(Stuck::Diverged { shard: view.grid.shard_of(node) });
     }
+    let is_kept = |shard| !view.copies(members & anchors, shard).is_empty();
+    assert!(
+        view.grid.shard_ids().all(is_kept),
+        "each shard keeps a member that has its cut (Rules 6 and 10)"
+    );
     let hears_all = |report: &Report| (members - report.hears).is_empty();
     let is_sealing = |report: &Report| matches!(report.standing, Standing::Open | Standing::Sealing);
     let only_lacks_arbiter = |report: &Report| matches!(report.unfit, None | Some(Unfit::Arbiter));
@@ -219,6 +224,8 @@ impl View<'_> {
             *earlier = cut.min(*earlier);
         }
         ended.push(Ended { epoch: old.epoch, cuts });
+        let mut every_cut = ended.iter().flat_map(|ended| &ended.cuts);
+        assert!(every_cut.all(|cut| cut.slot < first_slot), "an epoch begins after every cut");
         let named = members.iter().filter_map(|node| Some((node, self.heard[node.index()]?.incarnation)));
         let (epoch, reason) = (old.epoch.next(), String::new());
         Record { epoch, members: named.collect(), first_slot, first_time, ended, reason, ..*old }

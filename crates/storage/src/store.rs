@@ -169,7 +169,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn publish(&self, published: Published) -> Result<(), StoreError> {
-        assert!(published.checkpoint.is_consistent());
+        assert!(published.checkpoint.is_consistent(), "a checkpoint has a file for each of its parts");
         self.folder.sync_directory(PARTS)?;
         if let Some(feed) = self.feed.as_ref().filter(|_| !Bug::FeedNotSynced.is_planted()) {
             feed.sync(&self.folder)?;

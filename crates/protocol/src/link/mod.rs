@@ -101,6 +101,7 @@ impl Link {
 
     /// Says that all commands for the slots up to `slot` have been given to `send`.
     pub fn close(&mut self, slot: Slot) {
+        assert!(slot > self.closed.slot, "a slot is closed once (Rule 2)");
         self.closed = Closed { slot, offset: self.outgoing.end() };
     }
 

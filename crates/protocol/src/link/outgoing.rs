@@ -91,6 +91,8 @@ impl Outgoing {
     }
 
     pub fn bytes_of(&self, piece: &Piece) -> [&[u8]; 2] {
+        let is_kept = self.received <= piece.range.start && piece.range.end <= self.sent;
+        assert!(is_kept, "a piece lies between what was received and what was sent");
         let [start, end] = [piece.range.start, piece.range.end].map(|at| (at - self.received) as usize);
         let (front, back) = self.bytes.as_slices();
         let split = front.len();
@@ -101,6 +103,7 @@ impl Outgoing {
     }
 
     pub fn handle_received(&mut self, received: u64, window: u64) {
+        assert!(received <= self.sent, "bytes are forgotten only once they have been sent");
         self.bytes.drain(..received.saturating_sub(self.received) as usize);
         if received > self.received {
             (self.received, self.rounds_lost) = (received, 0);

@@ -78,6 +78,9 @@ impl Node {
 
     /// Takes up a record: as a member if it names this very incarnation, and otherwise as a joiner.
     fn adopt(&mut self, now: Now, record: Record) {
+        assert!(record.epoch >= self.epoch(), "a node never goes back to an earlier epoch (Rule 7)");
+        let was_member = matches!(self.holding, Holding::Copy(_, Role::Open(_) | Role::Sealed));
+        assert!(record.epoch > self.epoch() || !was_member, "a member never begins its epoch again (Rule 7)");
         let is_named = record.names(self.cx.me(), self.cx.incarnation);
         // The record may have been on its way for a whole outage, and the slots since its first are then past.
         let time = if is_named { self.agreed_time(now).max(record.first_time) } else { record.first_time };
@@ -119,7 +122,7 @@ impl Node {
     /// Opens the epoch of `record`, by which the copy has been trimmed.
     fn begin_epoch(&mut self, now: Now, record: &Record) {
         let (cx, Holding::Copy(copy, role)) = (&mut self.cx, &mut self.holding) else { return };
-        if copy.held() != record.last_cut(cx.shard()) {
+        if [copy.held(), copy.end()] != [record.last_cut(cx.shard()); 2] {
             return cx.stop(Fatal::Forked { slot: copy.held().slot });
         }
         let members = record.member_set();
@@ -151,6 +154,7 @@ impl Node {
     }
 
     fn seal(&mut self, reason: Reason) {
+        assert!(self.diverged.is_empty(), "no epoch ends while replicas disagree (Rule 4)");
         let (epoch, heard) = (self.epoch(), self.cause_heard());
         let Holding::Copy(copy, role @ Role::Open(_)) = &mut self.holding else { return };
         *role = Role::Sealed;

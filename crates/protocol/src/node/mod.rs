@@ -99,7 +99,8 @@ impl Node {
     pub fn new(config: Config, now: Now) -> Self {
         let nodes = config.grid.size();
         let is_usable = |&bytes: &usize| bytes >= Config::MIN_DATAGRAM_BYTES;
-        assert!(config.datagram_bytes.len() == nodes && config.datagram_bytes.iter().all(is_usable));
+        assert_eq!(config.datagram_bytes.len(), nodes, "every node has a datagram size");
+        assert!(config.datagram_bytes.iter().all(is_usable), "a head must fit a datagram");
         let mut cx = Context::new(config);
         cx.run(Job::Recover);
         Self {

@@ -39,6 +39,7 @@ impl Node {
             }
         }
         self.report = report;
+        self.assert_report_follows(old);
 
         // A change of epoch stalls every request, so its news does not wait for the next slot.
         let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
@@ -50,6 +51,21 @@ impl Node {
         }
         if report.checkpoint != old.checkpoint && report.standing.is_member() {
             self.member_sources().iter().for_each(|node| self.compare_checkpoint_with(node));
+        }
+    }
+
+    /// The next epoch is planned from what nodes report, so a report that is untrue could lose an answer.
+    fn assert_report_follows(&self, old: Report) {
+        // A node that has refused a record keeps its old role, but sends nothing more.
+        if self.cx.stopped || !self.report.standing.is_member() {
+            return;
+        }
+        let is_named = self.record.as_ref().is_some_and(|it| it.names(self.cx.me(), self.cx.incarnation));
+        assert!(is_named, "only a named incarnation speaks as a member (Rule 8)");
+        if let (Standing::Sealed { held: then }, Standing::Sealed { held: now }) =
+            (old.standing, self.report.standing)
+        {
+            assert_eq!(then, now, "a sealed log does not change (Rule 7)");
         }
     }
 

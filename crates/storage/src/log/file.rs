@@ -51,6 +51,10 @@ impl<F: DiskFile> LogFile<F> {
     }
 
     fn write(&self, position: LogPosition, bytes: &[u8]) -> Result<(), StoreError> {
+        // Telling a torn write from corruption rests on both (Rule 11).
+        let is_whole = (position.0 | bytes.len() as u64).is_multiple_of(PAGE as u64);
+        assert!(is_whole, "the log is written in whole pages");
+        assert!(bytes.len() as u64 <= self.ring.bytes(), "a write never overlaps itself in the ring");
         let (offset, fitting) = self.ring.locate(position, bytes.len());
         let (first, wrapped) = bytes.split_at(fitting);
         self.file.write_at(offset, first)?;

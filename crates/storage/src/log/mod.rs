@@ -103,7 +103,7 @@ impl Log {
 
     /// Adds an entry after [`Self::end`]. There must be room for it.
     pub fn append_entry(&mut self, entry: &Entry) {
-        assert!(self.has_room_for(entry.body.len()), "the log has no room for the entry");
+        assert!(self.has_room_for(entry.body.len()), "an entry is appended only when there is room");
         assert!(entry.point.slot > self.end().slot, "entries go in the order of their slots");
         self.pending_bytes += batch::stored_bytes(entry);
         self.pending.entries.push(entry.clone());
@@ -143,6 +143,7 @@ impl Log {
 
     /// The next batch to write, unless one is in flight, nothing is pending, or it would overwrite what is kept.
     pub fn poll_batch(&mut self) -> Option<Batch> {
+        self.assert_invariants();
         if self.is_writing() || self.pending.is_empty() {
             return None;
         }
@@ -153,6 +154,10 @@ impl Log {
         let place = self.head..self.head + bytes;
         self.written = self.end();
         self.head = place.end;
+        assert!(
+            self.ring.oldest_beside(self.head) <= self.kept_from,
+            "a batch overwrites nothing that is kept"
+        );
         self.index.forget_before(self.ring.oldest_beside(self.head));
         if !self.pending.entries.is_empty() {
             self.index.push(place.clone(), &self.pending.entries);
@@ -162,9 +167,19 @@ impl Log {
         Some(Batch { place, contents })
     }
 
+    fn assert_invariants(&self) {
+        assert!(self.synced_head <= self.head, "only what was written is synced");
+        assert!(self.synced.slot <= self.written.slot, "only an entry that was written is durable");
+        assert!(self.is_writing() || self.synced == self.written, "an entry is durable once its batch is");
+        assert!(self.committed <= self.end().slot, "a commit mark lies within the log");
+        let first = self.pending.entries.first();
+        assert!(first.is_none_or(|it| it.point.slot > self.written.slot), "a batch follows the one before");
+        assert_eq!(first.is_none(), self.pending_bytes == 0, "a batch's size counts just its entries");
+    }
+
     /// Takes note that the batch in flight is on disk.
     pub fn handle_synced(&mut self, synced: Synced) {
-        assert_eq!(synced.0, self.synced_head..self.head, "this is not the batch in flight");
+        assert_eq!(synced.0, self.synced_head..self.head, "the batch that is synced is the one in flight");
         self.synced_head = self.head;
         self.synced = self.written;
     }
