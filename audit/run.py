@@ -7,6 +7,7 @@ import gc
 import pickle
 import random
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -38,6 +39,14 @@ FORGED = {
 }
 
 
+class TimedOut(SystemExit):
+    """No task of asyncio swallows a SystemExit, so this ends the scenario wherever it is raised."""
+
+
+def time_out(*_):
+    raise TimedOut("timed out")
+
+
 def judge(name, record):
     broken = [f"{check.__name__}: {why}" for check in CHECKS for why in islice(check(record), 3)]
     return broken or (list(FORGED[name](record)) if name in FORGED else [])
@@ -50,10 +59,13 @@ def audit(options, name):
     started, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
     story, settings, extras = STORIES[name]
     trial = Trial(options.binary.resolve(), folder, settings, extras, options.seed)
+    signal.signal(signal.SIGALRM, time_out)
+    signal.alarm(options.timeout)
     try:
         broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
-    except Stuck as stuck:
+    except (Stuck, TimedOut) as stuck:
         broken = [str(stuck)]
+    signal.alarm(0)
     counts = Counter(map(Attempt.kind_of_answer, trial.record.attempts))
     if broken:
         (folder / "record.pickle").write_bytes(pickle.dumps(trial.record))
@@ -78,6 +90,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--rate", type=int, default=10_000, help="background requests a second")
     parser.add_argument("--jobs", type=int, default=4, help="clusters at a time")
+    parser.add_argument("--timeout", type=int, default=900, help="seconds after which a scenario fails")
     options = parser.parse_args()
     names = [name for name in STORIES if any(part in name for part in options.stories or [""])]
     if not names:
@@ -86,6 +99,7 @@ def main():
         passes, counts = zip(*pool.map(partial(audit, options), names))
     total = describe(sum(counts, Counter()))
     print(f"{sum(passes)} of {len(names)} stories passed with seed {options.seed}: {total}")
+    print(f"{sum(passes)} passed, {len(names) - sum(passes)} failed, {len(STORIES) - len(names)} skipped")
     return 0 if all(passes) else 1
 
 

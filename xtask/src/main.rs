@@ -4,10 +4,11 @@ mod debian;
 mod dependencies;
 mod fuzz;
 mod python;
+mod tally;
 mod test;
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
@@ -18,7 +19,7 @@ use clap::Parser;
 enum Task {
     /// Checks the licences and the sources of all dependencies, and that none is banned.
     Dependencies,
-    /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian and PyPI.
+    /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian, PyPI and crates.io.
     Test(test::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]
@@ -38,10 +39,10 @@ enum Task {
     Fuzz(fuzz::Args),
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<ExitCode> {
     match Task::parse() {
         Task::Dependencies => dependencies::run(),
-        Task::Test(args) => test::run(&args),
+        Task::Test(args) => return Ok(test::run(&args).exit_code()),
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }
@@ -49,7 +50,8 @@ fn main() -> anyhow::Result<()> {
             finish(cargo().args(["run", "--release", "--package", "clockwork-model", "--"]).args(args))
         }
         Task::Fuzz(args) => fuzz::run(&args),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// The root of the workspace.
