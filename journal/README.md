@@ -82,6 +82,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | --- | --- |
 | [bugs](bugs.md) | Every real bug, and how it was found. |
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
 | [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
 | [checker](checker.md) | Judging a history with none of the ledger's code. |

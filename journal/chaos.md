@@ -10,7 +10,7 @@ on" fails whenever the host has just had the other one evicted, and such failure
 | --- | --- |
 | Default timing, and retry a failed test | Hides real races. Not tried. |
 | Real-time priority, or pinned cores | Needs privileges and spare cores. Not tried. |
-| `crash_after` of 700 slots wherever the default is not the point | **Chosen.** A failover costs 0.7 s of test time. |
+| `crash_after` of 700 slots wherever the default is not the point | **Chosen** at first; [now the exception](production-timing.md). A failover costs 0.7 s of test time. |
 | Where it is the point, measure | **Chosen** for the 40 ms pause. Status calls go through the thread that sends frames, so they bound the real silence: 42.9 to 43.4 ms in one run. A pause is judged only if that bound is under 48 ms. If the host is so busy that none of 200 is, the scenario fails. |
 
 The random mix does use short limits, down to 4 slots. It destroys a disk only when the node is dead *and* the arbiter's record

@@ -77,9 +77,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn list(as_json: bool) {
     let width = Scenario::all().map(|scenario| scenario.name.len()).max().unwrap_or_default();
-    Scenario::all().for_each(|Scenario { name, about, .. }| println!("{name:width$}  {about}"));
+    for scenario in Scenario::all() {
+        let timing = scenario.relaxed_because().map(|reason| format!(" (Relaxed timing: {reason}.)"));
+        println!("{:width$}  {}{}", scenario.name, scenario.about, timing.unwrap_or_default());
+    }
     if as_json {
-        let all: Vec<_> = Scenario::all().map(|it| json!({ "name": it.name, "about": it.about })).collect();
+        let describe = |it: &Scenario| json!({ "name": it.name, "about": it.about, "relaxed_because": it.relaxed_because() });
+        let all: Vec<_> = Scenario::all().map(describe).collect();
         println!("{}", json!({ "scenarios": all }));
     }
 }

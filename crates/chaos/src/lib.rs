@@ -108,7 +108,11 @@ impl fmt::Display for Verdict {
             self.scenario, self.seed, self.setup, self.seconds
         )?;
         let Some(Failure { reason, folder, replay }) = &self.failure else {
-            return write!(f, ", {} records checked", self.check.as_ref().map_or(0, |check| check.records));
+            write!(f, ", {} records checked", self.check.as_ref().map_or(0, |check| check.records))?;
+            return match self.timeline.faults_repeated {
+                0 => Ok(()),
+                count => write!(f, ", {count} faults repeated after false evictions"),
+            };
         };
         for step in &self.timeline.steps {
             write!(f, "\n  {:7.3} s  {}", step.at.as_secs_f64(), step.what)?;

@@ -19,14 +19,33 @@ pub(crate) struct Setup {
     pub accounts: load::Accounts,
     /// How long a gateway tries a request before it is unknown.
     pub deadline: Duration,
+    /// Why it does not have production timing, if so.
+    pub relaxed: Option<Because>,
     keeper: Keeper,
     overrides: Vec<Override>,
 }
 
-/// A small cluster that takes checkpoints often.
-///
-/// Its limits on time are far longer than the defaults. A busy host pauses processes by itself, and an eviction
-/// that the story did not ask for would use up the one failure that the story needs.
+/// Why a scenario cannot run with production timing, under which a busy host gets healthy nodes evicted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Because {
+    NothingMayBeDisturbed,
+    EvictionIsTheEvidence,
+    NodeMustNotBeMissed,
+    TooManyNodes,
+}
+
+impl Because {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::NothingMayBeDisturbed => "it fails on any change of epoch or refusal that it did not cause",
+            Self::EvictionIsTheEvidence => "a false eviction would pass for the one that it demands",
+            Self::NodeMustNotBeMissed => "a node must be back from a restart or a copy before it is evicted",
+            Self::TooManyNodes => "its nodes cannot keep a schedule of 1 ms on two cores",
+        }
+    }
+}
+
+/// A small cluster that takes checkpoints often, with the timeouts and the skew bound of a production cluster.
 pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
     let accounts =
         load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
@@ -36,12 +55,10 @@ pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
         mix: Mix::All,
         accounts,
         deadline: Duration::from_secs(2),
+        relaxed: None,
         keeper: Keeper::BuiltIn,
         overrides: Vec::new(),
     }
-    .set("crash_after", 700)
-    .set("hung_after", 10_000)
-    .set("skew_bound_micros", 100_000)
 }
 
 impl Setup {
@@ -69,17 +86,17 @@ impl Setup {
         Self { deadline: Duration::from_millis(millis), ..self }
     }
 
-    /// With the limits on time that a production cluster has.
-    pub fn default_timing(self) -> Self {
-        let Tuning { crash_after, hung_after, skew_bound_micros, .. } = Tuning::default();
-        self.set("crash_after", crash_after)
-            .set("hung_after", hung_after)
-            .set("skew_bound_micros", skew_bound_micros)
+    /// With limits on time so long that even a busy host causes no eviction.
+    pub fn relaxed(self, because: Because) -> Self {
+        Self { relaxed: Some(because), ..self }
+            .set("crash_after", 700)
+            .set("hung_after", 10_000)
+            .set("skew_bound_micros", 100_000)
     }
 
     /// With the strict rule: one frame more than the loss bound marks a node as crashed.
     pub fn strict_timing(self) -> Self {
-        self.default_timing().set("crash_after", Tuning::default().loss_bound + 1)
+        self.set("crash_after", Tuning::default().loss_bound + 1)
     }
 
     /// With a log that outlasts any short absence.
@@ -111,6 +128,7 @@ impl Setup {
 
 impl fmt::Display for Setup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.rate)
+        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.rate)?;
+        self.relaxed.map_or(Ok(()), |_| f.write_str(", relaxed timing"))
     }
 }

@@ -17,6 +17,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(40);
 pub(crate) struct Timeline {
     pub length: Duration,
     pub steps: Vec<Step>,
+    /// How often a fault was injected again because a false eviction had come first.
+    pub faults_repeated: u32,
     pub ticks: Vec<(Duration, load::Figures)>,
     /// Each node's name, and the changes that it went through.
     pub nodes: Vec<(String, Vec<Sighting>)>,

@@ -3,12 +3,12 @@
 use anyhow::{Result, ensure};
 use protocol::{Drain, Hindrance};
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
     /// SIGTERM hands a node over without waiting for `crash_after`, and no request is refused or left unknown.
-    drain(trial: grid(2, 2).set("crash_after", 100_000).set("hung_after", 100_000)) {
+    drain(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).set("crash_after", 100_000).set("hung_after", 100_000)) {
         let before = trial.counts();
         trial.terminate("r0s1");
         trial.expect_drained("r0s1")?;
@@ -21,7 +21,7 @@ stories! {
     }
 
     /// Both copies get SIGTERM at once. One stays until the other is back, and a second signal ends a last copy.
-    drain_the_last_copy(trial: grid(2, 1)) {
+    drain_the_last_copy(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.counts();
         ensure!(trial.operate(&["drain", "all"]).is_err(), "every copy was told to leave");
         trial.terminate("r0s0");
@@ -39,7 +39,7 @@ stories! {
     }
 
     /// With `min_copies = 2`, only one of three copies that get SIGTERM at once leaves.
-    drain_keeps_min_copies(trial: grid(3, 1).set("min_copies", 2)) {
+    drain_keeps_min_copies(trial: grid(3, 1).relaxed(Because::NothingMayBeDisturbed).set("min_copies", 2)) {
         let before = trial.counts();
         trial.nodes().iter().for_each(|node| trial.terminate(node));
         trial.expect_drained("r2s0")?;
@@ -50,7 +50,7 @@ stories! {
     }
 
     /// A node that cannot reach the arbiter goes on serving after SIGTERM, and leaves once it can.
-    drain_without_the_arbiter(trial: grid(2, 1)) {
+    drain_without_the_arbiter(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.counts();
         trial.kill("arbiter");
         ensure!(trial.operate(&["drain", "r0s0"]).is_err(), "a drain began without the arbiter");
@@ -63,7 +63,7 @@ stories! {
     }
 
     /// One command restarts every node in turn, and no request is refused or left unknown.
-    rolling_restart(trial: grid(2, 2)) {
+    rolling_restart(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.counts();
         trial.operate(&["restart"])?;
         for node in trial.nodes() {
@@ -73,7 +73,7 @@ stories! {
     }
 
     /// Both nodes move to other addresses and empty disks. Nothing else restarts, and running gateways follow.
-    move_every_node(trial: grid(2, 1)) {
+    move_every_node(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let (before, port) = (trial.counts(), trial.first_port());
         for (node, host) in [("r0s0", "127.0.1.1"), ("r1s0", "127.0.1.2")] {
             trial.operate(&["move", node, "--host", host, "--port", &port])?;
@@ -88,17 +88,17 @@ stories! {
     }
 
     /// A third replica is added, serves alone, and is removed. A cold start does without it, and it can come back.
-    three_replicas_and_back(trial: grid(2, 2)) {
+    three_replicas_and_back(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed)) {
         three_and_back(trial)
     }
 
     /// The same with the record in etcd.
-    three_replicas_and_back_with_etcd(trial: grid(2, 2).with_etcd()) {
+    three_replicas_and_back_with_etcd(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).with_etcd()) {
         three_and_back(trial)
     }
 
     /// Two replicas that must both be there gain a third and lose it again, and never refuse a request.
-    a_third_replica_with_min_copies(trial: grid(2, 2).set("min_copies", 2)) {
+    a_third_replica_with_min_copies(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).set("min_copies", 2)) {
         let before = trial.counts();
         ensure!(trial.operate(&["replica", "remove"]).is_err(), "fewer replicas than min_copies are left");
         add_replica(trial)?;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
@@ -18,20 +18,20 @@ stories! {
 
     /// Two replicas of three are killed at once, and the third serves alone.
     kill_two_of_three_together(trial: grid(3, 1)) {
-        trial.kill_together(&["r0s0", "r2s0"]);
+        trial.kill_and_fail_over(&["r0s0", "r2s0"])?;
         trial.expect_service()
     }
 
     /// Two replicas of three are killed one after the other.
     kill_two_of_three_in_turn(trial: grid(3, 1)) {
-        trial.kill("r0s0");
+        trial.kill_and_fail_over(&["r0s0"])?;
         trial.expect_service()?;
-        trial.kill("r1s0");
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()
     }
 
     /// Nobody misses the arbiter, and once it is back it can break a tie again.
-    kill_the_arbiter(trial: grid(2, 1)) {
+    kill_the_arbiter(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         trial.kill("arbiter");
         trial.let_run(1_500)?;
@@ -43,7 +43,8 @@ stories! {
 
     /// With the arbiter down too, the survivor of a crash waits rather than guess.
     kill_the_arbiter_and_a_node(trial: grid(2, 1)) {
-        trial.kill_together(&["arbiter", "r1s0"]);
+        trial.kill_arbiter_while_all_serve()?;
+        trial.kill("r1s0");
         trial.expect_no_service("r0s0")?;
         trial.start("arbiter")?;
         trial.expect_service()
@@ -56,7 +57,7 @@ stories! {
     }
 
     /// A node is back before anyone has missed it, and is still no member until an epoch names it.
-    restart_at_once(trial: grid(2, 1)) {
+    restart_at_once(trial: grid(2, 1).relaxed(Because::NodeMustNotBeMissed)) {
         for node in ["r0s0", "r1s0", "r0s0"] {
             trial.kill(node);
             trial.start(node)?;
@@ -79,7 +80,7 @@ stories! {
     }
 
     /// Sixteen nodes lose one, and then a whole replica.
-    eight_shards(trial: grid(2, 8).set("log_bytes", "8 MiB").set("slot_micros", 4_000).set("crash_after", 250)) {
+    eight_shards(trial: grid(2, 8).relaxed(Because::TooManyNodes).set("log_bytes", "8 MiB").set("slot_micros", 4_000).set("crash_after", 250)) {
         trial.kill("r0s3");
         trial.expect_service()?;
         trial.heal()?;
@@ -91,7 +92,7 @@ stories! {
 
 fn kill_each_node(trial: &mut Trial) -> Result<()> {
     for node in &trial.nodes() {
-        trial.kill(node);
+        trial.kill_and_fail_over(&[node])?;
         trial.expect_service()?;
         trial.start(node)?;
         trial.wait_until_all_serve()?;

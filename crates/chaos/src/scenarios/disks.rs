@@ -12,7 +12,7 @@ const DISK_BUDGET: u64 = 8 << 20;
 stories! {
     /// A torn tail is dropped, and is not taken for damage.
     torn_tail(trial: grid(2, 1).long_log()) {
-        trial.kill("r1s0");
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.tear_log("r1s0")?;
         trial.expect_service()?;
         trial.start("r1s0")?;
@@ -39,7 +39,7 @@ stories! {
     missing_files(trial: grid(2, 1)) {
         for kind in [DataFile::Part, DataFile::Log, DataFile::Manifest, DataFile::Identity] {
             trial.wait_for_checkpoint("r1s0")?;
-            trial.kill("r1s0");
+            trial.kill_and_fail_over(&["r1s0"])?;
             trial.remove_file("r1s0", kind)?;
             trial.start("r1s0")?;
             trial.wait_until_all_serve()?;
@@ -58,9 +58,8 @@ stories! {
     }
 
     /// A node whose sync hangs still sends frames, and is left out all the same.
-    hung_sync(trial: grid(2, 1).set("hung_after", 2_000)) {
-        trial.break_disk("r0s0", DiskFault::HangSync)?;
-        trial.wait_until_left_out("r0s0")?;
+    hung_sync(trial: grid(2, 1)) {
+        trial.fail_over(&["r0s0"], |trial| trial.break_disk("r0s0", DiskFault::HangSync))?;
         trial.expect_service()?;
         trial.heal()?;
         trial.wait_until_all_serve()?;
@@ -107,7 +106,7 @@ fn tight_budget() -> Setup {
 fn flip_a_bit(trial: &mut Trial, kind: DataFile) -> Result<()> {
     trial.wait_for_checkpoint("r1s0")?;
     trial.wait_for_checkpoint("r1s0")?;
-    trial.kill("r1s0");
+    trial.kill_and_fail_over(&["r1s0"])?;
     trial.flip_bit("r1s0", kind)?;
     trial.start("r1s0")?;
     trial.expect_log("r1s0", "damaged")?;
@@ -115,8 +114,10 @@ fn flip_a_bit(trial: &mut Trial, kind: DataFile) -> Result<()> {
 }
 
 fn stop_for(trial: &mut Trial, fault: DiskFault, message: &str) -> Result<()> {
-    trial.break_disk("r1s0", fault)?;
-    trial.expect_exit("r1s0", message)?;
+    trial.fail_over(&["r1s0"], |trial| {
+        trial.break_disk("r1s0", fault)?;
+        trial.expect_exit("r1s0", message)
+    })?;
     trial.expect_service()?;
     trial.start("r1s0")?;
     trial.prove_alone("r1s0")

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 
-use crate::setup::{Setup, grid};
+use crate::setup::{Because, Setup, grid};
 use crate::trial::Trial;
 
 /// Declares a module's stories: for each, one sentence, a name, its setup and its steps.
@@ -100,6 +100,11 @@ impl Scenario {
         subjects.into_iter().flatten()
     }
 
+    /// Why it runs with longer timeouts than a production cluster has, if it does.
+    pub fn relaxed_because(&self) -> Option<&'static str> {
+        (self.setup)(0).relaxed.map(Because::reason)
+    }
+
     /// The scenario with this name.
     pub fn find(name: &str) -> Option<&'static Self> {
         Self::all().find(|scenario| scenario.name == name)
@@ -107,7 +112,7 @@ impl Scenario {
 }
 
 fn lose_answers(trial: &mut Trial) -> Result<()> {
-    trial.kill("r1s0");
+    trial.kill_and_fail_over(&["r1s0"])?;
     trial.expect_service()?;
     trial.save_disk("r0s0")?;
     let enough = trial.counts().approved + 500;

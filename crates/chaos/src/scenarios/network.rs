@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use protocol::Counters;
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
@@ -24,28 +24,29 @@ stories! {
 
     /// A node that reaches only its gateways answers none of them.
     isolated_node(trial: grid(2, 1)) {
-        trial.cut_from_arbiter("r0s0")?;
-        trial.partition("r0s0")?;
-        trial.wait_until_left_out("r0s0")?;
+        trial.fail_over(&["r0s0"], |trial| {
+            trial.cut_from_arbiter("r0s0")?;
+            trial.partition("r0s0")
+        })?;
         trial.expect_service()
     }
 
     /// Three datagrams lost in a row are ordinary: repaired, with no suspicion and no refusal.
-    three_losses_in_a_row(trial: grid(2, 1)) {
+    three_losses_in_a_row(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let counters = lose_bursts(trial, 3)?;
         ensure!(counters.losses_beyond_bound == 0, "three losses were counted as a breach: {counters:?}");
         Ok(())
     }
 
     /// Four are counted as a breach of the bound, and repaired all the same.
-    four_losses_in_a_row(trial: grid(2, 1)) {
+    four_losses_in_a_row(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let counters = lose_bursts(trial, 4)?;
         ensure!(counters.losses_beyond_bound > 0, "four losses were not counted as a breach: {counters:?}");
         Ok(())
     }
 
     /// Skew, drift and jitter within the bound disturb nothing.
-    skew_within_the_bound(trial: grid(2, 1)) {
+    skew_within_the_bound(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         trial.skew("r0s0", 20)?;
         trial.skew("r1s0", -20)?;
@@ -54,7 +55,7 @@ stories! {
     }
 
     /// A clock that is a second ahead, and then one as far behind, is left out until it is right again.
-    skew_far_beyond_the_bound(trial: grid(3, 1)) {
+    skew_far_beyond_the_bound(trial: grid(3, 1).relaxed(Because::EvictionIsTheEvidence)) {
         for (node, millis) in [("r0s0", 1_000), ("r2s0", -1_000)] {
             trial.skew(node, millis)?;
             trial.wait_until_left_out(node)?;
@@ -74,7 +75,7 @@ stories! {
     }
 
     /// Frames are split to fit an MTU of 1,500, on links that lose, repeat and reorder the pieces.
-    mtu_1500(trial: grid(2, 2).set("mtu", 1_500).set("slot_micros", 10_000).set("crash_after", 100).at_rate(40_000)) {
+    mtu_1500(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).set("mtu", 1_500).set("slot_micros", 10_000).set("crash_after", 100).at_rate(40_000)) {
         let before = trial.calm()?;
         trial.add_noise("r0s0", 3)?;
         trial.add_noise("r1s1", 3)?;
@@ -85,7 +86,7 @@ stories! {
     }
 
     /// Malformed datagrams and bytes at every port disturb nothing.
-    garbage_at_every_port(trial: grid(2, 1)) {
+    garbage_at_every_port(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         trial.send_garbage_everywhere()?;
         trial.expect_undisturbed(before)?;

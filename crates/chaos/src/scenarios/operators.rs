@@ -3,12 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use protocol::Stuck;
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
     /// A copy never comes back after everything has died. The rest wait until the operator lets them go on.
     accept_loss(trial: grid(2, 1)) {
+        trial.kill_arbiter_while_all_serve()?;
         trial.kill_everything();
         trial.wipe("r1s0")?;
         trial.start("arbiter")?;
@@ -24,6 +25,7 @@ stories! {
     /// The arbiter loses its record. Service goes on until a tie needs breaking, and again once it is rebuilt.
     rebuild_the_record(trial: grid(2, 1)) {
         trial.allow_alarm("has no record");
+        trial.kill_arbiter_while_all_serve()?;
         trial.wipe("arbiter")?;
         trial.start("arbiter")?;
         trial.expect_log("arbiter", "has no record")?;
@@ -31,7 +33,7 @@ stories! {
     }
 
     /// The arbiter's record is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
-    record_rolled_back(trial: grid(2, 1)) {
+    record_rolled_back(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         const ALARM: &str = "the arbiter has no record of epoch";
         trial.allow_alarm("has no record");
         let old = trial.record().context("the arbiter has no record to save")?;
@@ -67,8 +69,9 @@ stories! {
 
     /// With `min_copies = 2` a lone survivor refuses, so that even losing its disk loses no answer.
     min_copies(trial: grid(2, 1).set("min_copies", 2)) {
-        trial.kill("r1s0");
-        trial.wait("requests are refused", |trial| Ok(trial.counts().refused > 0))?;
+        trial.kill_and_fail_over(&["r1s0"])?;
+        let before = trial.counts().refused;
+        trial.wait("requests are refused", |trial| Ok(trial.counts().refused > before))?;
         trial.expect_no_service("r0s0")?;
         trial.start("r1s0")?;
         trial.expect_service()
@@ -76,7 +79,7 @@ stories! {
 
     /// `inspect` lists the same commands at the same positions from the disks of a survivor and a rejoined node.
     inspect_agrees(trial: grid(2, 1).long_log().set("checkpoint_every", "32 MiB")) {
-        trial.kill("r1s0");
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()?;
         trial.start("r1s0")?;
         trial.wait_until_all_serve()?;

@@ -1,17 +1,18 @@
 //! A pause looks like a crash. Whether or not it is taken for one, only one side goes on.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use node::admin::Line;
 use wire::{Settings, Tuning};
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
     /// A pause well within `crash_after` disturbs nothing.
-    short_pause(trial: grid(2, 1)) {
+    short_pause(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         for node in &trial.nodes() {
             trial.pause(node, 40);
@@ -21,7 +22,7 @@ stories! {
     }
 
     /// At the default settings, a pause of 40 ms is waited out.
-    pause_40_ms_is_waited_out(trial: grid(2, 1).default_timing()) {
+    pause_40_ms_is_waited_out(trial: grid(2, 1)) {
         let mut fair = 0;
         for (tries, node) in trial.nodes().iter().cycle().take(200).enumerate() {
             let wanted = if tries < 20 { 4 } else { 1 };
@@ -44,9 +45,23 @@ stories! {
 
     /// A node that is frozen for good keeps its connections open, and gateways leave it all the same.
     frozen_for_good(trial: grid(2, 2)) {
-        trial.freeze("r0s1");
-        trial.wait_until_left_out("r0s1")?;
+        trial.freeze_and_fail_over("r0s1")?;
         trial.expect_service()
+    }
+
+    /// The survivor of a false eviction is killed. The shard waits for it, and fails over once both are members again.
+    kill_after_a_false_eviction(trial: grid(2, 1)) {
+        let attempts = Cell::new(0);
+        trial.fail_over(&["r1s0"], |trial| {
+            if attempts.replace(attempts.get() + 1) == 0 {
+                trial.freeze_and_fail_over("r0s0")?;
+            }
+            trial.kill("r1s0");
+            trial.thaw("r0s0");
+            Ok(())
+        })?;
+        ensure!(attempts.get() > 1, "the evicted replica took over");
+        trial.prove_alone("r0s0")
     }
 
     /// Every process is frozen for longer than `crash_after`, as when their host is suspended.

@@ -59,7 +59,6 @@ fn setup(seed: u64) -> Setup {
     let mut dice = Dice::new(!seed);
     let (replicas, shards) = dice.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
     grid(replicas, shards)
-        .default_timing()
         .deadline(dice.pick(&[30, 150, 2_000]))
         .set("crash_after", dice.pick(&[4, 20, 50, 50, 200]))
         .set("mtu", dice.pick(&[1_500, 65_536]))

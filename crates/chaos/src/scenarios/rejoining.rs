@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use protocol::Counters;
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 stories! {
@@ -11,11 +11,11 @@ stories! {
     paused_node_keeps_its_memory(trial: grid(2, 1).long_log()) {
         trial.wait_for_checkpoint("r1s0")?;
         let recoveries = trial.count_in_log("r1s0", "recovered from disk");
-        trial.freeze("r1s0");
-        trial.wait_until_left_out("r1s0")?;
+        let evictions = trial.status("r1s0")?.counters.evictions;
+        trial.freeze_and_fail_over("r1s0")?;
         trial.expect_service()?;
         trial.thaw("r1s0");
-        trial.wait_until("r1s0", "knows of its eviction", |status| status.counters.evictions > 0)?;
+        trial.wait_until("r1s0", "knows of its eviction", |status| status.counters.evictions > evictions)?;
         expect_no_copy(trial, "r1s0")?;
         ensure!(trial.count_in_log("r1s0", "recovered from disk") == recoveries, "it read its disk again");
         trial.prove_alone("r1s0")
@@ -24,7 +24,7 @@ stories! {
     /// A restarted node loads its own checkpoint and log, and copies nothing.
     restart_from_own_checkpoint(trial: grid(2, 1).long_log()) {
         trial.wait_for_checkpoint("r1s0")?;
-        trial.kill("r1s0");
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()?;
         trial.start("r1s0")?;
         expect_no_copy(trial, "r1s0")?;
@@ -37,7 +37,8 @@ stories! {
         trial.expect_service()?;
         trial.wait("r1s0 serves", |trial| {
             let status = trial.status("r1s0")?;
-            let is_joining = status.state == protocol::State::Joining;
+            // Only a member can be evicted, so after an eviction it has caught up once already.
+            let is_joining = status.state == protocol::State::Joining && status.counters.evictions == 0;
             ensure!(!is_joining || status.counters.decided == 0, "r1s0 answered before it had caught up");
             Ok(!is_joining)
         })?;
@@ -47,7 +48,7 @@ stories! {
     /// Holds, caps and freezes come back from a node's own checkpoint, and reach an empty disk, while holds expire.
     holds_survive_restart_and_copy(trial: grid(2, 1).long_log().with_cards()) {
         trial.wait_for_checkpoint("r1s0")?;
-        trial.kill("r1s0");
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()?;
         trial.start("r1s0")?;
         expect_no_copy(trial, "r1s0")?;
@@ -60,6 +61,7 @@ stories! {
     /// A whole replica is replaced by empty disks.
     empty_disks(trial: grid(2, 2)) {
         trial.wait_for_checkpoint("r1s0")?;
+        trial.kill_and_fail_over(&["r0s0", "r0s1"])?;
         trial.wipe("r0s0")?;
         trial.wipe("r0s1")?;
         trial.heal()?;
@@ -70,8 +72,9 @@ stories! {
 
     /// A node was away until the log had wrapped, so its disk is too old and it needs a copy.
     old_disk(trial: grid(2, 1).set("log_bytes", "1 MiB").at_rate(20_000).set("checkpoint_every", "128 KiB")) {
-        trial.kill("r1s0");
-        let wrapped = trial.status("r0s0")?.counters.logged_bytes + (1 << 20);
+        trial.kill_and_fail_over(&["r1s0"])?;
+        // The counter has a payment's 35 bytes, of which the log stores as few as the ten random ones.
+        let wrapped = trial.status("r0s0")?.counters.logged_bytes + (4 << 20);
         trial.wait_until("r0s0", "has wrapped its log", |status| status.counters.logged_bytes > wrapped)?;
         trial.start("r1s0")?;
         trial.expect_log("r1s0", "a whole copy is needed")?;
@@ -79,7 +82,7 @@ stories! {
     }
 
     /// A node comes back at once, with its disk as it was some epochs ago.
-    rolled_back_disk(trial: grid(2, 1)) {
+    rolled_back_disk(trial: grid(2, 1).relaxed(Because::NodeMustNotBeMissed)) {
         trial.save_disk("r1s0")?;
         trial.wait_until_all_serve()?;
         trial.kill("r0s0");
@@ -94,7 +97,7 @@ stories! {
     /// The source dies halfway through a copy, and the joiner goes on from another.
     source_dies_during_a_copy(trial: grid(3, 1).slow_copy()) {
         let source = begin_copy(trial, "r2s0")?;
-        trial.kill(&source);
+        trial.kill_and_fail_over(&[source])?;
         trial.prove_alone("r2s0")
     }
 
@@ -118,13 +121,14 @@ stories! {
     /// A node of another shard dies halfway through a copy, so the epoch changes under the joiner.
     bystander_dies_during_a_copy(trial: grid(2, 2).slow_copy()) {
         begin_copy(trial, "r1s0")?;
-        trial.kill("r0s1");
+        trial.kill_and_fail_over(&["r0s1"])?;
         trial.prove_alone("r1s0")
     }
 
     /// After everything has died, nothing is served until every copy is back (Rule 10).
     cold_start(trial: grid(3, 1)) {
         trial.wait_for_checkpoint("r0s0")?;
+        trial.kill_arbiter_while_all_serve()?;
         trial.kill_everything();
         for process in ["r2s0", "arbiter", "r0s0"] {
             trial.start(process)?;
@@ -136,6 +140,7 @@ stories! {
 
     /// One disk is empty after everything has died, and is not taken for the truth.
     cold_start_with_an_empty_disk(trial: grid(2, 1)) {
+        trial.kill_arbiter_while_all_serve()?;
         trial.kill_everything();
         trial.wipe("r0s0")?;
         trial.heal()?;
@@ -146,6 +151,7 @@ stories! {
 /// Wipes the node, and starts it. Returns its source once it is halfway through copying.
 fn begin_copy(trial: &mut Trial, node: &str) -> Result<String> {
     trial.nodes().iter().try_for_each(|source| trial.wait_for_checkpoint(source))?;
+    trial.kill_and_fail_over(&[node])?;
     trial.wipe(node)?;
     trial.start(node)?;
     trial.wait_until_copying(node)

@@ -11,7 +11,7 @@ use node::admin::{self, DatagramStats};
 use trust::{Credentials, DEFAULT_LIFETIME};
 use wire::{ArbiterRequest, ClusterId, NodeId, Record};
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::Trial;
 
 /// One of the load's accounts, so that the check of its history would find any change.
@@ -23,14 +23,14 @@ const PROCESSES: [&str; 3] = ["arbiter", "r0s0", "r1s0"];
 
 stories! {
     /// A caller with no certificate is turned away at every port.
-    no_certificate(trial: grid(2, 1)) {
+    no_certificate(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         trial.expect_turned_away(None, "CertificateRequired")?;
         trial.expect_undisturbed(before)
     }
 
     /// So is one from another authority with the right names, and one from ours for another cluster.
-    another_clusters_certificate(trial: grid(2, 1)) {
+    another_clusters_certificate(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let impostors = trial.certify_impostors()?;
         expect_all_turned_away(trial, &impostors, "UnknownCA")?;
         let other = ClusterId(!trial.cluster().id.0);
@@ -39,13 +39,13 @@ stories! {
     }
 
     /// So is one whose certificate has expired.
-    expired_certificate(trial: grid(2, 1)) {
+    expired_certificate(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let expired = trial.certify_intruders(trial.cluster().id, SystemTime::now() - Duration::from_secs(60))?;
         expect_all_turned_away(trial, &expired, "CertificateExpired")
     }
 
     /// A revoked certificate loses the sessions that it has, and gets no new ones. Nothing is restarted.
-    revoked_certificate(trial: grid(2, 1)) {
+    revoked_certificate(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         let stolen = trial.certify_intruders(trial.cluster().id, SystemTime::now() + DEFAULT_LIFETIME)?;
         let thief = trial.connect(credentials(trial, "other-issuer")?)?;
@@ -59,7 +59,7 @@ stories! {
     }
 
     /// A revoked node is heard no more and is left out. With a new certificate it comes back by itself.
-    revoked_node(trial: grid(2, 1)) {
+    revoked_node(trial: grid(2, 1).relaxed(Because::EvictionIsTheEvidence)) {
         change_certificates(trial, &["revoke", "r1s0"])?;
         trial.wait_until_left_out("r1s0")?;
         trial.expect_service()?;
@@ -69,7 +69,7 @@ stories! {
     }
 
     /// Each role is refused whatever belongs to another.
-    wrong_role(trial: grid(2, 1)) {
+    wrong_role(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         trial.operate(&["certificate", "issue", "till-7"])?;
         expect_only_payments(trial, "till-7")?;
@@ -83,7 +83,7 @@ stories! {
     }
 
     /// No altered, forged, replayed or reflected frame reaches the protocol, even after a restart.
-    tampered_frames(trial: grid(2, 1)) {
+    tampered_frames(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         trial.kill("r0s0");
         trial.wait_until_left_out("r0s0")?;
         let start = datagrams(trial, "r1s0")?;
@@ -116,7 +116,7 @@ stories! {
     }
 
     /// 5,000 idle connections at a port keep out no gateway, operator, joiner or failover.
-    idle_connections(trial: grid(2, 1)) {
+    idle_connections(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let (before, node) = (trial.calm()?, trial.cluster().node(NodeId(0)).clone());
         let crowd = trial.crowd(&node.gateways, CROWD)?;
         let gateway = trial.connect(credentials(trial, "gateway")?)?;
@@ -137,7 +137,7 @@ stories! {
     }
 
     /// Every certificate and the authority itself are replaced, and nothing is refused, lost or restarted.
-    replace_the_authority(trial: grid(2, 1)) {
+    replace_the_authority(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = trial.calm()?;
         let old = [trial.cluster().certificates.folder.holder("old")];
         fs::copy(trial.cluster().certificates.folder.holder("issuer"), &old[0])?;
@@ -153,7 +153,7 @@ stories! {
     }
 
     /// Keys that wear out at once are replaced many times a second, and no frame is lost to it.
-    worn_frame_keys(trial: grid(2, 1).set("frame_key_bytes", "1 KiB")) {
+    worn_frame_keys(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed).set("frame_key_bytes", "1 KiB")) {
         let before = trial.calm()?;
         let dropped = |it: DatagramStats| (it.unsent, it.from_strangers, it.forged, it.replayed);
         let start = datagrams(trial, "r0s0")?;

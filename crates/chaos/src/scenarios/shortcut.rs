@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use node::admin::NodeReport;
 
-use crate::setup::grid;
+use crate::setup::{Because, grid};
 use crate::trial::{Meddling, Trial};
 
 const CLEAR: Meddling = Meddling::Lose(0.0);
@@ -11,7 +11,7 @@ const BLACK: Meddling = Meddling::Lose(1.0);
 
 stories! {
     /// Gateways whose datagrams never get through are served on their streams.
-    gateway_datagrams_blocked(trial: grid(2, 1)) {
+    gateway_datagrams_blocked(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         trial.divert_load("r0s0", BLACK)?;
         let before = trial.calm()?;
         wait_for(trial, 300, "writes to streams", |report| report.door.writes)?;
@@ -19,7 +19,7 @@ stories! {
     }
 
     /// One in twenty of the gateways' datagrams is lost, and each is repaired.
-    gateway_datagrams_lost(trial: grid(2, 2)) {
+    gateway_datagrams_lost(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed)) {
         trial.divert_load("r0s0", Meddling::Lose(0.05))?;
         let before = trial.calm()?;
         wait_for(trial, 100, "repairs", |report| report.door.repairs)?;
@@ -27,7 +27,7 @@ stories! {
     }
 
     /// A path that swallows all datagrams in mid-run is left, and is used again when it has healed.
-    gateway_datagrams_black_holed(trial: grid(2, 1)) {
+    gateway_datagrams_black_holed(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let detour = trial.divert_load("r0s0", CLEAR)?;
         let before = trial.calm()?;
         wait_for(trial, 300, "datagrams", |report| report.door.datagrams_received)?;
@@ -42,7 +42,7 @@ stories! {
     }
 
     /// A gateway's datagram cannot be read, altered, forged or replayed, nor aim the node at a bystander.
-    tampered_gateway_datagrams(trial: grid(2, 1)) {
+    tampered_gateway_datagrams(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let detour = trial.divert_load("r0s0", Meddling::Tamper)?;
         let before = trial.calm()?;
         wait_for(trial, 5_000, "dropped datagrams", |report| report.door.datagrams_dropped)?;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use layers::{ClockFaults, Faults, NetworkFaults};
 use local::Process;
 use storage::DiskFault;
-use wire::NodeId;
+use wire::{NodeId, NodeSet};
 
 use super::{Life, Trial};
 
@@ -154,15 +154,20 @@ impl Trial {
     /// Ends every fault, and starts every process that is down. Nothing else helps the cluster back.
     pub fn heal(&mut self) -> Result<()> {
         self.note("heal everything");
+        self.heal_only(self.local.processes().collect(), self.setup.grid.nodes())
+    }
+
+    /// Gets `processes` running again, and ends the network, clock and disk faults of `nodes`.
+    pub(super) fn heal_only(&mut self, processes: Vec<Process>, nodes: NodeSet) -> Result<()> {
         self.look_for_deaths()?;
-        for process in self.local.processes() {
+        for process in processes {
             self.set_frozen(process, false);
             if self.life(process).is_doomed() || self.life(process).is_terminated {
                 self.local.kill(process);
             }
             self.start_process(process)?;
         }
-        for node in self.setup.grid.nodes().iter() {
+        for node in nodes.iter() {
             if !self.life(node).faults.is_none() {
                 self.change_faults(node, |faults| *faults = Faults::default())?;
             }

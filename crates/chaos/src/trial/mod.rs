@@ -4,6 +4,7 @@
 mod changes;
 mod detour;
 mod disks;
+mod failover;
 mod faults;
 mod intruders;
 mod storm;

@@ -20,6 +20,8 @@ use super::waits::PATIENCE;
 const WITNESSES_PER_SHARD: usize = 2;
 /// How long the story's gateway tries a request before it looks at the processes again.
 const ATTEMPT: Duration = Duration::from_millis(500);
+/// A shard that must not serve is watched at least this long, so that a slow host does not pass for a refusal.
+const LEAST_SILENCE: Duration = Duration::from_millis(1_400);
 const MOST_RETRIES: usize = 20_000;
 /// A longer history gets no second opinion.
 const SMALL_HISTORY: u64 = 200_000;
@@ -50,7 +52,8 @@ impl Trial {
         let shard = self.setup.grid.shard_of(self.node(name));
         let witness =
             self.witnesses().into_iter().find(|&account| self.setup.grid.shard_for(account) == shard);
-        let silence = 2 * self.cluster().settings.slot() * self.cluster().tuning.crash_after;
+        let failure_timeout = self.cluster().settings.slot() * self.cluster().tuning.crash_after;
+        let silence = LEAST_SILENCE.max(2 * failure_timeout);
         let read = self.client()?.with_timeout(silence).balance(witness.expect("every shard has witnesses"));
         if let Reply::Decided(decision) = read.wait() {
             bail!("the shard of {name} must not serve now, but answered {decision:?}");
@@ -65,7 +68,7 @@ impl Trial {
         self.wait_until_serving(name)?;
         let (grid, node) = (self.setup.grid, self.node(name));
         let others = grid.copies_of(grid.shard_of(node)).without(node);
-        self.kill_together(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>());
+        self.kill_and_fail_over(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>())?;
         self.expect_service()?;
         self.stop_load()?;
         let retried = self.retry_earlier_requests()?;

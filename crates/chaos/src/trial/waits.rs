@@ -215,7 +215,7 @@ impl Trial {
         self.is_awake(node).then(|| node::admin::status(self.cluster(), node).ok())?
     }
 
-    fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {
+    pub(super) fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {
         let all = self.setup.grid.nodes();
         let serves = |status: &Status| status.state == State::Serving && status.members == all;
         let statuses: Vec<_> = all.iter().map(|node| self.ask(node).filter(serves)).collect::<Option<_>>()?;
