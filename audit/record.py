@@ -34,7 +34,8 @@ SECOND = 10**9
 ACCOUNTS, OPENING_BALANCE, LIMIT, PROFILE_BYTES = 20_000, 20_000, -5_000, 64
 SPARSE_ACCOUNTS = [0, 2**32, 2**40 + 7, 2**63 - 1, 2**63, 2**64 - 1]
 
-# The probe uses these all the time. There are enough to fall on every shard.
+# The probe uses these all the time. The cluster's secret key places them: they all miss one of two shards
+# in one cluster of 2,000.
 HOT_ACCOUNTS = range(1, 13)
 
 # Ends the name of a node's process on a host that the cluster has given up.

@@ -486,3 +486,9 @@ their slot from a read that goes through the shard's log ([feed-integrity.md](fe
 
 Found by an outside audit. Each began exactly 2^40 slots after the backup, so they used the same slots, and a reader of one went on in the other
 without a word. The cluster's ID now chooses the first slot, and a reader refuses a position among the skipped slots or beyond the end of the log.
+
+## Chosen request IDs stopped the cluster
+
+The ledger's tables used XXH3 without a key, so one gateway could send 100,000 IDs with one hash, and applying them took so long that the nodes evicted
+each other. An outside audit found it. [Every such hash now has a secret key](keyed-hashes.md). `ledger/tests/ledger/collisions.rs` sends colliding IDs,
+account numbers and payloads, and shows each attack working without the key.

@@ -84,7 +84,7 @@ impl Front {
                 next_look = Instant::now() + self.gather;
                 self.pass_on_requests(&mut doors);
             }
-            doors.flush(true);
+            doors.flush(Some(wire::ShardMap::new(wire::HashKey::new([1; 16]), 1)));
         }
     }
 

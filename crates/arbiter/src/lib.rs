@@ -20,7 +20,7 @@ pub use built_in::serve;
 use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
 use trust::{Credentials, TrustError};
-use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, Record, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, HashKey, Record, UnixTime};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -80,8 +80,8 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> 
 }
 
 /// Creates a new cluster's record: in etcd, or in the built-in arbiter's folder on this machine before that runs.
-pub fn initialize(cluster: &Cluster) -> Result<(), ArbiterError> {
-    initialize_with(cluster, Record::genesis(cluster.id, cluster.settings))
+pub fn initialize(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
+    initialize_with(cluster, Record::genesis(cluster.id, cluster.settings, hash_key))
 }
 
 /// The same for a cluster that does not start empty.

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Digest, Record};
 
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {
@@ -48,7 +48,9 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_and_no_truncation_goes_unseen() {
-        let intact = encode(&Record::genesis(ClusterId(u64::MAX), Settings::default())).into_bytes();
+        let intact =
+            encode(&Record::genesis(ClusterId(u64::MAX), Settings::default(), wire::HashKey::new([1; 16])))
+                .into_bytes();
         assert!(decode(&intact).is_ok());
         for bit in 0..intact.len() * 8 {
             let mut flipped = intact.clone();

@@ -37,7 +37,10 @@ fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
 }
 
 fn record(cluster: &Cluster, epoch: u64) -> Record {
-    Record { epoch: Epoch(epoch), ..Record::genesis(cluster.id, cluster.settings) }
+    Record {
+        epoch: Epoch(epoch),
+        ..Record::genesis(cluster.id, cluster.settings, wire::HashKey::new([1; 16]))
+    }
 }
 
 /// A call can also fail by its timeout, so only the record shows that it was refused.
@@ -68,7 +71,7 @@ fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
 #[test]
 fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let (_folder, cluster) = lay_out();
-    initialize(&cluster).unwrap();
+    initialize(&cluster, wire::HashKey::new([1; 16])).unwrap();
     let server = start(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
     while !server.is_finished() {

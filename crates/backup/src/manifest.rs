@@ -4,14 +4,16 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
-use wire::{ClusterId, Digest, Grid, Point, Reader, Settings, Slot, UnixTime};
+use wire::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, Slot, UnixTime};
 
 use crate::{BackupError, Place};
 
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
+/// The format before clusters had a hash key. It differs only in lacking the manifest's last field.
+const FORMAT_WITHOUT_KEY: u32 = 1;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 
@@ -28,6 +30,8 @@ pub struct Manifest {
     pub time: UnixTime,
     /// By shard.
     pub shards: Vec<ShardFiles>,
+    /// That cluster's secret, on which the effect of its log depends too.
+    pub hash_key: HashKey,
 }
 
 /// One shard of a backup.
@@ -84,10 +88,14 @@ impl Manifest {
         let mut reader = Reader::new(file);
         let is_intact =
             reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
-        match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
-            FORMAT => postcard::from_bytes(reader.rest()).ok().filter(Self::is_plausible).ok_or_else(garbled),
-            other => Err(BackupError::OtherFormat(other)),
-        }
+        let contents = match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
+            FORMAT => reader.rest().to_vec(),
+            FORMAT_WITHOUT_KEY => {
+                postcard::to_extend(&HashKey::NONE, reader.rest().to_vec()).expect("a key can be encoded")
+            }
+            other => return Err(BackupError::OtherFormat(other)),
+        };
+        postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)
     }
 
     fn is_plausible(&self) -> bool {
@@ -113,7 +121,14 @@ mod tests {
             witness: None,
         };
         let (cluster, settings) = (ClusterId(7), Settings::default());
-        let manifest = Manifest { cluster, settings, slot: Slot(9), time: UnixTime(11), shards: vec![shard] };
+        let manifest = Manifest {
+            cluster,
+            settings,
+            slot: Slot(9),
+            time: UnixTime(11),
+            shards: vec![shard],
+            hash_key: HashKey::new([5; 16]),
+        };
         let file = manifest.encode();
         assert_eq!(Manifest::decode(&file).unwrap(), manifest);
         for bit in 0..file.len() * 8 {

@@ -85,7 +85,9 @@ impl Backup {
             LoadError::Malformed(Malformed(what)) => damaged(shard, what),
         };
         let settings = &self.manifest.settings;
-        let mut loader = Loader::new(shard, settings, &self.memory, &checkpoint.image).map_err(failed)?;
+        let mut loader =
+            Loader::new(shard, settings, self.manifest.hash_key, &self.memory, &checkpoint.image)
+                .map_err(failed)?;
         let parts = read_all(&self.place, shard, &checkpoint.parts);
         for (&key, part) in checkpoint.image.parts.iter().zip(parts) {
             loader.add(key, &part?).map_err(failed)?;

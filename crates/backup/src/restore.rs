@@ -17,7 +17,7 @@ use std::sync::Arc;
 use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
-use wire::{Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Record, ShardId};
+use wire::{Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Record, ShardId, ShardMap};
 
 use crate::{Backup, BackupError, Manifest, Rebuilt};
 
@@ -43,8 +43,14 @@ impl Manifest {
             first_time: self.time + self.settings.slot(),
             ended: (0..epoch.0).map(ended).collect(),
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
-            ..Record::genesis(cluster.id, cluster.settings)
+            ..Record::genesis(cluster.id, cluster.settings, self.next_hash_key())
         })
+    }
+
+    /// The new cluster keeps the key, so accounts keep their buckets. If the old one had none, every machine must
+    /// still come to the same, and only those who hold the backup know its manifest.
+    fn next_hash_key(&self) -> HashKey {
+        if self.hash_key == HashKey::NONE { HashKey::derived_from(&self.encode()) } else { self.hash_key }
     }
 }
 
@@ -60,7 +66,7 @@ impl Backup {
             }
             let folders = copies.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let ledger = self.reshard(cluster, shard, record.last_cut(shard))?;
+            let ledger = self.reshard(&record, shard)?;
             restored.push(Rebuilt { shard, stats: ledger.stats() });
             tracing::info!("writing the new shard {}", shard.0);
             let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
@@ -86,12 +92,13 @@ impl Backup {
         }
     }
 
-    fn reshard(&self, cluster: &Cluster, shard: ShardId, cut: Point) -> Result<Ledger, BackupError> {
-        let (grid, manifest) = (cluster.grid, self.manifest());
-        let mut resharder = Resharder::new(shard, &cluster.settings, &self.memory, cut, manifest.time)?;
-        for old in grid.overlap(shard, manifest.grid()).iter() {
+    pub(crate) fn reshard(&self, record: &Record, shard: ShardId) -> Result<Ledger, BackupError> {
+        let (map, cut, manifest) = (record.shard_map(), record.last_cut(shard), self.manifest());
+        let mut resharder =
+            Resharder::new(shard, &record.settings, record.hash_key, &self.memory, cut, manifest.time)?;
+        for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
             resharder
-                .take_from(self.replay(old)?, |account| grid.shard_for(account) == shard)
+                .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
         Ok(resharder.finish())

@@ -1,8 +1,8 @@
-//! A small backup in `samples/`, made by the release that introduced this [`FORMAT`], which must go on restoring.
+//! A small backup of each format in `samples/`, made by the release that introduced it, which must go on restoring.
 //!
 //! Its checkpoints have every kind of part, its logs every kind of command, and its manifest the digest of the state
 //! that they led to then. So the test fails if a file's layout, what a command does or the choice of an account's
-//! shard changes. Then either undo that change, or raise `FORMAT`, remove the old sample, and run
+//! shard changes. Then either undo that change, or raise [`FORMAT`], go on reading the old ones, and run
 //! `cargo test -p clockwork-backup -- --ignored`.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use config::{Address, Draft, Override};
 use ledger::{Ledger, Memory, SnapshotStep};
 use storage::Checkpoint;
 use wire::{
-    AccountId, ClusterId, Entry, Epoch, Grid, Instruction, Kind, NodeId, Point, Request, RequestId, Settings,
-    ShardId, Slot, UnixTime,
+    AccountId, ClusterId, Entry, Epoch, Grid, HashKey, Instruction, Kind, NodeId, Point, Position, Request,
+    RequestId, Results, Settings, ShardId, ShardMap, Slot, UnixTime,
 };
 
 use crate::files::Writer;
@@ -24,14 +24,18 @@ const GRID: Grid = Grid { replicas: 1, shards: 2 };
 /// The first half are opened before the checkpoint, and the rest after it.
 const ACCOUNTS: u64 = 12;
 const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
+const HASH_KEY: HashKey = HashKey::new(*b"a sample's key..");
 
-fn place() -> Place {
-    Place::at(&format!("{}/samples/format-{FORMAT}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+fn place(format: u32) -> Place {
+    Place::at(&format!("{}/samples/format-{format}", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
 #[test]
-fn a_backup_that_an_earlier_release_took_in_this_format_still_restores() {
-    let backup = Backup::open(place()).unwrap();
+fn backups_that_earlier_releases_took_still_restore() {
+    (1..=FORMAT).for_each(|format| restores(&Backup::open(place(format)).unwrap()));
+}
+
+fn restores(backup: &Backup) {
     let (folder, address) = (tempfile::tempdir().unwrap(), |port| Address::new("127.0.0.1", port).unwrap());
     let draft = Draft::new(GRID, &address(1), |node| {
         [1, 2, 3, 4, 5].map(|port| address(u16::from(node.0) * 10 + 10 + port))
@@ -42,18 +46,49 @@ fn a_backup_that_an_earlier_release_took_in_this_format_still_restores() {
     let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
     assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.remembered > 0));
+
+    let record = backup.manifest().record_for(&cluster).unwrap();
+    assert!(record.is_plausible());
+    for account in (1..=ACCOUNTS).map(AccountId) {
+        let mut ledger = backup.reshard(&record, record.shard_map().shard_for(account)).unwrap();
+        let mut body = Vec::new();
+        Entry::push_frame(&mut body, NodeId(0), &life_of(account, time_of(account.0)));
+        let retries = Entry::new(
+            ledger.applied().digest,
+            record.epoch,
+            record.first_slot,
+            record.first_time,
+            body.into(),
+        );
+        ledger.apply(&retries, |_, results| {
+            let mut results = Results::new(Position::default(), results);
+            while !results.rest().is_empty() {
+                assert_eq!(
+                    results.take().unwrap().position.slot,
+                    Slot(account.0),
+                    "a retry gets its first answer"
+                );
+            }
+        });
+    }
 }
 
 #[test]
 #[ignore = "it writes the sample of a new format, and never replaces one"]
 fn write_the_sample() {
-    let place = place();
+    let place = place(FORMAT);
     place.claim().unwrap();
     let settings =
         Settings { shards: GRID.shards, id_memory: 1 << 20, account_memory: 1 << 20, ..Settings::default() };
     let shards = GRID.shard_ids().map(|shard| write_shard(&place, shard, &settings)).collect();
-    let manifest =
-        Manifest { cluster: ClusterId(1), settings, slot: Slot(ACCOUNTS), time: time_of(ACCOUNTS), shards };
+    let manifest = Manifest {
+        cluster: ClusterId(1),
+        settings,
+        slot: Slot(ACCOUNTS),
+        time: time_of(ACCOUNTS),
+        shards,
+        hash_key: HASH_KEY,
+    };
     manifest.write_to(&place).unwrap();
 }
 
@@ -63,9 +98,10 @@ fn time_of(account: u64) -> UnixTime {
 }
 
 fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles {
-    let mut ledger = Ledger::new(shard, settings, &Memory::default()).unwrap();
+    let mut ledger = Ledger::new(shard, settings, HASH_KEY, &Memory::default()).unwrap();
     let mut writer = Writer::new(place.clone(), shard);
-    let accounts = (1..=ACCOUNTS).filter(|&account| GRID.shard_for(AccountId(account)) == shard);
+    let accounts = (1..=ACCOUNTS)
+        .filter(|&account| ShardMap::new(HASH_KEY, GRID.shards).shard_for(AccountId(account)) == shard);
     let (before, after): (Vec<_>, Vec<_>) = accounts.partition(|&account| account <= ACCOUNTS / 2);
     before.into_iter().for_each(|account| _ = apply_life_of(account, &mut ledger));
 

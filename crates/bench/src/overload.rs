@@ -8,7 +8,7 @@ use check::{Class, Record};
 use load::{TICK, Wait};
 use rayon::prelude::*;
 use serde::Serialize;
-use wire::AccountId;
+use wire::{AccountId, ShardMap};
 
 use crate::report::P99_LIMIT_MS;
 use crate::setup::Setup;
@@ -86,9 +86,9 @@ fn tally<'a>(
     span_of: impl Fn(&Record) -> usize,
     setup: &Setup,
 ) -> Vec<Vec<Tally>> {
-    let mut contests = Vec::new();
+    let (shard_map, mut contests) = (ShardMap::new(setup.hash_key(), setup.grid.shards), Vec::new());
     for record in records {
-        let shard = setup.grid.shard_for(AccountId(record.account));
+        let shard = shard_map.shard_for(AccountId(record.account));
         let contest = span_of(record) * usize::from(setup.grid.shards) + shard.index();
         if contest >= contests.len() {
             contests.resize(contest + 1, vec![Tally::default(); setup.gateways as usize]);

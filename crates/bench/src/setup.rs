@@ -10,7 +10,7 @@ use load::traffic::Mix;
 use load::{Accounts, Generated};
 use local::Layout;
 use serde::Serialize;
-use wire::{Grid, NodeSet, Settings};
+use wire::{Grid, HashKey, NodeSet, Settings};
 
 use crate::Args;
 use crate::machine::Machine;
@@ -167,6 +167,11 @@ impl Setup {
         let remembered = self.requests(self.likely_overtime()).min(in_a_window);
         let accounts = u64::from(self.accounts) * (ACCOUNT_BYTES + u64::from(self.profile_bytes));
         (accounts + remembered * REMEMBERED_BYTES) * u64::from(self.grid.replicas)
+    }
+
+    /// The seed decides which shard has each account, so that a run can be repeated.
+    pub fn hash_key(&self) -> HashKey {
+        HashKey::derived_from(&self.seed.to_le_bytes())
     }
 }
 

@@ -70,6 +70,7 @@ impl<'a> Trial<'a> {
     ) -> Result<Self> {
         let folder = TempDir::with_prefix_in("clockwork-bench-", args.parent())?;
         let layout = Layout::filling(setup.grid, host::usable_memory(), folder.path())?
+            .hashed_with(setup.hash_key())
             .set("touch_id_memory", setup.takes_ids_quickly())
             .with(&args.overrides);
         let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use config::{Override, Size};
 use load::traffic::Mix;
 use local::{Keeper, Layout};
-use wire::{Grid, Settings, Tuning};
+use wire::{Grid, HashKey, Settings, Tuning};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -118,12 +118,18 @@ impl Setup {
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
             .kept_by(self.keeper.clone())
+            .hashed_with(hash_key(seed))
             .set("fault_seed", seed >> 1) // The file's integers are signed.
             .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))
             .set("log_bytes", Size((16 * rate * COMMAND_BYTES).next_multiple_of(MIB).max(32 * MIB)))
             .set("checkpoint_every", Size((rate * COMMAND_BYTES / 2).max(16 * KIB)))
             .with(&self.overrides)
     }
+}
+
+/// The seed decides which shard has each account, so that a run can be repeated.
+pub(crate) fn hash_key(seed: u64) -> HashKey {
+    HashKey::derived_from(&seed.to_le_bytes())
 }
 
 impl fmt::Display for Setup {

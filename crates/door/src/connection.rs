@@ -235,7 +235,7 @@ impl Connection {
         tally.messages += 1;
         tally.requests += requests.len();
 
-        let (grid, serving) = (lane.config.grid, lane.is_serving());
+        let serving = lane.is_serving();
         let mut places = if serving && !core.is_full() {
             self.take_room(requests.clone(), lane)
         } else {
@@ -247,7 +247,7 @@ impl Connection {
         };
         let (party, mut refused) = (self.gathering.party(now), 0);
         for (tag, request) in requests {
-            let shard = grid.shard_for(request.account);
+            let shard = lane.shard_for(request.account);
             if !self.role.may_request(request.kind) {
                 counters.forbidden.add(1);
                 self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
@@ -272,7 +272,7 @@ impl Connection {
     fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
         let (grid, mut wanted, mut places) = (lane.config.grid, ByShard::default(), ByShard::default());
         for (_, request) in requests.filter(|(_, request)| self.role.may_request(request.kind)) {
-            wanted[grid.shard_for(request.account)] += 1;
+            wanted[lane.shard_for(request.account)] += 1;
         }
         for (shard, count) in wanted.among(grid) {
             places[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, count) as u32;

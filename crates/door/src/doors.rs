@@ -9,7 +9,7 @@ use meter::Histogram;
 use mio::Waker;
 use net::Lobby;
 use trust::Credentials;
-use wire::{Answer, Request, Ticket};
+use wire::{Answer, Request, ShardMap, Ticket};
 
 use crate::acceptor::{Acceptor, Entrance};
 use crate::handoff::{self, Giver, Origin, Taker};
@@ -125,10 +125,11 @@ impl Doors {
         self.keepers[usize::from(keeper)].answers.push(ticket, &answer);
     }
 
-    /// Sends the answers on their way, and says whether gateways should use this node.
+    /// Sends the answers on their way, and says whether gateways should use this node: they should if it gives
+    /// the shard map by which it is `serving`.
     ///
     /// This is also the core's heartbeat. Unless it is called in every slot, the door falls silent.
-    pub fn flush(&mut self, serving: bool) {
+    pub fn flush(&mut self, serving: Option<ShardMap>) {
         let now = self.lane.now();
         for (rationer, room) in self.rationers.iter_mut().zip(&self.lane.rooms) {
             rationer.review(now, room);

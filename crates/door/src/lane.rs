@@ -1,12 +1,13 @@
 //! What the core and the door's threads all know about the lane.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use meter::SharedHistogram;
 use serde::{Deserialize, Serialize};
-use wire::Moment;
+use wire::{AccountId, Moment, ShardId, ShardMap};
 
 use crate::room::Room;
 use crate::turns::Traffic;
@@ -123,6 +124,8 @@ pub struct Lane {
     heartbeat: AtomicU64,
     period_micros: AtomicU64,
     is_serving: AtomicBool,
+    /// Set before the node first serves.
+    shard_map: OnceLock<ShardMap>,
     is_closed: AtomicBool,
 }
 
@@ -138,6 +141,7 @@ impl Lane {
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),
+            shard_map: OnceLock::new(),
             is_closed: AtomicBool::new(false),
         }
     }
@@ -147,10 +151,13 @@ impl Lane {
     }
 
     /// The core's heartbeat. Returns whether `serving` is news.
-    pub fn beat(&self, now: Moment, period: Duration, serving: bool) -> bool {
+    pub fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
+        if let Some(map) = serving {
+            self.shard_map.get_or_init(|| map);
+        }
         self.heartbeat.store(now.0, Relaxed);
         self.period_micros.store(period.as_micros() as u64, Relaxed);
-        self.is_serving.swap(serving, SeqCst) != serving
+        self.is_serving.swap(serving.is_some(), SeqCst) != serving.is_some()
     }
 
     pub fn core_is_alive(&self, now: Moment) -> bool {
@@ -163,6 +170,12 @@ impl Lane {
 
     pub fn is_serving(&self) -> bool {
         self.is_serving.load(SeqCst)
+    }
+
+    /// The account's shard. Until the node has served, nothing is admitted and any shard will do.
+    #[inline]
+    pub fn shard_for(&self, account: AccountId) -> ShardId {
+        self.shard_map.get().map_or(ShardId(0), |map| map.shard_for(account))
     }
 
     pub fn close(&self) {

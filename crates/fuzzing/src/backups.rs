@@ -29,7 +29,14 @@ pub fn read(file: File) {
             let shards =
                 vec![ShardFiles { checkpoint: Checkpoint::empty(), segments, end: entry.point, witness }];
             let settings = Settings::default();
-            let honest = Manifest { cluster: ClusterId(1), settings, slot: Slot(6), time: START, shards };
+            let honest = Manifest {
+                cluster: ClusterId(1),
+                settings,
+                slot: Slot(6),
+                time: START,
+                shards,
+                hash_key: crate::cluster::HASH_KEY,
+            };
             let file = edited_message(&honest, &inner).map(|manifest| edited(&manifest.encode(), &outer));
             if let Some(Ok(manifest)) = file.map(|file| Manifest::decode(&file)) {
                 believe(&manifest);
@@ -49,5 +56,6 @@ fn believe(manifest: &Manifest) {
     let cluster = Cluster::parse(CLUSTER_FILE, Path::new("/ledger/cluster.toml")).expect("it is valid");
     assert!(manifest.record_for(&cluster).ok().is_none_or(|record| record.is_plausible()));
     let image = &manifest.shards[0].checkpoint.image;
-    _ = Loader::new(ShardId(0), &manifest.settings, &Memory::default(), image).and_then(Loader::finish);
+    _ = Loader::new(ShardId(0), &manifest.settings, manifest.hash_key, &Memory::default(), image)
+        .and_then(Loader::finish);
 }

@@ -6,7 +6,7 @@ use net::{Service, greeting};
 use node::admin::NodeReport;
 use wire::{ArbiterRequest, Record};
 
-use crate::cluster::{Channel, ID, settings};
+use crate::cluster::{Channel, HASH_KEY, ID, settings};
 use crate::edit::{Edit, edited};
 use crate::script::{self, Script};
 
@@ -30,7 +30,7 @@ pub fn receive(call: Call<'_>) {
             }
         }
         Call::ToArbiter(bytes) => {
-            let stored = Record::genesis(ID, settings(1));
+            let stored = Record::genesis(ID, settings(1), HASH_KEY);
             if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
                 && let Some(next) = arbiter::decide(&stored, &request)
             {

@@ -7,8 +7,8 @@ use protocol::{Action, CallId, Config, LoanRequest, Node, Now, TransferReply, Tr
 use storage::{Identity, MemoryDisk, Store};
 use wire::feed::{Call, Reply};
 use wire::{
-    AccountId, ArbiterReply, ArbiterRequest, ClusterId, Digest, Entry, Grid, Kind, Moment, NodeId, Record,
-    Request, RequestId, Settings, Ticket, Tuning, UnixTime,
+    AccountId, ArbiterReply, ArbiterRequest, ClusterId, Digest, Entry, Grid, HashKey, Kind, Moment, NodeId,
+    Record, Request, RequestId, Settings, Ticket, Tuning, UnixTime,
 };
 
 use crate::edit::{Edit, edited, edited_message};
@@ -43,6 +43,8 @@ pub struct Ambush {
 }
 
 /// Budgets so small that a few dozen slots fill them.
+pub const HASH_KEY: HashKey = HashKey::new([1; 16]);
+
 pub fn settings(shards: u8) -> Settings {
     Settings {
         shards,
@@ -83,7 +85,7 @@ impl Cluster {
         let mut cluster = Self {
             grid,
             tuning,
-            record: Record::genesis(ID, settings(grid.shards)),
+            record: Record::genesis(ID, settings(grid.shards), HASH_KEY),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
             processes: (0..grid.size()).map(|_| None).collect(),
             now: Now { monotonic: Moment(0), wall: START, slot_clock_error: 0 },

@@ -8,7 +8,7 @@ use wire::feed::{Page, Stamp};
 use wire::{Malformed, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::settings;
+use crate::cluster::{HASH_KEY, settings};
 use crate::edit::{Edit, edited};
 use crate::ledgers::{Slot, log};
 
@@ -18,7 +18,7 @@ pub const PREFIX_BYTES: usize = 12;
 /// Honest blocks sum to their balances, and a reader survives any others.
 pub fn read((edits, slots): (Vec<Edit>, Vec<Slot>)) {
     let mut ledger =
-        Ledger::new(ShardId(0), &settings(1), &Memory::default()).expect("the budgets are small");
+        Ledger::new(ShardId(0), &settings(1), HASH_KEY, &Memory::default()).expect("the budgets are small");
     ledger.leave_trails();
     log(&slots).for_each(|entry| ledger.apply(&entry, |_, _| {}));
     let (mut honest, mut forged) = (Vec::new(), Vec::new());

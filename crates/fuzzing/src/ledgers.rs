@@ -7,7 +7,7 @@ use arbitrary::Arbitrary;
 use ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use wire::{AccountId, Entry, Epoch, Kind, NodeId, Position, Request, RequestId, Requests, Results, ShardId};
 
-use crate::cluster::{START, settings};
+use crate::cluster::{HASH_KEY, START, settings};
 use crate::edit::{Edge, Edit, edited, edited_message};
 
 const SHARD: ShardId = ShardId(0);
@@ -79,7 +79,8 @@ struct Shard {
 
 impl Shard {
     fn new() -> Self {
-        let ledger = Ledger::new(SHARD, &settings(1), &Memory::default()).expect("the budgets are small");
+        let ledger =
+            Ledger::new(SHARD, &settings(1), HASH_KEY, &Memory::default()).expect("the budgets are small");
         Self { ledger, image: Image::empty(), parts: BTreeMap::new() }
     }
 
@@ -107,7 +108,7 @@ impl Shard {
     }
 
     fn load(&self) -> Result<Ledger, LoadError> {
-        let mut loader = Loader::new(SHARD, &settings(1), &Memory::default(), &self.image)?;
+        let mut loader = Loader::new(SHARD, &settings(1), HASH_KEY, &Memory::default(), &self.image)?;
         for key in &self.image.parts {
             loader.add(*key, self.parts.get(key).map_or(&[], Vec::as_slice))?;
         }

@@ -18,9 +18,12 @@ use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, SnapshotStep};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
-use wire::{AccountId, Entry, Epoch, Kind, NodeId, Point, Request, RequestId, Settings, ShardId, UnixTime};
+use wire::{
+    AccountId, Entry, Epoch, HashKey, Kind, NodeId, Point, Request, RequestId, Settings, ShardId, UnixTime,
+};
 
 const COMMANDS_IN_SLOT: u64 = 3_000;
+const HASH_KEY: HashKey = HashKey::new(*b"not much secret.");
 const START_MILLIS: u64 = 1_800_000_000_000;
 /// Enough to fill one GiB of memory for IDs once and a half.
 const PAYMENT_SLOTS: u64 = 12_000;
@@ -163,7 +166,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         retry_window_millis: 5_000,
         ..Settings::default()
     };
-    let ledger = Ledger::new(ShardId(0), &settings, &memory)?;
+    let ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &memory)?;
     let mut run = Run {
         ledger,
         accounts,
@@ -188,7 +191,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(run);
     parts.sort_by_key(|part| part.key);
     let mut calls = Calls::default();
-    let mut loader = calls.time(|| Loader::new(ShardId(0), &settings, &memory, &image))?;
+    let mut loader = calls.time(|| Loader::new(ShardId(0), &settings, HASH_KEY, &memory, &image))?;
     parts.iter().try_for_each(|part| calls.time(|| loader.add(part.key, &part.bytes)))?;
     let stats = loader.finish()?.stats();
     calls.report("loading", stats.account_bytes + stats.id_bytes, "bytes");

@@ -6,7 +6,7 @@
 use std::num::Wrapping;
 
 use wire::packed::{pack, unpack, unzigzag, zigzag};
-use wire::{AccountId, Malformed, Reader};
+use wire::{AccountId, HashKey, Malformed, Reader};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -109,8 +109,8 @@ pub struct AccountKey {
 
 impl AccountKey {
     #[inline]
-    pub fn new(number: AccountId) -> Self {
-        Self { number, hash: KeyHash::of(&number.0.to_le_bytes()) }
+    pub fn new(hash_key: &HashKey, number: AccountId) -> Self {
+        Self { number, hash: KeyHash::of(hash_key, &number.0.to_le_bytes()) }
     }
 }
 
@@ -266,7 +266,7 @@ impl Accounts {
     }
 
     /// Adds the accounts of a part, and returns their digest.
-    pub fn load(&mut self, bytes: &[u8]) -> Result<Sum, Malformed> {
+    pub fn load(&mut self, hash_key: &HashKey, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (mut reader, mut number, mut sum) = (Reader::new(bytes), AccountId(0), Sum::default());
         let mut batch = Vec::with_capacity(BATCH);
         while !reader.is_empty() {
@@ -279,7 +279,7 @@ impl Accounts {
                     self.annexes.load(&mut account, &mut reader)?;
                 }
                 sum += account.digest_with_annex(&self.annexes);
-                batch.push((AccountKey::new(number), account));
+                batch.push((AccountKey::new(hash_key, number), account));
             }
             prefetch_batch::<SEARCH_LINES, _>(&batch, |&(key, _)| self.address_in_index(key));
             for (key, account) in batch.drain(..) {

@@ -9,12 +9,13 @@
 //! the number of segments depends on which keys a table has and not on their order. A table that is rebuilt
 //! from a checkpoint therefore runs out of room at the same command as the one that was there all along.
 
+use wire::HashKey;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::group::{GROUP_CELLS, Group};
 use crate::region::{Address, Region};
 use crate::undo::{Array, Turn, Value};
-use crate::{Memory, OutOfMemory};
+use crate::{Memory, OutOfMemory, hashing};
 
 /// How many bits deeper a directory may be than a balanced one. Only keys that were made to collide go
 /// further, and they are turned away before the directory eats the memory.
@@ -33,9 +34,9 @@ pub struct KeyHash(u64);
 impl KeyHash {
     pub const MIN: Self = Self(0);
 
-    #[inline]
-    pub fn of(key: &[u8]) -> Self {
-        let even = xxhash_rust::xxh3::xxh3_64(key);
+    #[inline(always)]
+    pub fn of(hash_key: &HashKey, key: &[u8]) -> Self {
+        let even = hashing::for_table(hash_key, key);
         let square = ((u128::from(even) * u128::from(even)) >> 64) as u64;
         Self(even - (even - square) / 3)
     }

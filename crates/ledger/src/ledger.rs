@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wire::planted::Bug;
-use wire::{AccountId, Digest, Entry, Epoch, NodeId, Point, Requests, Settings, ShardId, Slot};
+use wire::{AccountId, Digest, Entry, Epoch, HashKey, NodeId, Point, Requests, Settings, ShardId, Slot};
 
 use crate::image::{Sums, Totals};
 use crate::index::SEARCH_LINES;
@@ -69,8 +69,13 @@ pub struct Ledger {
 
 impl Ledger {
     /// An empty ledger. It reserves address space for its budgets, and takes memory only as it grows.
-    pub fn new(shard: ShardId, settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
-        Self::at(&Image::empty(), shard, settings, memory)
+    pub fn new(
+        shard: ShardId,
+        settings: &Settings,
+        hash_key: HashKey,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
+        Self::at(&Image::empty(), shard, settings, hash_key, memory)
     }
 
     /// A ledger at the image's slot, with nothing in it yet.
@@ -78,10 +83,11 @@ impl Ledger {
         image: &Image,
         shard: ShardId,
         settings: &Settings,
+        hash_key: HashKey,
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
         Ok(Self {
-            state: State::new(shard, settings, memory)?,
+            state: State::new(shard, settings, hash_key, memory)?,
             applied: Reached {
                 point: image.applied,
                 epoch: image.applied_epoch,
@@ -110,6 +116,11 @@ impl Ledger {
         self.state.turn(Turn::Begin);
         let reached = self.execute(entry, results);
         self.ahead.push_back(reached);
+    }
+
+    /// The key that it hashes with. Under another, it would not answer as its peers do.
+    pub fn hash_key(&self) -> HashKey {
+        self.state.hash_key
     }
 
     /// How many entries are applied ahead.
@@ -214,7 +225,7 @@ impl Ledger {
             while batch.len() < BATCH
                 && let Some(request) = requests.next()
             {
-                batch.push(Command::new(request));
+                batch.push(Command::new(&state.hash_key, request));
             }
             prefetch_batch::<SEARCH_LINES, _>(&batch, |command| {
                 state.accounts.address_in_index(command.account)

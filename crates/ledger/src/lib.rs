@@ -1,7 +1,7 @@
 //! Accounts, holds and remembered requests: one shard's pure state machine.
 //!
 //! A [`Ledger`] applies committed entries and answers each command. Every answer, the horizon and the use of
-//! each memory budget are functions of the log and the shared settings alone, so copies agree whether they
+//! each memory budget are functions of the log and the shared settings and key alone, so copies agree whether they
 //! applied the whole log or loaded a checkpoint on the way.
 //!
 //! It can also apply entries ahead of their commit, and undo them without a trace.
@@ -14,6 +14,7 @@ mod accounts;
 mod annex;
 mod card;
 mod group;
+mod hashing;
 mod image;
 mod index;
 mod ledger;

@@ -1,6 +1,6 @@
 //! Builds a ledger from an image and its parts, trusting neither.
 
-use wire::{AccountId, Digest, Malformed, Reader, Settings, ShardId};
+use wire::{AccountId, Digest, HashKey, Malformed, Reader, Settings, ShardId};
 
 use crate::accounts::AccountKey;
 use crate::image::Sums;
@@ -34,10 +34,11 @@ impl Loader {
     pub fn new(
         shard: ShardId,
         settings: &Settings,
+        hash_key: HashKey,
         memory: &Memory,
         image: &Image,
     ) -> Result<Self, LoadError> {
-        let mut ledger = Ledger::at(image, shard, settings, memory)?;
+        let mut ledger = Ledger::at(image, shard, settings, hash_key, memory)?;
         let State { accounts, profiles, remembered, .. } = &mut ledger.state;
         let pages = image.parts.iter().filter(|key| matches!(key, PartKey::Remembered(_))).count();
         accounts.expect(image.totals.accounts as usize);
@@ -58,9 +59,11 @@ impl Loader {
         }
         let state = &mut self.ledger.state;
         match key {
-            PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(bytes)?,
+            PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
-            PartKey::Remembered(page) => self.sums.pages += state.remembered.load(page, bytes)?,
+            PartKey::Remembered(page) => {
+                self.sums.pages += state.remembered.load(&state.hash_key, page, bytes)?
+            }
         }
         Ok(())
     }
@@ -85,7 +88,7 @@ fn load_profiles(state: &mut State, part: u32, bytes: &[u8]) -> Result<(), Malfo
     while !reader.is_empty() {
         while batch.len() < BATCH && !reader.is_empty() {
             let account = AccountId(reader.u64()?);
-            batch.push((account, AccountKey::new(account), None, reader.bytes(size)?));
+            batch.push((account, AccountKey::new(&state.hash_key, account), None, reader.bytes(size)?));
         }
         prefetch_batch::<SEARCH_LINES, _>(&batch, |&(_, key, ..)| state.accounts.address_in_index(key));
         prefetch_batch::<1, _>(&mut batch, |(_, key, likely_row, _)| {

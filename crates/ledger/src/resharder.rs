@@ -9,7 +9,7 @@
 //! The result depends on nothing but the old shards, their order and the arguments, so the copies of a new shard
 //! can be built on separate machines and still have one digest.
 
-use wire::{AccountId, Epoch, Point, Reader, Settings, ShardId, UnixTime};
+use wire::{AccountId, Epoch, HashKey, Point, Reader, Settings, ShardId, UnixTime};
 
 use crate::accounts::{Account, AccountKey};
 use crate::remembered::{Detail, Memo};
@@ -42,12 +42,13 @@ impl Resharder {
     pub fn new(
         shard: ShardId,
         settings: &Settings,
+        hash_key: HashKey,
         memory: &Memory,
         start: Point,
         time: UnixTime,
     ) -> Result<Self, OutOfMemory> {
         let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
-        Ok(Self { ledger: Ledger::at(&image, shard, settings, memory)?, time })
+        Ok(Self { ledger: Ledger::at(&image, shard, settings, hash_key, memory)?, time })
     }
 
     /// Takes over the accounts of `old` that are `wanted`. No other old shard may have had them.
@@ -65,7 +66,7 @@ impl Resharder {
         new.remembered.forget_before(old.remembered.horizon_millis());
         for memo in old.remembered.pages.memos().filter(|memo| wanted(memo.account)) {
             let memo = moved(memo, old.shard, new.shard);
-            new.remembered.adopt(&memo, self.time.millis()).or(Err(Misfit::Remembered))?;
+            new.remembered.adopt(&new.hash_key, &memo, self.time.millis()).or(Err(Misfit::Remembered))?;
         }
 
         old.profiles.try_drain(
@@ -82,14 +83,15 @@ impl Resharder {
 /// `None` if there is no room.
 fn add_account(new: &mut State, old: &Account, annex: &[u8]) -> Option<()> {
     let account = Account::new(old.number(), old.balance, old.limit);
-    let row = new.accounts.open(AccountKey::new(old.number()), account)?;
+    let row = new.accounts.open(AccountKey::new(&new.hash_key, old.number()), account)?;
     let (account, annexes) = new.accounts.edit(row);
     annexes.load(account, &mut Reader::new(annex)).ok()?;
     new.has_room_for(0).then_some(())
 }
 
 fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<(), Misfit> {
-    let row = new.accounts.find(AccountKey::new(account), None).expect("a profile has an account");
+    let row =
+        new.accounts.find(AccountKey::new(&new.hash_key, account), None).expect("a profile has an account");
     let misfit = if new.profiles.accepts(profile) { Misfit::Accounts } else { Misfit::ProfileSizes };
     new.write_profile(row, account, profile).map(drop).or(Err(misfit))
 }

@@ -6,8 +6,9 @@
 //! The main job, an authorization on an account with neither holds nor controls, has a short way of its own.
 //! Whatever else moves money is decided by a [`Card`].
 
-use wire::{AccountId, Answer, Instruction, Kind, Outcome, Position, Request, RequestId, Settings, ShardId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use wire::{
+    AccountId, Answer, HashKey, Instruction, Kind, Outcome, Position, Request, RequestId, Settings, ShardId,
+};
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::card::Card;
@@ -15,7 +16,7 @@ use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::remembered::{Detail, Framed, Memo, Recalled, Remembered, RequestKey};
 use crate::trail::{Effect, Notes};
 use crate::undo::Turn;
-use crate::{Memory, OutOfMemory};
+use crate::{Memory, OutOfMemory, hashing};
 
 /// How far ahead of ledger time an ID may be.
 const FUTURE_MILLIS: u64 = 60_000;
@@ -33,12 +34,12 @@ pub struct Command<'a> {
 
 impl<'a> Command<'a> {
     #[inline]
-    pub fn new(request: Request<'a>) -> Self {
+    pub fn new(hash_key: &HashKey, request: Request<'a>) -> Self {
         let Request { account, id, .. } = request;
         Self {
             request,
-            account: AccountKey::new(account),
-            key: RequestKey::new(account, id),
+            account: AccountKey::new(hash_key, account),
+            key: RequestKey::new(hash_key, account, id),
             likely_row: None,
         }
     }
@@ -77,12 +78,12 @@ impl<'a> Change<'a> {
 
     /// What a retry must repeat, besides the kind.
     #[inline]
-    fn terms(self, request: &Request) -> u64 {
+    fn terms(self, hash_key: &HashKey, request: &Request) -> u64 {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
             Self::Reverse => 0,
             Self::Open { .. } | Self::WriteProfile(_) | Self::Instruction(_) => {
-                xxh3_64_with_seed(request.payload, request.amount)
+                hashing::of_terms(hash_key, request)
             }
         }
     }
@@ -91,6 +92,7 @@ impl<'a> Change<'a> {
 /// Everything that commands read and change.
 pub struct State {
     pub shard: ShardId,
+    pub hash_key: HashKey,
     account_memory: u64,
     pub accounts: Accounts,
     pub profiles: Profiles,
@@ -102,9 +104,15 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(shard: ShardId, settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
+    pub fn new(
+        shard: ShardId,
+        settings: &Settings,
+        hash_key: HashKey,
+        memory: &Memory,
+    ) -> Result<Self, OutOfMemory> {
         Ok(Self {
             shard,
+            hash_key,
             account_memory: settings.account_memory,
             accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
@@ -115,7 +123,16 @@ impl State {
     }
 
     pub fn turn(&mut self, turn: Turn) {
-        let Self { accounts, profiles, remembered, shard: _, account_memory: _, notes: _, payload: _ } = self;
+        let Self {
+            accounts,
+            profiles,
+            remembered,
+            shard: _,
+            hash_key: _,
+            account_memory: _,
+            notes: _,
+            payload: _,
+        } = self;
         accounts.turn(turn);
         profiles.turn(turn);
         remembered.turn(turn);
@@ -164,7 +181,10 @@ impl State {
         while self.accounts.annexes().hold_count() > enough
             && let Some(account) = self.accounts.annexes().first_expired(now_millis)
         {
-            let row = self.accounts.find(AccountKey::new(account), None).expect("a hold has an account");
+            let row = self
+                .accounts
+                .find(AccountKey::new(&self.hash_key, account), None)
+                .expect("a hold has an account");
             self.card(row, now_millis);
         }
     }
@@ -256,15 +276,14 @@ impl State {
         let Request { kind, id, account, .. } = command.request;
         let change = Change::parse(&command.request).filter(|_| is_timely(id, now_millis));
         let change = change.ok_or(Outcome::INVALID)?;
-        let terms = change.terms(&command.request);
+        let terms = change.terms(&self.hash_key, &command.request);
         let recalled = self.remembered.recall(&command.key)?;
         if let Some(first) = if kind == Kind::REVERSE { recalled.reversal } else { recalled.original } {
             let first = self.remembered.read(first);
-            return if (first.kind, first.terms) == (kind, terms) {
-                Ok(first)
-            } else {
-                Err(Outcome::ID_CONFLICT)
-            };
+            // A request that was restored from a backup of format 1 has its terms hashed without a key.
+            let has_same_terms =
+                first.terms == terms || first.terms == change.terms(&HashKey::NONE, &command.request);
+            return if first.kind == kind && has_same_terms { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
         }
         let room = self.remembered.make_room(&command.key, &recalled, now_millis)?;
         let (decided, balance) = self.decide(command, change, &recalled, now_millis);

@@ -68,15 +68,15 @@ impl LocalCluster {
         // The file comes last, so whoever sees it finds a whole cluster. Only etcd's own members need it sooner.
         let cluster = draft.check(&path)?;
         match layout.keeper {
-            Keeper::BuiltIn => arbiter::initialize(&cluster)?,
-            Keeper::Etcd(_) => etcd::create_record(&cluster)?,
+            Keeper::BuiltIn => arbiter::initialize(&cluster, layout.hash_key)?,
+            Keeper::Etcd(_) => etcd::create_record(&cluster, layout.hash_key)?,
             Keeper::BuiltInWithoutRecord | Keeper::OwnEtcd => {}
         }
         etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
         let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
         if layout.keeper == Keeper::OwnEtcd {
             local.arbiters = (0..etcd::MEMBERS).map(Process::Etcd).collect();
-            local.found_etcd()?;
+            local.found_etcd(layout.hash_key)?;
         }
         Ok(local)
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use arbiter::ArbiterError;
 use config::Cluster;
 use trust::{Authority, DEFAULT_LIFETIME, TrustError};
+use wire::HashKey;
 
 use crate::{LocalCluster, LocalError, Process};
 
@@ -25,7 +26,7 @@ impl LocalCluster {
     }
 
     /// Runs its own etcd for just long enough to give it the record.
-    pub(crate) fn found_etcd(&mut self) -> Result<(), LocalError> {
+    pub(crate) fn found_etcd(&mut self, hash_key: HashKey) -> Result<(), LocalError> {
         self.arbiters().try_for_each(|member| self.start(member))?;
         let deadline = Instant::now() + TIME_TO_START;
         while !self.has_whole_etcd() {
@@ -37,7 +38,7 @@ impl LocalCluster {
             }
             thread::sleep(BETWEEN_LOOKS);
         }
-        create_record_by(deadline, self.cluster())?;
+        create_record_by(deadline, self.cluster(), hash_key)?;
         self.kill_all();
         Ok(())
     }
@@ -55,13 +56,13 @@ pub(crate) fn certify(cluster: &Cluster, authority: &Authority) -> Result<(), Tr
 }
 
 /// For somebody else's etcd, which may have been started only just now.
-pub(crate) fn create_record(cluster: &Cluster) -> Result<(), ArbiterError> {
-    create_record_by(Instant::now() + TIME_TO_ELECT, cluster)
+pub(crate) fn create_record(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
+    create_record_by(Instant::now() + TIME_TO_ELECT, cluster, hash_key)
 }
 
-fn create_record_by(deadline: Instant, cluster: &Cluster) -> Result<(), ArbiterError> {
+fn create_record_by(deadline: Instant, cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
     loop {
-        match arbiter::initialize(cluster) {
+        match arbiter::initialize(cluster, hash_key) {
             Err(ArbiterError::EtcdUnreachable(_)) if Instant::now() < deadline => {}
             outcome => return outcome,
         }

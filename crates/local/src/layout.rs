@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::Path;
 
 use config::{EtcdUrl, Override, Size};
-use wire::{Grid, Tuning};
+use wire::{Grid, HashKey, Tuning};
 
 use crate::LocalError;
 
@@ -30,6 +30,7 @@ pub enum Keeper {
 pub struct Layout {
     pub(crate) grid: Grid,
     pub(crate) keeper: Keeper,
+    pub(crate) hash_key: HashKey,
     pub(crate) overrides: Vec<Override>,
 }
 
@@ -50,6 +51,12 @@ impl Layout {
     /// what 32 cores can offer, and each further one costs every node more frames and the disk more syncs.
     pub fn shards_for(cores: usize) -> u8 {
         (cores / 16).clamp(1, 4) as u8
+    }
+
+    /// Gives the cluster this key in place of a random one, so that a test knows which shard has an account.
+    #[must_use]
+    pub fn hashed_with(self, hash_key: HashKey) -> Self {
+        Self { hash_key, ..self }
     }
 
     /// Says who keeps the record.
@@ -108,12 +115,17 @@ impl Layout {
     }
 
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
-        Self { grid, keeper: Keeper::default(), overrides: Vec::new() }
-            .set("allow_faults", true)
-            .set("touch_id_memory", false)
-            .set("account_memory", Size(accounts))
-            .set("id_memory", Size(ids))
-            .set("log_bytes", Size(log))
+        Self {
+            grid,
+            keeper: Keeper::default(),
+            hash_key: HashKey::new(rand::random()),
+            overrides: Vec::new(),
+        }
+        .set("allow_faults", true)
+        .set("touch_id_memory", false)
+        .set("account_memory", Size(accounts))
+        .set("id_memory", Size(ids))
+        .set("log_bytes", Size(log))
     }
 }
 

@@ -183,7 +183,11 @@ impl Model for Protocol {
 
     fn init_states(&self) -> Vec<World> {
         let (grid, incarnation) = (self.bounds.grid, Incarnation(0));
-        let genesis = self.proposals.share(Record::genesis(ClusterId(1), Settings::default()));
+        let genesis = self.proposals.share(Record::genesis(
+            ClusterId(1),
+            Settings::default(),
+            wire::HashKey::new([1; 16]),
+        ));
         let standing = Standing::Joining { held: Point::default(), ready: true, believable: true };
         let words = grid.nodes().iter().map(|from| Word { from, incarnation, epoch: Epoch(0), standing });
         let first =

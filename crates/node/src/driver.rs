@@ -123,7 +123,7 @@ impl Driver {
             self.outcomes[usize::from(answer.outcome.0)] += 1;
             self.outside.doors.answer(ticket, answer);
         });
-        self.outside.doors.flush(self.node.is_serving());
+        self.outside.doors.flush(self.node.shard_map().filter(|_| self.node.is_serving()));
         if self.outside.bulletin.is_due(now.monotonic, self.node.is_serving()) {
             self.outside.bulletin.post(self.report(now));
         }

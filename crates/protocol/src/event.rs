@@ -276,6 +276,15 @@ pub enum Fatal {
         /// What differs.
         what: String,
     },
+    /// The node's ledger was built under a record that has since been replaced by an unrelated one.
+    #[error(
+        "the record of epoch {epoch} has another hash key than this data folder, so one of them comes from a \
+         second `clockwork init --record`; if the record is the right one, move the folder aside"
+    )]
+    OtherHashKey {
+        /// The record's epoch.
+        epoch: Epoch,
+    },
     /// No node can have proposed the record.
     #[error(
         "the record of epoch {epoch} has slot or epoch numbers that no cluster reaches; find out what wrote it, \

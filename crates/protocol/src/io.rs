@@ -7,7 +7,8 @@ use ledger::Ledger;
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, Job, PartId};
 use wire::{
-    ArbiterRequest, ClusterId, Entry, Epoch, Grid, Moment, NodeId, Point, Settings, Slot, Tuning, UnixTime,
+    ArbiterRequest, ClusterId, Entry, Epoch, Grid, HashKey, Moment, NodeId, Point, Settings, Slot, Tuning,
+    UnixTime,
 };
 
 use crate::{Event, Fatal};
@@ -115,6 +116,8 @@ pub enum LoanRequest {
         /// The caller's last entry.
         after: Slot,
     },
+    /// The cluster's secret, without which the log cannot be replayed.
+    HashKey,
 }
 
 /// What a source sends back.
@@ -137,6 +140,8 @@ pub enum TransferReply {
         /// Whether they are all that was committed.
         is_level: bool,
     },
+    /// The cluster's secret, for a backup.
+    HashKey(HashKey),
 }
 
 /// A stretch of a source's log, and where that log stood when it was read.

@@ -38,6 +38,7 @@ impl Lender {
             LoanRequest::Checkpoint => {
                 TransferReply::Checkpoint(self.lent.insert(copy.checkpoints.published().clone()).clone())
             }
+            LoanRequest::HashKey => TransferReply::HashKey(copy.ledger.hash_key()),
             LoanRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
             LoanRequest::Committed { after } => match copy.log.plan_read(after, cx.stretch_bytes()) {
                 None => TransferReply::Gone,

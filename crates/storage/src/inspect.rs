@@ -122,7 +122,7 @@ pub fn ledger(path: &Path) -> Result<Result<Ledger, String>, StoreError> {
             settings: published.record.settings,
             memory: Memory::default(),
         };
-        recovery::load(&folder, &Parts::default(), &terms, &published.checkpoint)
+        recovery::load(&folder, &Parts::default(), &terms, published.record.hash_key, &published.checkpoint)
     }))
 }
 

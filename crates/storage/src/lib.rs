@@ -36,4 +36,4 @@ pub use recovery::{Recovered, Recovery};
 pub use store::Store;
 
 /// The version of the on-disk formats that this program reads and writes.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;

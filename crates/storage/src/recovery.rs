@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledger::{Ledger, LoadError, Loader, Memory};
-use wire::{Entry, Epoch, Record, Settings, ShardId};
+use wire::{Entry, Epoch, HashKey, Record, Settings, ShardId};
 
 use crate::error::ReadError;
 use crate::folder::Folder;
@@ -81,9 +81,10 @@ pub(crate) fn load<D: Disk>(
     folder: &Folder<D>,
     parts: &Parts,
     terms: &LedgerTerms,
+    hash_key: HashKey,
     checkpoint: &Checkpoint,
 ) -> Result<Ledger, ReadError> {
-    let mut loader = Loader::new(terms.shard, &terms.settings, &terms.memory, &checkpoint.image)?;
+    let mut loader = Loader::new(terms.shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
     parts.read_all(folder, &checkpoint.parts, |loaded| {
         for (key, part) in checkpoint.image.parts.iter().zip(loaded) {
             loader.add(*key, part?.bytes())?;

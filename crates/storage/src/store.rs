@@ -232,7 +232,8 @@ impl<D: Disk> Store<D> {
     fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
         let Published { checkpoint, replay_from, mut record, born_in, ring } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
-        let mut ledger = recovery::load(&self.folder, &self.parts, &self.terms, &checkpoint)?;
+        let mut ledger =
+            recovery::load(&self.folder, &self.parts, &self.terms, record.hash_key, &checkpoint)?;
         if let Some(feed) = &self.feed {
             feed.begin(&self.folder, ledger.applied().slot)?;
             ledger.leave_trails();

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, NodeSet, ShardSet};
+use crate::{NodeSet, ShardSet};
 
 /// Tells one cluster from another. Drawn at random by `init`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -93,23 +93,6 @@ impl Grid {
     /// Every node that holds `shard`.
     pub fn copies_of(self, shard: ShardId) -> NodeSet {
         (0..self.replicas).map(|replica| self.node(replica, shard)).collect()
-    }
-
-    /// The shard that holds `account`. This is part of the on-disk format.
-    #[inline]
-    pub fn shard_for(self, account: AccountId) -> ShardId {
-        let mixed = (account.0 ^ (account.0 >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let mixed = (mixed ^ (mixed >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        ShardId((((mixed >> 32) * u64::from(self.shards)) >> 32) as u8)
-    }
-
-    /// The shards of `other` that can have accounts of this grid's `shard`. Each holds one range of the hash.
-    pub fn overlap(self, shard: ShardId, other: Self) -> ShardSet {
-        let (ours, theirs) = (usize::from(self.shards), usize::from(other.shards));
-        other.shards_where(|it| {
-            it.index() * ours < (shard.index() + 1) * theirs
-                && shard.index() * theirs < (it.index() + 1) * ours
-        })
     }
 
     /// The name that people use, such as `r1s0`.

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, Incarnation, NodeId, NodeSet, Point, Settings, ShardId, Slot, UnixTime};
+use crate::{
+    ClusterId, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Settings, ShardId, ShardMap, Slot,
+    UnixTime,
+};
 
 /// Who the members are, and where each earlier epoch ended. An epoch has exactly one record.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +19,8 @@ pub struct Record {
     pub epoch: Epoch,
     /// What all nodes must share.
     pub settings: Settings,
+    /// The cluster's secret. It is here because gateways read the cluster file, and cannot read the record.
+    pub hash_key: HashKey,
     /// The members, each in one incarnation.
     pub members: BTreeMap<NodeId, Incarnation>,
     /// The epoch's first slot.
@@ -43,11 +48,12 @@ impl Record {
     pub const ENDED_KEPT: usize = 32;
 
     /// The record that `init` creates: epoch 0, which has no members.
-    pub fn genesis(cluster: ClusterId, settings: Settings) -> Self {
+    pub fn genesis(cluster: ClusterId, settings: Settings, hash_key: HashKey) -> Self {
         Self {
             cluster,
             epoch: Epoch(0),
             settings,
+            hash_key,
             members: BTreeMap::new(),
             first_slot: Slot(0),
             first_time: UnixTime(0),
@@ -56,12 +62,19 @@ impl Record {
         }
     }
 
-    /// Whether its slots come after its cuts, and its counters have room to go on.
+    /// Whether its slots come after its cuts, its counters have room to go on, and it has a key.
     pub fn is_plausible(&self) -> bool {
         let mut cuts = self.ended.iter().flat_map(|ended| &ended.cuts);
         cuts.all(|cut| cut.slot < self.first_slot)
             && (self.members.is_empty() || self.first_slot > Slot(0))
+            && self.hash_key != HashKey::NONE
             && self.epoch.0.max(self.first_slot.0) < Slot::NEVER.0
+    }
+
+    /// Which shard has each account.
+    #[inline]
+    pub fn shard_map(&self) -> ShardMap {
+        ShardMap::new(self.hash_key, self.settings.shards)
     }
 
     /// The members.

@@ -145,7 +145,7 @@ fn open_store(cluster: &Cluster, me: NodeId) -> anyhow::Result<(Arc<Store<FileDi
     let Done::Recovered(Recovery::Blank) = store.run(Job::Recover)? else {
         bail!("a member cannot come back; start it on an empty folder")
     };
-    let record = Record::genesis(cluster.id, cluster.settings);
+    let record = Record::genesis(cluster.id, cluster.settings, wire::HashKey::new([1; 16]));
     match store.run(Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record })? {
         Done::Recovered(Recovery::Intact(empty)) => Ok((Arc::new(store), *empty)),
         other => bail!("cannot start a log: {other:?}"),

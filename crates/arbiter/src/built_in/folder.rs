@@ -6,6 +6,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use wire::{ClusterId, Record};
@@ -63,7 +64,8 @@ impl Folder {
 
     fn replace_file(&self, text: &str) -> io::Result<()> {
         let next = self.path.join(NEXT);
-        let mut file = File::create(&next)?;
+        // The record has the cluster's hash key.
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&next)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(next, self.path.join(RECORD))?;
@@ -102,7 +104,7 @@ mod tests {
     const CLUSTER: ClusterId = ClusterId(u64::MAX);
 
     fn stored_in(path: &Path) -> Record {
-        let mut record = Record::genesis(CLUSTER, Settings::default());
+        let mut record = Record::genesis(CLUSTER, Settings::default(), wire::HashKey::new([1; 16]));
         record.members.insert(NodeId(1), Incarnation(u64::MAX - 1));
         Folder::open(path, CLUSTER).unwrap().store(record.clone()).unwrap();
         record

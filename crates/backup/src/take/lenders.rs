@@ -12,7 +12,7 @@ use node::{PEER_TERMS, PeerCall, PeerReply};
 use protocol::{LoanRequest, TransferReply};
 use storage::{Checkpoint, PartId};
 use trust::Credentials;
-use wire::{Entry, ShardId, Slot};
+use wire::{Entry, HashKey, ShardId, Slot};
 
 use super::{PATIENCE, PAUSE};
 use crate::BackupError;
@@ -54,6 +54,13 @@ impl Lenders {
 
     pub fn turn_to_next(&mut self) {
         self.copies.rotate_left(1);
+    }
+
+    pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
+        self.ask(LoanRequest::HashKey, |reply| match reply {
+            TransferReply::HashKey(key) => Some(key),
+            _ => None,
+        })
     }
 
     pub fn checkpoint(&mut self) -> Result<Arc<Checkpoint>, BackupError> {

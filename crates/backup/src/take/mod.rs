@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use client::{Client, Endpoints, Options, Reply};
 use config::Cluster;
 use trust::Role;
-use wire::{AccountId, Grid, ShardId, Slot};
+use wire::{Grid, HashKey, ShardId, ShardMap, Slot};
 
 use self::copier::Copier;
 use self::lenders::Lenders;
@@ -45,18 +45,19 @@ pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manife
     let copier = |shard| {
         Copier::new(Lenders::of(cluster, shard, &credentials, bytes_per_s), Writer::new(place.clone(), shard))
     };
+    let hash_key = Lenders::of(cluster, ShardId(0), &credentials, bytes_per_s).hash_key()?;
     let mut copiers: Vec<Copier> = cluster.grid.shard_ids().map(copier).collect();
 
     let slot = loop {
         copy_checkpoints(&mut copiers)?;
-        let slot = mark_slot(&client, cluster.grid)?;
+        let slot = mark_slot(&client, cluster.grid, hash_key)?;
         if in_parallel(&mut copiers, |copier| copier.end_at(slot))?.into_iter().all(|has_ended| has_ended) {
             break slot;
         }
     };
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
-    let manifest = Manifest { cluster: cluster.id, settings: cluster.settings, slot, time, shards };
+    let manifest = Manifest { cluster: cluster.id, settings: cluster.settings, slot, time, shards, hash_key };
     manifest.write_to(place)?;
     Ok(manifest)
 }
@@ -78,17 +79,16 @@ fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
 }
 
 /// Gives every shard a committed entry, and returns the earliest of their slots.
-fn mark_slot(client: &Client, grid: Grid) -> Result<Slot, BackupError> {
+fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey) -> Result<Slot, BackupError> {
+    let map = ShardMap::new(hash_key, grid.shards);
     let slots =
-        in_parallel(&mut grid.shard_ids().collect::<Vec<_>>(), |shard| read_from(client, grid, *shard))?;
+        in_parallel(&mut grid.shard_ids().collect::<Vec<_>>(), |shard| read_from(client, map, *shard))?;
     Ok(slots.into_iter().min().expect("a cluster has a shard"))
 }
 
-fn read_from(client: &Client, grid: Grid, shard: ShardId) -> Result<Slot, BackupError> {
+fn read_from(client: &Client, map: ShardMap, shard: ShardId) -> Result<Slot, BackupError> {
     // The account need not exist: `unknown_account` has a position too.
-    let mut accounts = (0..=u64::MAX).map(AccountId);
-    let account =
-        accounts.find(|&account| grid.shard_for(account) == shard).expect("every shard has accounts");
+    let account = map.accounts_of(shard, 0).next().expect("every shard has accounts");
     let began = Instant::now();
     loop {
         match client.balance(account).wait() {

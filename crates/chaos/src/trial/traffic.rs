@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use check::{HistoryFile, Record, Terms};
 use client::{Client, Credentials, Decision, Endpoints, Pending, Reply};
 use load::{Arrival, Detail, Generated, Load, Plan, Source};
-use wire::{AccountId, Kind, NodeId, RequestId};
+use wire::{AccountId, Kind, NodeId, RequestId, ShardMap};
 
 use super::Trial;
 use super::detour::Detour;
@@ -51,7 +51,7 @@ impl Trial {
     pub fn expect_no_service(&mut self, name: &str) -> Result<()> {
         let shard = self.setup.grid.shard_of(self.node(name));
         let witness =
-            self.witnesses().into_iter().find(|&account| self.setup.grid.shard_for(account) == shard);
+            self.witnesses().into_iter().find(|&account| self.shard_map().shard_for(account) == shard);
         let failure_timeout = self.cluster().settings.slot() * self.cluster().tuning.crash_after;
         let silence = LEAST_SILENCE.max(2 * failure_timeout);
         let read = self.client()?.with_timeout(silence).balance(witness.expect("every shard has witnesses"));
@@ -204,10 +204,12 @@ impl Trial {
 
     pub(super) fn witnesses(&self) -> Vec<AccountId> {
         const FIRST: u64 = 0x7717_0000_0000_0000;
-        let grid = self.setup.grid;
-        let in_shard =
-            |shard| (FIRST..).map(AccountId).filter(move |&account| grid.shard_for(account) == shard);
-        grid.shard_ids().flat_map(|shard| in_shard(shard).take(WITNESSES_PER_SHARD)).collect()
+        let in_shard = |shard| self.shard_map().accounts_of(shard, FIRST).take(WITNESSES_PER_SHARD);
+        self.setup.grid.shard_ids().flat_map(in_shard).collect()
+    }
+
+    fn shard_map(&self) -> ShardMap {
+        ShardMap::new(crate::setup::hash_key(self.seed), self.setup.grid.shards)
     }
 
     fn question_witnesses(&mut self) -> Result<()> {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, Override};
 use trust::{Authority, DEFAULT_LIFETIME, Role};
-use wire::{Epoch, Record};
+use wire::{Epoch, HashKey, Record};
 
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -99,7 +99,8 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     }
     draft.write(path)?;
     if has_record {
-        arbiter::initialize(&cluster).with_context(|| format!("wrote {}, but no record", path.display()))?;
+        arbiter::initialize(&cluster, HashKey::new(rand::random()))
+            .with_context(|| format!("wrote {}, but no record", path.display()))?;
     }
 
     say!("Wrote {} for cluster {}.", path.display(), cluster.id);
@@ -217,7 +218,7 @@ fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
         return Ok(());
     }
     ensure_no_node_is_past(cluster, Epoch(0))?;
-    arbiter.create(&Record::genesis(cluster.id, cluster.settings))?;
+    arbiter.create(&Record::genesis(cluster.id, cluster.settings, HashKey::new(rand::random())))?;
     say!("Created the record of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }

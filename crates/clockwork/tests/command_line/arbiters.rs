@@ -28,7 +28,11 @@ pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
 
 /// `mark` tells rival records of one epoch apart.
 pub fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
-    Record { epoch: Epoch(epoch), first_slot: Slot(mark), ..Record::genesis(cluster.id, cluster.settings) }
+    Record {
+        epoch: Epoch(epoch),
+        first_slot: Slot(mark),
+        ..Record::genesis(cluster.id, cluster.settings, wire::HashKey::new([1; 16]))
+    }
 }
 
 /// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.

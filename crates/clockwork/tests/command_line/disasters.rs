@@ -42,11 +42,16 @@ fn flip_a_bit(fixture: &Fixture, node: NodeId) {
 
 /// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's copies.
 fn with_a_flipped_bit(layout: Layout) -> (Fixture, [NodeId; 2]) {
+    let key = wire::HashKey::new([1; 16]);
     // A failover before the bit is noticed would leave only one copy, and nothing to compare it with.
-    let fixture = Fixture::started(&layout.set("crash_after", 5_000).set("hung_after", 30_000));
+    let fixture =
+        Fixture::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
     fixture.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
     fixture.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
-    let copies: Vec<_> = SQUARE.copies_of(SQUARE.shard_for(wire::AccountId(CARD))).iter().collect();
+    let copies: Vec<_> = SQUARE
+        .copies_of(wire::ShardMap::new(key, SQUARE.shards).shard_for(wire::AccountId(CARD)))
+        .iter()
+        .collect();
     flip_a_bit(&fixture, copies[0]);
     (fixture, [copies[0], copies[1]])
 }

@@ -14,7 +14,10 @@ use trust::Credentials;
 pub use trust::fixture::{CLUSTER, GRID};
 use trust::fixture::{Fixture, Secured, secure_client};
 use wire::gateway::{Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode};
-use wire::{AccountId, Answer, Grid, Kind, NodeId, Outcome, Position, Request, RequestId, Slot, Ticket};
+use wire::{
+    AccountId, Answer, Grid, HashKey, Kind, NodeId, Outcome, Position, Request, RequestId, ShardMap, Slot,
+    Ticket,
+};
 
 /// Reached only if something hangs.
 pub const LONG: Duration = Duration::from_secs(60);
@@ -40,6 +43,7 @@ pub struct Core {
     /// Each request that reached it, encoded.
     pub seen: Vec<u8>,
     pub is_serving: bool,
+    shard_map: ShardMap,
     pub is_answering: bool,
     pub is_frozen: bool,
     /// Requests for this account are never answered.
@@ -63,7 +67,7 @@ impl Core {
             self.doors
                 .answer(ticket, Answer { outcome: Outcome::OK, position, balance: amount as i64, payload });
         }
-        self.doors.flush(self.is_serving);
+        self.doors.flush(self.is_serving.then_some(self.shard_map));
     }
 }
 
@@ -73,6 +77,10 @@ pub struct Node {
     credentials: Credentials,
     _fixture: Arc<Fixture>,
     core: Arc<Mutex<Core>>,
+}
+
+pub fn shard_map(grid: Grid) -> ShardMap {
+    ShardMap::new(HashKey::new([1; 16]), grid.shards)
 }
 
 impl Node {
@@ -104,10 +112,18 @@ impl Node {
         let credentials = fixture.credentials(&GRID.name(NodeId(me)));
         let mut doors =
             open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
-        doors.flush(true);
+        doors.flush(Some(shard_map(grid)));
         let (held, seen) = Default::default();
-        let core =
-            Core { doors, held, seen, is_serving: true, is_answering: true, is_frozen: false, stalled: None };
+        let core = Core {
+            shard_map: shard_map(grid),
+            doors,
+            held,
+            seen,
+            is_serving: true,
+            is_answering: true,
+            is_frozen: false,
+            stalled: None,
+        };
         let core = Arc::new(Mutex::new(core));
         let running = Arc::downgrade(&core);
         thread::spawn(move || {

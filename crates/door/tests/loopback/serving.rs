@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use clockwork_door::Limits;
 use wire::gateway::{ToGateway, ToNode};
-use wire::{AccountId, Grid, Kind, Outcome, Request};
+use wire::{Grid, Kind, Outcome, Request};
 
-use crate::harness::{LONG, Node, Raw, eventually, request};
+use crate::harness::{LONG, Node, Raw, eventually, request, shard_map};
 
 #[test]
 fn a_node_that_is_not_serving_says_so_and_refuses_without_troubling_its_core() {
@@ -68,7 +68,7 @@ fn answers_that_are_ready_together_leave_in_one_write() {
 fn a_shard_that_does_not_answer_gets_no_request_for_another_refused() {
     let grid = Grid { replicas: 2, shards: 2 };
     let [slow, healthy] = [0, 1].map(|shard| {
-        let account = (1..).map(AccountId).find(|&account| grid.shard_for(account).0 == shard).unwrap();
+        let account = shard_map(grid).accounts_of(wire::ShardId(shard), 1).next().unwrap();
         Request { account, ..request(Kind::AUTHORIZE, 1) }
     });
     let node = Node::start_in(grid, TcpListener::bind("127.0.0.1:0").unwrap(), 0, 1_000, Limits::default());

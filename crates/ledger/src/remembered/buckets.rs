@@ -7,7 +7,7 @@
 //! the next minute. So a bucket gets its table only when it has enough IDs, and until then they are *strays*
 //! in one shared tree. That depends on how many IDs it has and not on their order, as a loader needs.
 
-use wire::{AccountId, Malformed, RequestId};
+use wire::{AccountId, HashKey, Malformed, RequestId};
 
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, Vacancy, power_of_two_within};
 use crate::region::{Address, prefetch_batch};
@@ -38,9 +38,9 @@ pub struct RequestKey {
 
 impl RequestKey {
     #[inline]
-    pub fn new(account: AccountId, id: RequestId) -> Self {
+    pub fn new(hash_key: &HashKey, account: AccountId, id: RequestId) -> Self {
         let words = [account.0, id.0 as u64, (id.0 >> 64) as u64];
-        Self { account, id, hash: KeyHash::of(words.map(u64::to_le_bytes).as_flattened()) }
+        Self { account, id, hash: KeyHash::of(hash_key, words.map(u64::to_le_bytes).as_flattened()) }
     }
 }
 

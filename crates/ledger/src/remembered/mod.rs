@@ -15,7 +15,7 @@ mod memo;
 mod pages;
 
 use wire::planted::Bug;
-use wire::{Kind, Malformed, Outcome, Settings};
+use wire::{HashKey, Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;
@@ -190,8 +190,8 @@ impl Remembered {
     }
 
     /// Remembers another shard's memo, unless it is too old by then. The error is the refusal for lack of room.
-    pub fn adopt(&mut self, memo: &Memo, now_millis: u64) -> Result<(), Outcome> {
-        let key = RequestKey::new(memo.account, memo.id);
+    pub fn adopt(&mut self, hash_key: &HashKey, memo: &Memo, now_millis: u64) -> Result<(), Outcome> {
+        let key = RequestKey::new(hash_key, memo.account, memo.id);
         match self.recall(&key).and_then(|recalled| self.make_room(&key, &recalled, now_millis)) {
             Ok(room) => self.remember(room, &key, memo),
             Err(Outcome::TOO_OLD) => {}
@@ -208,11 +208,11 @@ impl Remembered {
     }
 
     /// Adds the next page, and returns its digest.
-    pub fn load(&mut self, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
+    pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |memo, offset| {
             if memo.id.millis() >= *self.horizon_millis {
-                batch.push((RequestKey::new(memo.account, memo.id), offset));
+                batch.push((RequestKey::new(hash_key, memo.account, memo.id), offset));
             }
             if batch.len() == BATCH { buckets.load(&mut batch) } else { Ok(()) }
         })?;

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use wire::{Kind, Settings};
 
-use crate::support::{SHARD, Shard, tiny};
+use crate::support::{HASH_KEY, SHARD, Shard, tiny};
 
 fn checkpointed() -> Shard {
     let mut shard = Shard::new(Settings { account_memory: 4096, ..tiny() });
@@ -44,7 +44,7 @@ proptest! {
         let place = byte.index(bytes.len());
         bytes.splice(place..=place, new.into_iter().take(10));
         if let Ok(image) = postcard::from_bytes::<clockwork_ledger::Image>(&bytes)
-            && let Ok(mut loader) = Loader::new(SHARD, &shard.settings, &Memory::default(), &image)
+            && let Ok(mut loader) = Loader::new(SHARD, &shard.settings, HASH_KEY, &Memory::default(), &image)
             && image.parts.iter().zip(shard.parts.values()).all(|(key, part)| loader.add(*key, part).is_ok())
             && let Ok(loaded) = loader.finish()
         {
@@ -67,7 +67,7 @@ fn a_budget_beyond_the_address_space_is_an_error() {
     for settings in
         [Settings { id_memory: u64::MAX, ..tiny() }, Settings { account_memory: u64::MAX, ..tiny() }]
     {
-        assert!(Ledger::new(SHARD, &settings, &Memory::default()).is_err());
+        assert!(Ledger::new(SHARD, &settings, HASH_KEY, &Memory::default()).is_err());
     }
 }
 
@@ -77,7 +77,7 @@ fn a_warmer_changes_nothing_and_ends_with_its_ledger() {
     let (memory, warmer) = Memory::warmed();
     let warming = std::thread::spawn(|| warmer.run());
     let (mut plain, mut warmed) = (Shard::new(Settings::default()), Shard::new(Settings::default()));
-    warmed.ledger = Ledger::new(SHARD, &warmed.settings, &memory).unwrap();
+    warmed.ledger = Ledger::new(SHARD, &warmed.settings, HASH_KEY, &memory).unwrap();
     for shard in [&mut warmed, &mut plain] {
         for account in 0..10_000 {
             shard.open(account, 1, 0, &[0xa5; 700]);

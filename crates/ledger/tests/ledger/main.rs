@@ -1,5 +1,6 @@
 //! The ledger, through its public interface alone.
 
+mod collisions;
 mod forgetting;
 mod holds;
 mod loading;

@@ -1,11 +1,9 @@
 //! Dealing the accounts of some shards out to others.
 
 use clockwork_ledger::{Memory, Misfit, Resharder};
-use wire::{
-    AccountId, Grid, Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime,
-};
+use wire::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
 
-use crate::support::{Ask, START_MILLIS, Shard, tiny};
+use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 
 const CUT: Slot = Slot(1_000_000);
 
@@ -13,7 +11,8 @@ const CUT: Slot = Slot(1_000_000);
 fn reshard(id: u8, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bool) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
     let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
-    let mut resharder = Resharder::new(ShardId(id), &settings, &Memory::default(), start, time).unwrap();
+    let mut resharder =
+        Resharder::new(ShardId(id), &settings, HASH_KEY, &Memory::default(), start, time).unwrap();
     for old in old {
         old.snapshot(4096);
         resharder.take_from(old.load().unwrap(), |account| wanted(account.0))?;
@@ -128,15 +127,4 @@ fn accounts_that_do_not_fit_together_are_an_error() {
         assert_eq!(reshard(0, settings, &mut old[..1], |_| true).err(), Some(Misfit::Accounts));
     }
     assert_eq!(reshard(0, Settings::default(), &mut old, |_| true).err(), Some(Misfit::ProfileSizes));
-}
-
-#[test]
-fn every_account_comes_from_a_shard_that_overlaps_its_new_one() {
-    let grids = || (1..=17).map(|shards| Grid { replicas: 1, shards });
-    for (old, new) in grids().flat_map(|old| grids().map(move |new| (old, new))) {
-        for account in (0..2_000).map(AccountId) {
-            assert!(new.overlap(new.shard_for(account), old).contains(old.shard_for(account)));
-        }
-        assert!(old != new || new.shard_ids().all(|shard| new.overlap(shard, old).len() == 1));
-    }
 }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use wire::{
-    AccountId, Entry, Epoch, Instruction, Kind, NodeId, Outcome, Point, Position, Request, RequestId,
-    Requests, Results, Settings, ShardId, UnixTime,
+    AccountId, Entry, Epoch, HashKey, Instruction, Kind, NodeId, Outcome, Point, Position, Request,
+    RequestId, Requests, Results, Settings, ShardId, UnixTime,
 };
 
 pub const SHARD: ShardId = ShardId(3);
+pub const HASH_KEY: HashKey = HashKey::new([1; 16]);
 pub const START_MILLIS: u64 = 1_800_000_000_000;
 
 /// A request that owns its payload.
@@ -79,7 +80,7 @@ impl Shard {
     pub fn new(settings: Settings) -> Self {
         Self {
             id: SHARD,
-            ledger: Ledger::new(SHARD, &settings, &Memory::default()).unwrap(),
+            ledger: Ledger::new(SHARD, &settings, HASH_KEY, &Memory::default()).unwrap(),
             settings,
             now_millis: START_MILLIS,
             image: Image::empty(),
@@ -199,7 +200,7 @@ impl Shard {
 
     /// A ledger built from the last finished snapshot.
     pub fn load(&self) -> Result<Ledger, LoadError> {
-        let mut loader = Loader::new(self.id, &self.settings, &Memory::default(), &self.image)?;
+        let mut loader = Loader::new(self.id, &self.settings, HASH_KEY, &Memory::default(), &self.image)?;
         self.image.parts.iter().try_for_each(|key| loader.add(*key, &self.parts[key]))?;
         loader.finish()
     }

@@ -53,7 +53,9 @@ impl Node {
         let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
         Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
         let credentials = cluster.credentials_of(&cluster.identity_of(NodeId(0))).unwrap();
-        let ledger = Ledger::new(ShardId(0), &cluster.settings, &Memory::default()).unwrap();
+        let ledger =
+            Ledger::new(ShardId(0), &cluster.settings, wire::HashKey::new([1; 16]), &Memory::default())
+                .unwrap();
         let state = Arc::new(Mutex::new(State { ledger, policy: Box::new(|_| Treatment::Answer) }));
         let shared = state.clone();
         thread::spawn(move || {

@@ -81,6 +81,9 @@ impl Node {
         assert!(record.epoch >= self.epoch(), "a node never goes back to an earlier epoch (Rule 7)");
         let was_member = matches!(self.holding, Holding::Copy(_, Role::Open(_) | Role::Sealed));
         assert!(record.epoch > self.epoch() || !was_member, "a member never begins its epoch again (Rule 7)");
+        if self.holding.copy_mut().is_some_and(|copy| copy.ledger.hash_key() != record.hash_key) {
+            return self.cx.stop(Fatal::OtherHashKey { epoch: record.epoch });
+        }
         let is_named = record.names(self.cx.me(), self.cx.incarnation);
         // The record may have been on its way for a whole outage, and the slots since its first are then past.
         let time = if is_named { self.agreed_time(now).max(record.first_time) } else { record.first_time };

@@ -16,7 +16,7 @@ use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use wire::planted::Bug;
 use wire::{
-    AccountId, Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId,
+    Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId, ShardMap,
     ShardSet, Ticket,
 };
 
@@ -139,12 +139,16 @@ impl Node {
     /// Takes a gateway's request. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
     #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
-        let shard = self.cx.grid().shard_for(request.account);
-        if self.served_shards.contains(shard) {
-            self.lane.accept(shard, ticket, request);
-        } else {
-            self.lane.refuse(ticket, Outcome::UNAVAILABLE);
+        match self.shard_map().map(|map| map.shard_for(request.account)) {
+            Some(shard) if self.served_shards.contains(shard) => self.lane.accept(shard, ticket, request),
+            _ => self.lane.refuse(ticket, Outcome::UNAVAILABLE),
         }
+    }
+
+    /// Which shard has each account, once the node has a record.
+    #[inline]
+    pub fn shard_map(&self) -> Option<ShardMap> {
+        self.record.as_ref().map(Record::shard_map)
     }
 
     /// Puts a read through the log of this node's own shard, as a barrier for a reader of the feed.
@@ -153,8 +157,10 @@ impl Node {
     /// evicted cannot get one decided, whatever it believes and however its clock runs.
     pub fn handle_barrier(&mut self, ticket: Ticket) {
         // The account need not exist: `unknown_account` has a position too.
-        let is_ours = |&account: &AccountId| self.cx.grid().shard_for(account) == self.cx.shard();
-        let account = (0..=u64::MAX).map(AccountId).find(is_ours).expect("every shard has accounts");
+        let Some(account) = self.shard_map().and_then(|map| map.accounts_of(self.cx.shard(), 0).next())
+        else {
+            return self.lane.refuse(ticket, Outcome::UNAVAILABLE);
+        };
         let read = Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] };
         self.handle_request(ticket, read);
     }

@@ -40,7 +40,11 @@ impl Scene {
             first_slot: Slot(101),
             first_time: UnixTime(1_000_000_000),
             ended: vec![Ended { epoch: Epoch(4), cuts: vec![at(100); shards.into()] }],
-            ..Record::genesis(ClusterId(7), Settings { shards, ..Settings::default() })
+            ..Record::genesis(
+                ClusterId(7),
+                Settings { shards, ..Settings::default() },
+                wire::HashKey::new([1; 16]),
+            )
         };
         let word = |standing: Standing| Heard {
             incarnation: if standing.is_member() { NAMED } else { RESTARTED },

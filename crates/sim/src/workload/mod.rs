@@ -10,10 +10,11 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use rand::{Rng, RngCore};
-use wire::{AccountId, Grid, Kind, Outcome, Request, RequestId, ShardId, UnixTime};
+use wire::{AccountId, Kind, Outcome, Request, RequestId, ShardId, ShardMap, UnixTime};
 
 use crate::dice::Dice;
 use crate::scenario::{Scenario, Traffic};
+use crate::world::HASH_KEY;
 
 /// How many earlier requests are kept, to be retried or reversed.
 const RECALLED: usize = 512;
@@ -73,7 +74,7 @@ enum Move {
 pub struct Workload {
     dice: Dice,
     traffic: Traffic,
-    grid: Grid,
+    shard_map: ShardMap,
     retry_window_millis: u64,
     mix: Vec<(u32, Move)>,
     is_open: Vec<bool>,
@@ -101,7 +102,7 @@ impl Workload {
             mix: usual.map(|(weight, what)| (weight * dice.pick(&[1, 2, 2, 6]), what)).into(),
             dice,
             traffic: scenario.traffic,
-            grid: scenario.grid,
+            shard_map: ShardMap::new(HASH_KEY, scenario.grid.shards),
             retry_window_millis: scenario.settings.retry_window_millis,
             is_open: vec![false; scenario.traffic.accounts as usize + 1],
             recent: VecDeque::new(),
@@ -138,16 +139,15 @@ impl Workload {
 
     /// A fresh request that `shard` must log and remember, whether or not any account is open.
     pub fn proof(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
-        let mut unopened = (self.traffic.accounts + 1..).map(AccountId);
-        let account = unopened.find(|&account| self.grid.shard_for(account) == shard).expect("endless");
+        let account = self.shard_map.accounts_of(shard, self.traffic.accounts + 1).next().expect("endless");
         let id = RequestId::new(wall.millis(), self.dice.random());
         Ask { kind: Kind::CREDIT, id, amount: 1, ..Ask::read(account) }
     }
 
     /// Opens an account of `shard` that nothing else names.
     pub fn open_in(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
-        let mut sparse = (self.dice.random_range(1 << 40..1 << 60)..).map(AccountId);
-        let account = sparse.find(|&account| self.grid.shard_for(account) == shard).expect("endless");
+        let first = self.dice.random_range(1 << 40..1 << 60);
+        let account = self.shard_map.accounts_of(shard, first).next().expect("endless");
         let fresh = self.proof(shard, wall);
         self.open(Ask { account, ..fresh })
     }

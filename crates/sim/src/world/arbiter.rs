@@ -7,7 +7,7 @@ use protocol::Now;
 use wire::{ArbiterReply, ArbiterRequest, NodeId, Record, UnixTime};
 
 use super::host::{Input, Pid};
-use super::{CLUSTER, Happening, Observation, World};
+use super::{CLUSTER, HASH_KEY, Happening, Observation, World};
 use crate::Trace;
 use crate::clock::{Clock, lead};
 use crate::dice::Dice;
@@ -36,7 +36,7 @@ pub struct Arbiter {
 impl Arbiter {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
         Self {
-            record: Record::genesis(CLUSTER, scenario.settings),
+            record: Record::genesis(CLUSTER, scenario.settings, HASH_KEY),
             clock: Clock::draw(dice),
             last_readings: BTreeMap::new(),
             fault: None,

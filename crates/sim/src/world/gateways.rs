@@ -237,7 +237,9 @@ impl World {
             }
             Purpose::Settlement | Purpose::Proof if is_passing => self.submit(rest, ask, purpose),
             Purpose::Proof if outcome.class() == Class::Refused => {
-                let ask = self.workload.proof(self.grid().shard_for(ask.account), self.gateways_time());
+                let ask = self
+                    .workload
+                    .proof(self.record().shard_map().shard_for(ask.account), self.gateways_time());
                 // A rest would make the new ID too old for a short retry window.
                 self.submit(Duration::ZERO, ask, purpose);
             }

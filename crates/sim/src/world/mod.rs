@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use storage::Job;
-use wire::{ArbiterRequest, ClusterId, Digest, Grid, NodeId, NodeSet, Record};
+use wire::{ArbiterRequest, ClusterId, Digest, Grid, HashKey, NodeId, NodeSet, Record};
 
 use self::arbiter::Arbiter;
 pub use self::controls::{LinkFaults, Observation};
@@ -43,6 +43,7 @@ use crate::scenario::Scenario;
 use crate::workload::Workload;
 
 const CLUSTER: ClusterId = ClusterId(0x51b);
+pub const HASH_KEY: HashKey = HashKey::new(*b"only simulated..");
 
 /// How many slots pass between two looks at every node's status.
 const PATROL_SLOTS: u32 = 16;

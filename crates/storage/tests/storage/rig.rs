@@ -22,7 +22,10 @@ pub fn settings() -> Settings {
 }
 
 pub fn record(epoch: u64) -> Record {
-    Record { epoch: Epoch(epoch), ..Record::genesis(IDENTITY.cluster, settings()) }
+    Record {
+        epoch: Epoch(epoch),
+        ..Record::genesis(IDENTITY.cluster, settings(), wire::HashKey::new([1; 16]))
+    }
 }
 
 pub fn open<D: Disk>(disk: D, log_bytes: u64) -> Result<Store<D>, StoreError> {

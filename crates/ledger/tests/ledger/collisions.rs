@@ -1,0 +1,52 @@
+//! Inputs that were chosen to collide under XXH3, which the ledger once used without a key, are ordinary inputs.
+
+use clockwork_ledger::{Ledger, Memory};
+use wire::{HashKey, Instruction, Kind, Outcome, RequestId, Settings};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::support::{Ask, HASH_KEY, SHARD, START_MILLIS, Shard};
+
+/// The outcomes of `asks` on a ledger that has account 1: with a key, and then without one.
+fn outcomes(asks: &[Ask]) -> [Vec<Outcome>; 2] {
+    [HASH_KEY, HashKey::NONE].map(|key| {
+        let mut shard = Shard::new(Settings { account_memory: 1 << 20, ..Settings::default() });
+        shard.ledger = Ledger::new(SHARD, &shard.settings, key, &Memory::default()).unwrap();
+        let opening = Ask::open(1, shard.new_id(), 1_000_000, 0, &[]);
+        shard.apply_frames(&[&[opening]]);
+        shard.apply_frames(&[asks]).into_iter().map(|reply| reply.outcome).collect()
+    })
+}
+
+fn only_an_unkeyed_table_overflows(asks: &[Ask]) {
+    let all_ok = outcomes(asks).map(|outcomes| outcomes.iter().all(|&outcome| outcome == Outcome::OK));
+    assert_eq!(all_ok, [true, false]);
+}
+
+#[test]
+fn chosen_request_ids_do_not_collide() {
+    // This word of XXH3's public secret zeroes a product, and with it what the ID's other half adds to the hash.
+    const LOW_HALF: u128 = 0xdb97_9083_e96d_d4de;
+    let ids = (0..2_000).map(|number| RequestId::new(START_MILLIS, number << 64 | LOW_HALF));
+    only_an_unkeyed_table_overflows(&Vec::from_iter(ids.map(|id| Ask::new(Kind::AUTHORIZE, 1, id, 1))));
+}
+
+#[test]
+fn chosen_account_numbers_do_not_crowd_the_index() {
+    let numbers = (2u64..).filter(|number| xxh3_64(&number.to_le_bytes()).leading_zeros() >= 10).take(1_000);
+    let open = |number: u64| Ask::open(number, RequestId::new(START_MILLIS, number.into()), 0, 0, &[]);
+    only_an_unkeyed_table_overflows(&Vec::from_iter(numbers.map(open)));
+}
+
+#[test]
+fn another_request_with_the_same_id_cannot_be_made_to_pass_for_a_retry() {
+    // XXH3 first masks 16 bytes with these words, plus and minus its seed, which was the amount.
+    let hold = |amount: u64| {
+        let (low, high) = (0x6782_737b_ea42_39b9 + amount, 0xaf56_bc3b_0996_523a - amount);
+        RequestId(u128::from(high) << 64 | u128::from(low))
+    };
+    let id = RequestId::new(START_MILLIS, 77);
+    let captures = [5, 500].map(|amount| Ask::instruct(1, id, Instruction::Capture(hold(amount), amount)));
+    let [keyed, unkeyed] = outcomes(&captures);
+    assert_eq!(keyed[1], Outcome::ID_CONFLICT);
+    assert_eq!(unkeyed[1], unkeyed[0]);
+}

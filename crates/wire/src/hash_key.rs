@@ -1,0 +1,55 @@
+//! The cluster's secret key for hashing what callers choose: account numbers, request IDs and payloads.
+//!
+//! Whoever can predict a hash can pick thousands of inputs that collide, and make every lookup walk past them all.
+//! SipHash-1-3 is a pseudorandom function, so without the key its values cannot be predicted, even by a caller who
+//! has learned some of them from the answers' positions or timing. journal/keyed-hashes.md has the alternatives.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+/// A cluster's secret. It is drawn with the first record, and never changes. Nodes, operators and backups know it.
+/// It must never reach a gateway, the cluster file, a log or a metric.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HashKey([u8; 16]);
+
+/// What a hash is used for. Each use has a function of its own: if the accounts' index shared one with the
+/// buckets, all the accounts of a shard would crowd into one stretch of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HashUse {
+    /// Gives an account its bucket, and so its shard.
+    Bucket = 1,
+    /// Places an account or a request in a hash table.
+    Table = 2,
+    /// Stands for a request's amount and payload, which a retry must repeat.
+    Terms = 3,
+}
+
+impl HashKey {
+    /// Marks a backup of format 1, whose cluster had no key. No record may have it.
+    pub const NONE: Self = Self([0; 16]);
+
+    /// A key of these bytes, which must be random and secret.
+    pub const fn new(random: [u8; 16]) -> Self {
+        Self(random)
+    }
+
+    /// A key that is as secret as `material` is. Tests make theirs from a seed.
+    pub fn derived_from(material: &[u8]) -> Self {
+        Self(siphasher::sip128::SipHasher24::new().hash(material).as_bytes())
+    }
+
+    /// The hash of `bytes`. It is part of the on-disk format.
+    #[inline(always)]
+    pub fn hash(&self, purpose: HashUse, bytes: &[u8]) -> u64 {
+        let key = u128::from_le_bytes(self.0);
+        SipHasher13::new_with_keys(key as u64 ^ purpose as u64, (key >> 64) as u64).hash(bytes)
+    }
+}
+
+impl fmt::Debug for HashKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("HashKey(secret)")
+    }
+}
