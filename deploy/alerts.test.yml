@@ -452,6 +452,23 @@ tests:
               summary: "a found rot on its disk"
               runbook: docs/runbook.md#clockworkrotfound
 
+  - name: fires when a gap in the feed stays, but not for one that is filled
+    interval: 15s
+    input_series:
+      - series: clockwork_feed_has_gap{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_feed_has_gap{job="clockwork", instance="b"}
+        values: 1x20 0x60
+    alert_rule_test:
+      - { alertname: ClockworkFeedHasGap, eval_time: 14m, exp_alerts: [] }
+      - alertname: ClockworkFeedHasGap
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "Changes are missing from the feed of a"
+              runbook: docs/runbook.md#clockworkfeedhasgap
+
   - name: fires when 30 days are left, but not for a year
     interval: 15s
     input_series:

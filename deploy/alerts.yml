@@ -170,6 +170,14 @@ groups:
           summary: "{{ $labels.instance }} found rot on its disk"
           runbook: docs/runbook.md#clockworkrotfound
 
+      - alert: ClockworkFeedHasGap
+        expr: clockwork_feed_has_gap == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Changes are missing from the feed of {{ $labels.instance }}"
+          runbook: docs/runbook.md#clockworkfeedhasgap
+
       - alert: ClockworkCertificateExpiring
         expr: clockwork_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

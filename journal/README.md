@@ -71,6 +71,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [doctor](doctor.md) | Examining a host. |
 | [backup](backup.md) | One slot across shards, and restoring to other shards. |
 | [feed](feed.md) | Where settlement's outcomes come from. |
+| [feed-integrity](feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
 | [changing](changing.md) | Drains, moves and the number of replicas. |
 | [import](import.md) | Resuming after IDs are forgotten. |
 | [shipping](shipping.md) | The units, under a real systemd. |

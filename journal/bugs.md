@@ -492,3 +492,9 @@ without a word. The cluster's ID now chooses the first slot, and a reader refuse
 The ledger's tables used XXH3 without a key, so one gateway could send 100,000 IDs with one hash, and applying them took so long that the nodes evicted
 each other. An outside audit found it. [Every such hash now has a secret key](keyed-hashes.md). `ledger/tests/ledger/collisions.rs` sends colliding IDs,
 account numbers and payloads, and shows each attack working without the key.
+
+## Corruption in the feed went unnoticed until the last good copy was gone
+
+Found by an outside audit. A closed file was checked only when a reader asked for it, and `wait` and `--reach` judged the feed by the files' names. So they
+let an operator replace the only disk with a sound copy. A node that did meet a bad block also dropped the rest of that file. The files are now scrubbed, their sound
+blocks are kept, and both commands have them read first ([feed-integrity.md](feed-integrity.md)).

@@ -2,6 +2,7 @@
 
 mod cluster_file;
 mod commands;
+mod feed_survey;
 mod hosts;
 mod log;
 mod network;

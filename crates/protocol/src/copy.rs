@@ -219,7 +219,8 @@ impl ShardCopy {
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         match (done, &mut self.feed) {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
-            (Done::FeedMended { next_gap }, Some(feed)) => feed.handle_mended(cx, next_gap),
+            (Done::FeedMended(repair), Some(feed)) => feed.handle_mended(cx, repair),
+            (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
             (Done::Synced(synced), _) => {
                 self.log.handle_synced(synced);
                 (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);

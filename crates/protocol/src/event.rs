@@ -233,6 +233,10 @@ pub enum Event {
     #[error("found rot in {what}; a new checkpoint from memory will replace it")]
     Rot { what: String },
     #[error(
+        "{reason}; its sound blocks are kept, and the rest of that part of the feed will come from another copy"
+    )]
+    FeedDamaged { reason: String },
+    #[error(
         "repairs to {to} keep being lost, so heads are padded to test each path; if this lasts, lower `mtu`"
     )]
     RepairsLost { to: Names },

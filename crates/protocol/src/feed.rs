@@ -1,4 +1,5 @@
-//! A copy's part in the feed: handing committed entries' trails to the disk, and filling gaps from other copies.
+//! A copy's part in the feed: handing committed entries' trails to the disk, scrubbing the files, and filling gaps
+//! from other copies.
 //!
 //! Readers appear nowhere here. They read the files, and so they cannot hold up a slot.
 
@@ -6,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::Ledger;
-use storage::Job;
+use storage::{FeedRepair, Job};
+use wire::feed::Scrubbed;
+use wire::planted::Bug;
 use wire::{Moment, NodeId, NodeSet, Slot};
 
 use crate::context::{Context, Pace};
 use crate::join::choose_source;
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, Event, TransferReply, TransferRequest};
 
 /// Trails are gathered for this many slots, which makes for fewer and larger writes.
 const SLOTS_BETWEEN_WRITES: u32 = 8;
@@ -31,6 +34,15 @@ enum Mending {
     Asking { gap: Slot, call: CallId, made: Moment },
 }
 
+/// The scrub reads one file at a time, from the newest to the oldest, round and round.
+struct Scrub {
+    /// The entries up to this slot are left in this round. `None` while a file is being read.
+    next: Option<Slot>,
+    /// Recovery reads only the newest file, so as not to delay the node's return. The first round makes up for that.
+    is_first_round: bool,
+    pace: Pace,
+}
+
 pub struct Feed {
     /// The last entry that the files have.
     written: Slot,
@@ -40,6 +52,8 @@ pub struct Feed {
     mending: Mending,
     source: NodeId,
     pace: Pace,
+    scrub: Scrub,
+    has_gap: bool,
 }
 
 impl Feed {
@@ -52,12 +66,19 @@ impl Feed {
             mending: Mending::Resting,
             source: cx.me(),
             pace: Pace::default(),
+            scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
+            has_gap: false,
         })
     }
 
     /// A checkpoint may not be published beyond this: only the log behind it could make the missing blocks again.
     pub fn written(&self) -> Slot {
         self.written
+    }
+
+    /// Whether the files lacked entries that they have room for, when last looked at.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
     }
 
     pub fn is_backed_up(ledger: &Ledger) -> bool {
@@ -81,10 +102,29 @@ impl Feed {
         self.written = self.writing.take().expect("a write was in flight");
     }
 
-    /// Once a slot, while the node is a member. `sources` are its shard's other members.
+    /// Once a slot.
+    pub fn scrub(&mut self, cx: &mut Context) {
+        let is_due = self.scrub.pace.allows(cx.awake) && !Bug::FeedNotScrubbed.is_planted();
+        if let Some(slot) = self.scrub.next.take_if(|_| is_due) {
+            cx.run(Job::ScrubFeed(slot));
+        }
+    }
+
+    pub fn handle_scrubbed(&mut self, cx: &Context, Scrubbed { bytes, next }: Scrubbed) {
+        let (scrub, usual) = (&mut self.scrub, cx.config.tuning.scrub_bytes_per_s);
+        let rate = if scrub.is_first_round { usual.max(repair_bytes_per_s(cx)) } else { usual };
+        scrub.pace.spend(cx.awake, bytes, rate);
+        scrub.next = Some(next.unwrap_or(Slot::NEVER));
+        if next.is_none() {
+            scrub.is_first_round = false;
+            scrub.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
+        }
+    }
+
+    /// Once a slot. `sources` are its shard's other members, if it is one. Without any it still replaces damaged files.
     pub fn mend(&mut self, cx: &mut Context, sources: NodeSet) {
         match self.mending {
-            Mending::Resting if !sources.is_empty() && self.pace.allows(cx.awake) => {
+            Mending::Resting if self.pace.allows(cx.awake) => {
                 // Each round asks another copy, as the last may have had the same gap.
                 self.source = choose_source(None, self.source, sources).unwrap_or(self.source);
                 self.store(cx, Slot::NEVER, Bytes::new());
@@ -104,8 +144,7 @@ impl Feed {
         match reply {
             _ if call != awaited => {}
             Some(TransferReply::Part(blocks)) => {
-                let rate = cx.config.tuning.copy_bytes_per_s / MENDING_PART_OF_COPY_RATE;
-                self.pace.spend(cx.awake, blocks.len() as u64, rate);
+                self.pace.spend(cx.awake, blocks.len() as u64, repair_bytes_per_s(cx));
                 self.store(cx, gap, blocks.clone());
             }
             Some(TransferReply::Gone) => self.store(cx, gap, Bytes::new()),
@@ -113,8 +152,13 @@ impl Feed {
         }
     }
 
-    pub fn handle_mended(&mut self, cx: &Context, next_gap: Option<Slot>) {
-        match next_gap {
+    pub fn handle_mended(&mut self, cx: &mut Context, repair: FeedRepair) {
+        for reason in repair.damage {
+            cx.counters.rot_found += 1;
+            cx.tell(Event::FeedDamaged { reason });
+        }
+        self.has_gap = repair.has_gap;
+        match repair.next_gap {
             Some(gap) => self.mending = Mending::Found(gap),
             None => self.rest(cx),
         }
@@ -129,4 +173,8 @@ impl Feed {
         self.mending = Mending::Resting;
         self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
     }
+}
+
+fn repair_bytes_per_s(cx: &Context) -> u64 {
+    cx.config.tuning.copy_bytes_per_s / MENDING_PART_OF_COPY_RATE
 }

@@ -44,6 +44,8 @@ pub struct Status {
     pub throttle: u8,
     /// Its latest checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
+    /// Whether its feed lacks changes that it has room for, with older ones before them.
+    pub feed_has_gap: bool,
     /// Its accounts and remembered requests.
     pub ledger: Option<ledger::Stats>,
     /// Totals since the process started.

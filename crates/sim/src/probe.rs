@@ -111,7 +111,7 @@ impl Probe {
             Event::Recovered { undecided: 0, .. } => Self::Recovered,
             Event::Recovered { .. } => Self::RecoveredWithUndecidedEntries,
             Event::Damaged { .. } => Self::FoundDamage,
-            Event::Rot { .. } => Self::FoundRot,
+            Event::Rot { .. } | Event::FeedDamaged { .. } => Self::FoundRot,
             Event::Copying { reused: 0, .. } => Self::Copying,
             Event::Copying { .. } => Self::CopyingWithReuse,
             Event::TooFarBehind { .. } => Self::TooFarBehind,

@@ -141,6 +141,10 @@ impl<F: DiskFile> NamedFile<F> {
         Ok(())
     }
 
+    pub fn drop_cached_pages(&self) -> Result<(), ReadError> {
+        self.file.drop_cached_pages().map_err(|cause| ReadError::of(self.path.clone(), cause))
+    }
+
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
         self.file.write_at(offset, bytes).map_err(|cause| StoreError::of("write", self.path.clone(), cause))
     }

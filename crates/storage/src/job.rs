@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledger::{Part, PartKey, Trail};
+use wire::feed::Scrubbed;
 use wire::{Entry, Epoch, Record, Slot};
 
-use crate::{Batch, Checkpoint, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
+use crate::{Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
 
 /// Work for [`Store::run`](crate::Store::run).
 ///
@@ -72,7 +73,9 @@ pub enum Job {
     ScrubManifest,
     /// Add committed entries to the feed. The next `Publish` makes them durable.
     AppendFeed(Vec<Trail>),
-    /// Fill part of a gap in the feed, and look for the next older one.
+    /// Check the feed's newest file that has entries up to this slot for corruption. `MendFeed` tells what it found.
+    ScrubFeed(Slot),
+    /// Replace the feed's damaged files, fill part of a gap, and look for the next older one.
     MendFeed {
         /// The last entry that the gap lacks.
         gap: Slot,
@@ -153,10 +156,9 @@ pub enum Done {
     /// Of `AppendFeed`.
     FeedAppended,
     /// Of `MendFeed`.
-    FeedMended {
-        /// The last entry that the next gap lacks.
-        next_gap: Option<Slot>,
-    },
+    FeedMended(FeedRepair),
+    /// Of `ScrubFeed`.
+    FeedScrubbed(Scrubbed),
     /// Of `ReadFeed`.
     FeedRead {
         /// As in the job.

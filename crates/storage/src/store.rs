@@ -147,9 +147,8 @@ impl<D: Disk> Store<D> {
                 Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
             }
             Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
-            Job::MendFeed { gap, blocks } => {
-                Done::FeedMended { next_gap: self.feed().mend(folder, gap, blocks)? }
-            }
+            Job::MendFeed { gap, blocks } => Done::FeedMended(self.feed().mend(folder, gap, blocks)?),
+            Job::ScrubFeed(slot) => Done::FeedScrubbed(self.feed().scrub(folder, slot)?),
             Job::ReadFeed { reader, gap } => {
                 let blocks = self.feed.as_ref().map_or(Ok(None), |feed| feed.read_segment(folder, gap))?;
                 Done::FeedRead { reader, blocks }

@@ -42,6 +42,8 @@ pub enum Bug {
     IdleAcrossEpochs,
     /// A checkpoint is published although the feed behind it is not durable.
     FeedNotSynced,
+    /// The feed's files are read only when somebody asks for them.
+    FeedNotScrubbed,
 
     /// A node fetches from a peer before it has read the arbiter's record.
     FetchBeforeRecord,

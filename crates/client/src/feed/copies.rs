@@ -19,7 +19,7 @@ pub enum Refusal {
     /// The call failed.
     #[error("{0}")]
     Unreachable(NetError),
-    /// It is joining, cut off or in disagreement.
+    /// It is joining, cut off or in disagreement, or is repairing the file that was asked for.
     #[error("it is not serving")]
     NotServing,
     /// It has no `feed_bytes`.
@@ -63,6 +63,16 @@ impl Copies {
         open: impl Fn(Reply) -> Result<T, Malformed>,
     ) -> Vec<Result<T, Refusal>> {
         self.copies.iter_mut().map(|copy| copy.ask(call, &open)).collect()
+    }
+
+    /// Has the copy of one `replica` answer. Only [`ask`](Self::ask) changes the copies' order.
+    pub fn ask_replica<T>(
+        &mut self,
+        replica: u8,
+        call: Call,
+        open: impl FnOnce(Reply) -> Result<T, Malformed>,
+    ) -> Result<T, Refusal> {
+        self.copies[usize::from(replica)].ask(call, open)
     }
 
     /// The first reply that `open` takes. It gives up when waiting cannot help, or has not for long.

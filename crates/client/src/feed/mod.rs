@@ -174,6 +174,21 @@ impl Sources {
         self.grid.shard_ids().flat_map(of_shard).collect()
     }
 
+    /// Has `node` read every file of its feed from its disk, at about `bytes_per_s`. Whatever is damaged then shows in
+    /// [`reaches`](Self::reaches), until it is repaired.
+    pub fn scrub(&self, node: NodeId, bytes_per_s: u64) -> Result<(), Refusal> {
+        let open = |reply| if let Reply::Scrubbed(scrubbed) = reply { Ok(scrubbed) } else { Err(UNFITTING) };
+        let (mut copies, mut next) = (Copies::new(self, self.grid.shard_of(node)), Some(Slot::NEVER));
+        while let Some(slot) = next {
+            let began = Instant::now();
+            let scrubbed = copies.ask_replica(self.grid.replica_of(node), Call::Scrub(slot), open)?;
+            let due = Duration::from_secs_f64(scrubbed.bytes as f64 / bytes_per_s.max(1) as f64);
+            thread::sleep(due.saturating_sub(began.elapsed()));
+            next = scrubbed.next;
+        }
+        Ok(())
+    }
+
     /// The earliest position from which the feed is whole.
     pub fn oldest(&self) -> Result<FeedPosition, FeedError> {
         let of_shard = |shard| {

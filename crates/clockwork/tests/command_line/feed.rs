@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Stdio};
 use std::thread;
@@ -306,17 +307,57 @@ fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle()
 fn rot_in_one_copys_feed_is_read_around_and_repaired() {
     let mut fixture = start(PAIR, "4MiB");
     load(fixture.path(), "--rate 10000 --seconds 3");
-    let files = fs::read_dir(fixture.local.data_dir(R0S0).join("feed")).unwrap();
-    let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
-    let mut bytes = fs::read(&oldest).unwrap();
-    bytes[100_000] ^= 1;
-    fs::write(&oldest, bytes).unwrap();
+    corrupt_feed(&fixture, R0S0);
 
     let feed = read(&fixture, "--from start");
     assert_equals_history(fixture.path(), &feed);
     wait_until_every_node_has_all(&fixture);
     fixture.local.kill(R1S0);
     assert_eq!(read(&fixture, "--from start"), feed);
+}
+
+/// Flips a bit in the oldest file of the node's feed. That file has the same blocks on every copy.
+fn corrupt_feed(fixture: &Fixture, node: NodeId) {
+    let files = fs::read_dir(fixture.local.data_dir(node).join("feed")).unwrap();
+    let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
+    let (file, mut byte) = (File::options().read(true).write(true).open(oldest).unwrap(), [0]);
+    file.read_exact_at(&mut byte, 100_000).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], 100_000).unwrap();
+}
+
+#[test]
+fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced() {
+    let mut fixture = start(PAIR, "4MiB");
+    load(fixture.path(), "--rate 10000 --seconds 3");
+    corrupt_feed(&fixture, R1S0);
+    eventually("the scrub to find it", || {
+        let report = node::admin::status(fixture.local.cluster(), R1S0).ok()?;
+        (report.status.counters.rot_found == 1 && !report.status.feed_has_gap).then_some(())
+    });
+    fixture.local.kill(R0S0);
+    fixture.local.wipe(R0S0).unwrap();
+    fixture.local.start(R0S0).unwrap();
+    fixture.run("wait --seconds 90").exits(0);
+    assert_equals_history(fixture.path(), &read(&fixture, "--from start"));
+}
+
+#[test]
+fn a_feed_that_is_damaged_on_every_copy_is_never_called_whole() {
+    // So slow a scrub finds nothing in time: the commands must look for themselves.
+    let layout = Layout::small(PAIR).set("feed_bytes", "4MiB").set("scrub_bytes_per_s", "1KiB");
+    for command in ["wait --seconds 0", "feed --reach", "replica remove"] {
+        let fixture = Fixture::started(&layout);
+        load(fixture.path(), "--rate 10000 --seconds 2");
+        fixture.run("feed --reach").exits(0);
+        PAIR.nodes().iter().for_each(|node| corrupt_feed(&fixture, node));
+        let ran = fixture.run(command).exits(1);
+        assert!((ran.stdout + &ran.stderr).contains(" a gap"), "{command}");
+        eventually("the metric to show the gap", || {
+            node::admin::status(fixture.local.cluster(), R0S0).ok()?.status.feed_has_gap.then_some(())
+        });
+        fixture.run("wait --seconds 0").fails_with("has a gap in its feed");
+        fixture.run("wait --seconds 90 --lose-older-feed").exits(0);
+    }
 }
 
 #[test]

@@ -229,6 +229,8 @@ impl Subject<'_> {
         let compared = counters.checkpoints_compared;
         page.counter("checkpoints_compared", "Checkpoints found equal to another copy's", compared);
         page.counter("rot_found", "Files in which rot was found", counters.rot_found);
+        let has_gap = u8::from(status.feed_has_gap);
+        page.gauge("feed_has_gap", "1 if changes are missing from the middle of this node's feed", has_gap);
         if let Some(checkpoint) = status.checkpoint {
             page.gauge("checkpoint_slot", "The slot of the latest checkpoint", checkpoint.slot);
             page.gauge("checkpoint_size_bytes", "The size of the latest checkpoint", checkpoint.bytes);

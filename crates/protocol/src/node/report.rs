@@ -5,6 +5,7 @@ use wire::{Epoch, NodeSet, Point, Record};
 
 use super::{Holding, Node, Role};
 use crate::datagram::{Report, Standing};
+use crate::feed::Feed;
 use crate::{Event, Heard, Now, Progress, State, Status, Unfit};
 
 impl Node {
@@ -148,6 +149,7 @@ impl Node {
             log_fullness: copy.map_or(0.0, |copy| copy.log.fullness()),
             throttle: self.report.throttle,
             checkpoint: copy.map(|copy| copy.checkpoints.status()),
+            feed_has_gap: copy.and_then(|copy| copy.feed.as_ref()).is_some_and(Feed::has_gap),
             ledger: copy.map(|copy| copy.ledger.stats()),
             counters: cx.counters,
         }

@@ -101,12 +101,13 @@ impl Node {
         })
     }
 
-    /// Once a slot: writes the feed, and fills its gaps from other members.
+    /// Once a slot: writes and scrubs the feed, and fills its gaps from other members.
     pub(super) fn tend_feed(&mut self) {
         let sources =
             if self.report.standing == Standing::Open { self.member_sources() } else { NodeSet::EMPTY };
         if let Some(ShardCopy { feed: Some(feed), ledger, .. }) = self.holding.copy_mut() {
             feed.write(&mut self.cx, ledger);
+            feed.scrub(&mut self.cx);
             feed.mend(&mut self.cx, sources);
         }
     }

@@ -109,6 +109,22 @@ impl World {
             }
             _ => host.disk.wipe(),
         }
+        if self.scenario.tuning.feed_bytes > 0 && matches!(fault, Fault::Rot | Fault::LostFile) {
+            self.harm_feed(node);
+        }
+    }
+
+    /// Flips a bit in a file of the node's feed, or loses the file. No answer rests on those files.
+    pub(super) fn harm_feed(&mut self, node: NodeId) {
+        let loses_file = self.dice.one_in(4);
+        self.say_of(Trace::Events, node, format_args!("HARMED: the feed (a file is lost: {loses_file})"));
+        let host = &mut self.hosts[node.index()];
+        host.wear.was_ever_harmed = true;
+        _ = if loses_file {
+            host.disk.remove_file(FileKind::Feed)
+        } else {
+            host.disk.flip_bit(FileKind::Feed)
+        };
     }
 
     /// Harms the disk of a node that is down, in a way that the node can tell, whatever the assumption says.

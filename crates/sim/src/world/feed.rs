@@ -2,12 +2,15 @@
 //! paused, cut off or about to be evicted, and all that it is ever given must be right.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use client::feed::{Change, Cursor, FeedPosition, Merge};
-use wire::feed::{Call, Reach, Reply};
+use rand::Rng;
+use storage::{MemoryDisk, Store};
+use wire::feed::{Call, Frontier, Reach, Reply, Stamp};
 use wire::{AccountId, NodeId, ShardId, Slot};
 
-use super::World;
+use super::{Death, World};
 use crate::failure::{Step, demand, fail};
 use crate::judge::Expect;
 use crate::scenario::Profile;
@@ -53,6 +56,19 @@ impl FeedReader {
     }
 }
 
+/// Has `store` read every file of its feed, and returns how far that then reaches.
+fn scrub(store: &Store<MemoryDisk>) -> Reach {
+    let frontier = Frontier { applied: Slot::NEVER, idle_through: Stamp::default() };
+    let mut call = Call::Scrub(Slot::NEVER);
+    loop {
+        match store.answer_reader(call, Some(frontier)).expect("the disk has been healed") {
+            Reply::Scrubbed(scrubbed) => call = scrubbed.next.map_or(Call::Reach, Call::Scrub),
+            Reply::Reach(reach) => return reach,
+            other => unreachable!("a store with a feed answered {call:?} with {other:?}"),
+        }
+    }
+}
+
 impl World {
     /// Lost answers and copies that disagree are beyond what the feed promises.
     fn has_feed(&self) -> bool {
@@ -90,6 +106,8 @@ impl World {
             return Ok(());
         }
         let (grid, budget) = (self.grid(), self.scenario.tuning.feed_bytes);
+        // Like `clockwork wait`, this has every copy read its files before it believes what the copy says of them.
+        self.hosts.iter().flat_map(|host| &host.process).for_each(|process| _ = scrub(&process.store));
         let reaches =
             |world: &Self| grid.nodes().iter().map(|node| world.reach_of(node)).collect::<Option<Vec<_>>>();
         let has_overflowed = |all: &[Reach]| all.iter().any(|reach| reach.bytes > budget / 4 * 3);
@@ -111,7 +129,32 @@ impl World {
         let end = decided.map(|attempt| attempt.position.slot).max().expect("every node has decided a read");
         self.demand("the reader has caught up", |world| world.reader.merge.passed() >= end)?;
         self.compare_feed_with_answers()?;
+        if grid.replicas > 1 && !has_overflowed(&all) && self.dice.one_in(2) {
+            self.demand_silent_damage_is_repaired(&all)?;
+        }
         (0..grid.replicas).try_for_each(|replica| self.read_feed_again(replica))
+    }
+
+    /// The reader has passed all that is damaged here, so only the node's own scrub can find it.
+    fn demand_silent_damage_is_repaired(&mut self, all: &[Reach]) -> Step {
+        let node = self.any_node();
+        (0..self.dice.random_range(1..=3)).for_each(|_| self.harm_feed(node));
+        if self.dice.one_in(3) {
+            self.stop(node, Death::Killed);
+            self.start(node)?;
+        }
+        // The round under way may have passed the damage, and a slow peer may have to send everything again.
+        let (tuning, bytes) = (self.scenario.tuning, all[node.index()].bytes);
+        let seconds = 2 * bytes / tuning.scrub_bytes_per_s + 3 * bytes / (tuning.copy_bytes_per_s / 8);
+        let limit = self.scenario.slots(10_000) + Duration::from_secs(10 + seconds);
+        self.demand_within("the damaged feed is repaired", limit, |world| {
+            // A copy of the disk is read, so that the node learns nothing from this.
+            let disk = MemoryDisk::new(0);
+            disk.restore(&world.disk(node).snapshot());
+            let on_disk = scrub(&world.open_store(node, disk).expect("nothing but the feed is harmed"));
+            let is_whole = |reach: Reach| reach.oldest == Slot(1) && reach.stranded_bytes == 0;
+            is_whole(on_disk) && world.reach_of(node).is_some_and(is_whole)
+        })
     }
 
     fn compare_feed_with_answers(&self) -> Step {

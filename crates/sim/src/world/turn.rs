@@ -168,7 +168,7 @@ impl World {
                 }
             }
             Event::Evicted { .. } | Event::Drained { .. } => process.is_member = false,
-            Event::Damaged { .. } | Event::Rot { .. } => {
+            Event::Damaged { .. } | Event::Rot { .. } | Event::FeedDamaged { .. } => {
                 let has_cause = self.hosts[pid.node.index()].wear.was_ever_harmed;
                 demand!(has_cause, Alarms, "{:?} was never harmed, but: {event}", pid.node);
             }

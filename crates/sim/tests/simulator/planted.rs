@@ -112,3 +112,9 @@ fn trusting_an_idle_shard_across_epochs_is_caught() {
 fn publishing_a_checkpoint_before_its_feed_is_durable_is_caught() {
     demand_caught_in_feed(Bug::FeedNotSynced);
 }
+
+#[test]
+fn never_scrubbing_the_feed_is_caught() {
+    let runs = (0..MOST_SEEDS).map(|index| Run::new(3 * index, Some(Profile::Calm)));
+    demand_caught_among(runs, Bug::FeedNotScrubbed, &[Check::Progress]);
+}

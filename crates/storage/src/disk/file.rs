@@ -168,4 +168,8 @@ impl DiskFile for OpenFile {
         }
         outcome
     }
+
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
 }

@@ -14,7 +14,7 @@ use super::memory_file::Contents;
 use super::{Access, Disk, DiskFile};
 use crate::PartId;
 use crate::buffer::PAGE;
-use crate::folder::{Folder, IDENTITY, LOG, MANIFEST, SCRATCH};
+use crate::folder::{FEED, Folder, IDENTITY, LOG, MANIFEST, SCRATCH};
 use crate::log::{Batches, LogFile};
 use crate::manifest::Manifest;
 use crate::parts::file_name;
@@ -44,6 +44,8 @@ pub enum FileKind {
     Manifest,
     /// The identity file, which is harmless to lose.
     Identity,
+    /// A file of the feed.
+    Feed,
 }
 
 type Inode = u64;
@@ -255,16 +257,23 @@ impl MemoryDisk {
             FileKind::Log => LOG.to_owned(),
             FileKind::Manifest => MANIFEST.to_owned(),
             FileKind::Identity => IDENTITY.to_owned(),
+            FileKind::Feed => format!("{FEED}/{}", self.list(FEED).ok()?.choose(&mut self.state().random)?),
             FileKind::Part => {
                 let checkpoint = Manifest::read(&folder).ok()??.published?.checkpoint;
                 file_name(*checkpoint.parts.choose(&mut self.state().random)?)
             }
         };
-        let bytes = self.open(&name, Access::Buffered).ok()?.bytes().ok()?;
+        let file = self.open(&name, Access::Buffered).ok()?;
+        let bytes = file.bytes().ok()?;
         let range = match kind {
             FileKind::Log => live_log(&folder).unwrap_or(0..0),
             FileKind::Part => 0..PartId::from_name(split(&name).1)?.bytes().min(bytes),
             FileKind::Manifest | FileKind::Identity => 0..bytes,
+            FileKind::Feed => {
+                let mut contents = vec![0; bytes as usize];
+                file.read_at(0, &mut contents).ok()?;
+                0..contents.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u64 + 1)
+            }
         };
         Some((name, range))
     }
@@ -393,6 +402,11 @@ impl DiskFile for MemoryFile {
         let mut state = self.disk.state();
         state.sync_step()?;
         state.file(self.inode)?.sync();
+        Ok(())
+    }
+
+    /// The simulated disk has no cache that could hide corruption.
+    fn drop_cached_pages(&self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -73,4 +73,7 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes its contents durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// Has later reads of what is durable go to the disk, and not to the page cache.
+    fn drop_cached_pages(&self) -> io::Result<()>;
 }

@@ -4,22 +4,23 @@
 //! as a checkpoint goes, by the time that it is published. Recovery then adds whatever is missing as it replays.
 //!
 //! Blocks are the same on every copy and never change. So the files are kept when the rest of a folder is given
-//! up, and a gap, which a copied checkpoint or rot leaves, is filled with another copy's segments.
+//! up, and a gap, which a copied checkpoint or corruption leaves, is filled with another copy's segments.
 
 mod reading;
+mod repair;
 mod segment;
 mod shelf;
 
 use std::sync::{Mutex, MutexGuard};
 
-use bytes::Bytes;
 use ledger::Trail;
 use wire::Slot;
 
+pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_window};
 use self::shelf::Shelf;
 use crate::error::{ReadError, survive};
-use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES, SCRATCH};
+use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES};
 use crate::{Access, Disk, DiskFile, StoreError};
 
 /// The oldest segment goes as a whole, so there are at least this many.
@@ -56,7 +57,7 @@ impl<D: Disk> Feed<D> {
                 Err(_) => folder.remove(&named.name())?,
             }
         }
-        let tip = match shelf.newest_open() {
+        let tip = match shelf.open().last() {
             Some(segment) => survive(folder.open(&segment.name(), Access::Buffered))?
                 .map(|file| Tip { file, segment, pending: Vec::new(), synced: 0 })
                 .ok(),
@@ -87,6 +88,8 @@ impl<D: Disk> Feed<D> {
     /// Takes note that the ledger starts at `slot`, so that whatever is missing before it shows as a gap.
     pub fn begin(&self, folder: &Folder<D>, slot: Slot) -> Result<(), StoreError> {
         let mut tip = self.tip.lock().unwrap();
+        // A segment is synced before the next is opened, and before a checkpoint is published.
+        self.salvage_open_segments(folder, tip.as_ref().map_or(slot, |tip| tip.segment.after.max(slot)))?;
         if tip.as_ref().is_none_or(|tip| tip.segment.through < slot) {
             *tip = Some(self.roll(folder, tip.take(), slot, 0)?);
         }
@@ -137,7 +140,7 @@ impl<D: Disk> Feed<D> {
         if let Some(mut old) = old {
             old.write()?;
             old.sync()?;
-            self.close(folder, old.segment, old.segment.through)?;
+            self.close(folder, old.segment)?;
         }
         let bytes = self.segment_bytes().max(least_bytes);
         self.make_room(folder, bytes, None)?;
@@ -150,13 +153,13 @@ impl<D: Disk> Feed<D> {
         Ok(Tip { file, segment, pending: Vec::new(), synced: 0 })
     }
 
-    /// Names a segment as ending for good at `through`, or removes it if that leaves nothing.
-    fn close(&self, folder: &Folder<D>, old: Segment, through: Slot) -> Result<(), StoreError> {
-        let (mut shelf, closed) = (self.shelf(), Segment { through, is_open: false, ..old });
+    /// Names a segment as ending for good, or removes it if it is empty.
+    fn close(&self, folder: &Folder<D>, old: Segment) -> Result<(), StoreError> {
+        let (mut shelf, closed) = (self.shelf(), Segment { is_open: false, ..old });
         if !shelf.remove(&old) {
             return Ok(());
         }
-        if through == old.after {
+        if old.is_empty() {
             return folder.remove(&old.name());
         }
         if folder.rename_if_present(&old.name(), &closed.name())? {
@@ -177,26 +180,6 @@ impl<D: Disk> Feed<D> {
             drop(shelf);
             folder.remove(&oldest.name())?;
         }
-    }
-
-    /// Stores another copy's `blocks`, if they lead up to the gap that ends with the entry of slot `gap`. Returns
-    /// where the next older gap ends, unless there is none that the budget has room for.
-    pub fn mend(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<Option<Slot>, StoreError> {
-        if let Some(segment) = Segment::leading_to(gap, &blocks) {
-            let temporary = format!("{SCRATCH}/{FEED}");
-            folder.remove(&temporary)?;
-            let file = folder.create(&temporary, segment.bytes, Access::Buffered)?;
-            file.write_whole(&blocks[..segment.bytes as usize])?;
-            folder.rename(&temporary, &segment.name())?;
-            folder.sync_directory(FEED)?;
-            self.shelf().insert(segment);
-            let tip = self.tip.lock().unwrap();
-            self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
-        }
-        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is room for it.
-        let shelf = self.shelf();
-        let is_full = shelf.bytes() + self.segment_bytes() > self.budget;
-        Ok(shelf.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last())
     }
 }
 

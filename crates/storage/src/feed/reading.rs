@@ -16,77 +16,81 @@ const PAGE_BYTES: u64 = 1 << 20;
 impl<D: Disk> Feed<D> {
     /// Answers a reader, for a copy that stood at `frontier` before this call.
     pub fn answer(&self, folder: &Folder<D>, call: Call, frontier: Frontier) -> Result<Reply, StoreError> {
-        // A reader can follow only the newest run to the present.
-        let newest_run_follows = || self.shelf().runs().last().unwrap_or(frontier.applied);
         Ok(match call {
-            Call::Reach => {
-                let after = newest_run_follows();
-                let first =
-                    self.read(folder, after)?.and_then(|(mut blocks, _)| Block::take(&mut blocks).ok());
-                let (since, bytes) = (first.map(|block| block.head.time), self.shelf().bytes());
-                Reply::Reach(Reach { oldest: after.next(), since, bytes, frontier })
-            }
+            Call::Reach => Reply::Reach(self.reach(folder, frontier)?),
             Call::Read(after) => match self.read(folder, after)? {
-                Some((blocks, through)) => {
+                Found::Page(blocks, through) => {
                     let is_level = through >= frontier.applied;
                     let idle_through = if is_level { frontier.idle_through } else { Stamp::default() };
                     Reply::Page(Page { blocks, idle_through })
                 }
-                None => Reply::Gone(newest_run_follows().max(after).next()),
+                Found::Gap => Reply::Gone(self.whole_after(frontier).max(after).next()),
+                Found::Damage => Reply::NotServing,
             },
+            Call::Scrub(slot) => Reply::Scrubbed(self.scrub(folder, slot)?),
             // Only the log can answer this. The node asks the files when the log has not.
             Call::Barrier => Reply::NotServing,
         })
     }
 
-    /// A page of the blocks `after` a slot, and the slot that it reaches. `None` if this copy lacks the first.
-    fn read(&self, folder: &Folder<D>, after: Slot) -> Result<Option<(Bytes, Slot)>, StoreError> {
-        let (segment, file) = match self.open_following(folder, after)? {
-            Found::Nothing => return Ok(Some((Bytes::new(), after))),
-            Found::Gap => return Ok(None),
-            Found::Segment(segment, file) => (segment, file),
-        };
-        let mut mark = self.shelf().mark_before(&segment, after);
-        let page = survive(read_page(&file, &segment, &mut mark, after))?.ok();
-        if page.is_some() {
-            self.shelf().bookmark(&segment, mark);
-        } else if !segment.is_open {
-            // What is left out becomes a gap, which another copy can fill.
-            self.close(folder, segment, mark.slot)?;
-        }
-        Ok(page.map(|blocks| (blocks, mark.slot)))
+    /// A reader can follow only the newest run to the present.
+    fn whole_after(&self, frontier: Frontier) -> Slot {
+        self.shelf().whole_after().unwrap_or(frontier.applied)
     }
 
-    /// A whole segment that has the entry of slot `gap`.
-    pub fn read_segment(&self, folder: &Folder<D>, gap: Slot) -> Result<Option<Bytes>, StoreError> {
-        let Found::Segment(segment, file) = self.open_following(folder, Slot(gap.0.saturating_sub(1)))?
-        else {
-            return Ok(None);
+    fn reach(&self, folder: &Folder<D>, frontier: Frontier) -> Result<Reach, StoreError> {
+        let since = match self.read(folder, self.whole_after(frontier))? {
+            Found::Page(mut blocks, _) => Block::take(&mut blocks).ok().map(|block| block.head.time),
+            Found::Gap | Found::Damage => None,
         };
-        Ok(survive(read_window(&file, 0..segment.filled, segment.filled))?.ok())
+        let shelf = self.shelf();
+        Ok(Reach {
+            oldest: shelf.whole_after().unwrap_or(frontier.applied).next(),
+            since,
+            bytes: shelf.bytes(),
+            stranded_bytes: shelf.stranded_bytes(),
+            has_gap: shelf.has_gap(self.budget),
+            frontier,
+        })
     }
 
-    fn open_following(&self, folder: &Folder<D>, slot: Slot) -> Result<Found<D::File>, StoreError> {
+    fn read(&self, folder: &Folder<D>, after: Slot) -> Result<Found, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
-        let mut shelf = self.shelf();
-        let Some(segment) = shelf.following(slot) else {
-            return Ok(if shelf.runs().any(|after| after > slot) { Found::Gap } else { Found::Nothing });
+        let shelf = self.shelf();
+        let Some(segment) = shelf.following(after) else {
+            let is_gap = shelf.runs().any(|begins| begins > after);
+            return Ok(if is_gap { Found::Gap } else { Found::Page(Bytes::new(), after) });
         };
-        let Ok(file) = survive(folder.open(&segment.name(), Access::Buffered))? else {
-            shelf.remove(&segment);
-            return Ok(Found::Gap);
-        };
-        Ok(Found::Segment(segment, file))
+        let (file, mut mark) =
+            (folder.open(&segment.name(), Access::Buffered), shelf.mark_before(&segment, after));
+        drop(shelf);
+        Ok(match survive(file.and_then(|file| read_page(&file, &segment, &mut mark, after)))? {
+            Ok(blocks) => {
+                self.shelf().bookmark(&segment, mark);
+                Found::Page(blocks, mark.slot)
+            }
+            Err(reason) => {
+                self.shelf().damage.insert(segment.after, reason);
+                Found::Damage
+            }
+        })
+    }
+
+    /// A whole segment that has the entry of slot `gap`. The copy that asked takes only the sound blocks from it.
+    pub fn read_segment(&self, folder: &Folder<D>, gap: Slot) -> Result<Option<Bytes>, StoreError> {
+        let read = self.read_and_check(folder, |shelf| shelf.following(Slot(gap.0.saturating_sub(1))))?;
+        Ok(read.map(|(_, contents)| contents))
     }
 }
 
 /// What follows a slot.
-enum Found<F> {
-    /// Nothing yet.
-    Nothing,
+enum Found {
+    /// Blocks, of which there may be none yet, and the slot that they reach.
+    Page(Bytes, Slot),
     /// Entries that this copy lacks.
     Gap,
-    Segment(Segment, NamedFile<F>),
+    /// A damaged file. Until its sound blocks are salvaged, nobody knows whether those entries are among them.
+    Damage,
 }
 
 /// Returns at least the block that follows `after`, and moves `mark` to the end of what it found sound.
@@ -105,7 +109,7 @@ fn read_page<F: DiskFile>(
             return Ok(page.split_to((mark.offset - first) as usize));
         }
         if mark.offset == start {
-            return Err(ReadError::Damage(format!("{} is rotten after slot {}", file.path, mark.slot)));
+            return Err(ReadError::Damage(format!("{} is corrupt after slot {}", file.path, mark.slot)));
         }
     }
 }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use wire::Slot;
 use wire::feed::Block;
 
-use crate::DiskFile;
-use crate::error::ReadError;
-use crate::folder::{FEED, NamedFile};
+use crate::error::{ReadError, survive};
+use crate::folder::{FEED, NamedFile, REQUEST_BYTES};
+use crate::{DiskFile, StoreError};
 
 const OPEN: &str = "open";
 
@@ -42,18 +42,15 @@ impl Segment {
         Some(Self { after, through, is_open, filled: 0, bytes: 0 })
     }
 
-    /// The segment that the start of `blocks` makes, if they run unbroken up to the entry of slot `through`.
-    pub fn leading_to(through: Slot, blocks: &Bytes) -> Option<Self> {
-        let after = Block::take(&mut blocks.clone()).ok()?.head.after.slot;
-        let mut end = Mark { slot: after, offset: 0 };
-        end.pass(&mut blocks.clone(), through);
-        (end.slot == through).then_some(Self {
-            after,
-            through,
-            is_open: false,
-            filled: end.offset,
-            bytes: end.offset,
-        })
+    /// Whether `contents` has every block that it should.
+    pub fn is_whole_in(&self, contents: &Bytes) -> bool {
+        let mut end = Mark { slot: self.after, offset: 0 };
+        end.pass(&mut contents.clone(), self.through);
+        end.slot == self.through
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.after == self.through
     }
 
     /// Whether it has the entry that comes next after `slot`.
@@ -98,4 +95,41 @@ pub(super) fn read_window<F: DiskFile>(
         file.read_at(range.start, &mut window)?;
     }
     Ok(window.into())
+}
+
+/// Reads up to `most_bytes` of a file from the disk itself. What cannot be read comes as zeros, or not at all.
+pub(super) fn read_from_disk<F: DiskFile>(file: &NamedFile<F>, most_bytes: u64) -> Result<Bytes, StoreError> {
+    let length = survive(file.drop_cached_pages().and_then(|()| file.bytes()))?.unwrap_or(0);
+    let mut contents = vec![0; length.min(most_bytes) as usize];
+    for (request, offset) in contents.chunks_mut(REQUEST_BYTES).zip((0..).step_by(REQUEST_BYTES)) {
+        if survive(file.read_at(offset, request))?.is_err() {
+            request.fill(0);
+        }
+    }
+    Ok(contents.into())
+}
+
+/// Each unbroken run of sound blocks in `contents`, of the entries `after` one slot and `through` another, as a closed
+/// segment with its bytes.
+///
+/// A corrupt block may lie about its length, so the next sound one is sought byte by byte.
+pub(super) fn sound_runs(contents: &Bytes, after: Slot, through: Slot) -> Vec<(Segment, Bytes)> {
+    let is_wanted = |(before, slot): (Slot, Slot)| after <= before && before < slot && slot <= through;
+    let (mut runs, mut offset) = (Vec::new(), 0);
+    while offset < contents.len() {
+        let Some((before, _)) = Block::claimed_slots(&contents[offset..]).filter(|&slots| is_wanted(slots))
+        else {
+            offset += 1;
+            continue;
+        };
+        let mut end = Mark { slot: before, offset: 0 };
+        end.pass(&mut contents.slice(offset..), through);
+        if end.offset > 0 {
+            let (filled, bytes) = (end.offset, end.offset);
+            let segment = Segment { after: before, through: end.slot, is_open: false, filled, bytes };
+            runs.push((segment, contents.slice(offset..offset + bytes as usize)));
+        }
+        offset += (end.offset as usize).max(1);
+    }
+    runs
 }

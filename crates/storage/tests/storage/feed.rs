@@ -1,10 +1,11 @@
-//! The feed's files, through power cuts and within their budget.
+//! The feed's files, through power cuts and corruption, and within their budget.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledger::Memory;
-use storage::{Checkpoint, Disk, Job, MemoryDisk, Store, StoreError};
-use wire::feed::{Block, Call, Frontier, Reply, Stamp};
+use storage::{Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
+use wire::feed::{Block, Call, Frontier, Reach, Reply, Stamp};
 use wire::{Slot, Tuning};
 
 use crate::rig::{IDENTITY, Rig, intact, record, recovery, settings};
@@ -26,15 +27,25 @@ fn feed_and_checkpoint(rig: &mut Rig) -> Result<(), StoreError> {
     rig.checkpoint()
 }
 
+fn ask(rig: &Rig, call: Call) -> Reply {
+    let frontier = Frontier { applied: rig.state.ledger.applied().slot, idle_through: Stamp::default() };
+    rig.store.answer_reader(call, Some(frontier)).unwrap()
+}
+
+fn reach(rig: &Rig) -> Reach {
+    let Reply::Reach(reach) = ask(rig, Call::Reach) else { panic!("it serves") };
+    reach
+}
+
 /// Reads from as far back as the feed reaches to its end, which must be the ledger's. Returns where it began.
 fn read_whole(rig: &Rig) -> Slot {
     let applied = rig.state.ledger.applied().slot;
-    let frontier = Frontier { applied, idle_through: Stamp::default() };
-    let ask = |call| rig.store.answer_reader(call, Some(frontier)).unwrap();
-    let Reply::Reach(reach) = ask(Call::Reach) else { panic!("it serves") };
+    let reach = reach(rig);
     let mut after = Slot(reach.oldest.0 - 1);
     while after < applied {
-        let Reply::Page(mut page) = ask(Call::Read(after)) else { panic!("nothing follows slot {after}") };
+        let Reply::Page(mut page) = ask(rig, Call::Read(after)) else {
+            panic!("nothing follows slot {after}")
+        };
         let block = Block::take(&mut page.blocks).unwrap();
         assert_eq!(block.head.after.slot, after);
         after = block.head.point.slot;
@@ -61,5 +72,110 @@ fn a_power_cut_at_any_step_leaves_the_feed_whole_and_its_budget_in_force() {
         log_entries(&mut rig, 100);
         feed_and_checkpoint(&mut rig).unwrap();
         assert!(read_whole(&rig) > Slot(1) && disk.list("feed").unwrap().len() <= 16, "seed {seed}");
+    }
+}
+
+/// A copy whose feed has two closed files and an open one, each of several blocks, all behind its checkpoint.
+fn copy_with_feed(seed: u64) -> (MemoryDisk, Rig) {
+    let disk = MemoryDisk::new(seed);
+    let mut rig = start(&disk, Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record: record(1) });
+    (0..30).for_each(|_| drop(rig.write(1)));
+    feed_and_checkpoint(&mut rig).unwrap();
+    assert_eq!(disk.list("feed").unwrap().len(), 3);
+    (disk, rig)
+}
+
+fn flip(disk: &MemoryDisk, file: usize, offset: usize) {
+    let name = format!("feed/{}", disk.list("feed").unwrap()[file]);
+    disk.corrupt(&name, offset..offset + 1, |byte| byte ^ 1);
+}
+
+fn scrub(rig: &Rig) {
+    let mut next = Some(Slot::NEVER);
+    while let Some(slot) = next {
+        let Ok(Done::FeedScrubbed(scrubbed)) = rig.store.run(Job::ScrubFeed(slot)) else {
+            panic!("it scrubs")
+        };
+        next = scrubbed.next;
+    }
+}
+
+fn repair(rig: &Rig, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
+    let Done::FeedMended(repair) = rig.store.run(Job::MendFeed { gap, blocks })? else {
+        panic!("it repairs")
+    };
+    Ok(repair)
+}
+
+/// One round of repair, as a node does it. Returns how many damaged files it replaced.
+fn repair_from(rig: &Rig, peer: &Rig) -> Result<usize, StoreError> {
+    let FeedRepair { mut next_gap, damage, .. } = repair(rig, Slot::NEVER, Bytes::new())?;
+    while let Some(gap) = next_gap {
+        let Done::FeedRead { blocks, .. } = peer.store.run(Job::ReadFeed { reader: 0, gap })? else {
+            panic!("it reads")
+        };
+        next_gap = repair(rig, gap, blocks.unwrap_or_default())?.next_gap;
+    }
+    Ok(damage.len())
+}
+
+#[test]
+fn a_scrub_finds_a_flipped_bit_anywhere_and_a_peer_repairs_it() {
+    let (_, peer) = copy_with_feed(0);
+    for (file, offset) in (0..3).flat_map(|file| (0..400).map(move |offset| (file, offset))) {
+        let (disk, rig) = copy_with_feed(0);
+        flip(&disk, file, offset);
+        scrub(&rig);
+        assert!(reach(&rig).has_gap && reach(&rig).oldest > Slot(1), "file {file}, byte {offset}");
+        assert_eq!(repair_from(&rig, &peer).unwrap(), 1, "file {file}, byte {offset}");
+        scrub(&rig);
+        assert_eq!((read_whole(&rig), reach(&rig).has_gap), (Slot(1), false), "file {file}, byte {offset}");
+    }
+}
+
+#[test]
+fn copies_with_different_damage_in_the_same_file_repair_each_other_even_after_a_restart() {
+    for (file, restarts) in (0..3).flat_map(|file| [(file, false), (file, true)]) {
+        let copies = [100, 300].map(|offset| {
+            let (disk, rig) = copy_with_feed(0);
+            flip(&disk, file, offset);
+            let rig = if restarts { start(&disk, Job::Recover) } else { rig };
+            scrub(&rig);
+            assert!(repair(&rig, Slot::NEVER, Bytes::new()).unwrap().has_gap);
+            rig
+        });
+        repair_from(&copies[0], &copies[1]).unwrap();
+        repair_from(&copies[1], &copies[0]).unwrap();
+        assert_eq!(copies.each_ref().map(read_whole), [Slot(1); 2], "file {file}, restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_reader_that_meets_damage_is_not_told_that_the_sound_blocks_behind_it_are_gone() {
+    let (disk, rig) = copy_with_feed(0);
+    flip(&disk, 0, 100);
+    assert_eq!(ask(&rig, Call::Read(Slot(10))), Reply::NotServing);
+    assert!(reach(&rig).has_gap);
+    repair(&rig, Slot::NEVER, Bytes::new()).unwrap();
+    assert_eq!(read_whole(&rig), Slot(5), "only the second block is lost");
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_repair_loses_no_sound_block() {
+    for seed in 0..240 {
+        let [(disk, rig), (peer_disk, peer)] = [seed, 0].map(copy_with_feed);
+        let file = seed as usize % 3;
+        flip(&disk, file, 100);
+        flip(&peer_disk, file, 300);
+        scrub(&rig);
+        disk.fail_after(Some(seed / 3 % 40));
+        _ = repair_from(&rig, &peer);
+        drop(rig);
+        disk.crash();
+
+        let rig = start(&disk, Job::Recover);
+        scrub(&rig);
+        repair_from(&rig, &peer).unwrap();
+        assert_eq!(read_whole(&rig), Slot(1), "seed {seed}");
     }
 }

@@ -130,6 +130,13 @@ impl Block {
         Some(PREFIX_BYTES + Reader::new(bytes).u32().ok()? as usize)
     }
 
+    /// The slots that the block at the start of `bytes` says that it follows, and that it has. This checks nothing.
+    pub fn claimed_slots(bytes: &[u8]) -> Option<(Slot, Slot)> {
+        let mut reader = Reader::new(bytes.get(PREFIX_BYTES..)?);
+        let (after, _digest) = (reader.u64().ok()?, reader.u64().ok()?);
+        Some((Slot(after), Slot(reader.u64().ok()?)))
+    }
+
     /// Takes the block at the start of `bytes`, which stay as they are if there is none.
     pub fn take(bytes: &mut Bytes) -> Result<Self, Malformed> {
         let mut outer = Reader::new(bytes);

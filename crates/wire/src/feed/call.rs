@@ -35,8 +35,23 @@ pub struct Reach {
     pub since: Option<UnixTime>,
     /// The room that its files take.
     pub bytes: u64,
+    /// How much of that lies before `oldest`: files that are damaged, or that a gap cuts off from the present.
+    pub stranded_bytes: u64,
+    /// Whether changes are missing that it has room for, with older ones before them.
+    pub has_gap: bool,
     /// Where it stands.
     pub frontier: Frontier,
+}
+
+/// One step of reading a copy's files from its disk, from the newest to the oldest, in search of corruption.
+///
+/// It does not say what was found. The copy's [`Reach`] shows that from then on, until the damage is repaired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrubbed {
+    /// How much was read.
+    pub bytes: u64,
+    /// The slot for the next step, unless there was no file left to read.
+    pub next: Option<Slot>,
 }
 
 /// A reader's question.
@@ -48,6 +63,8 @@ pub enum Call {
     Read(Slot),
     /// Put a read through the shard's log, and say in which slot it was committed.
     Barrier,
+    /// Read the newest file that has entries up to this slot from the disk. [`Slot::NEVER`] begins a round.
+    Scrub(Slot),
 }
 
 /// The next blocks of one shard.
@@ -74,4 +91,6 @@ pub enum Reply {
     NotServing,
     /// To [`Call::Barrier`]. The shard has a committed entry in this slot, after all that it answered before the call.
     Barrier(Slot),
+    /// To [`Call::Scrub`].
+    Scrubbed(Scrubbed),
 }

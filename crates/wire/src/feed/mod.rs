@@ -5,5 +5,5 @@ mod call;
 mod change;
 
 pub use block::{Block, BlockWriter, Head};
-pub use call::{Call, Frontier, Page, Reach, Reply, Stamp};
+pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed, Stamp};
 pub use change::{Change, FeedPosition};

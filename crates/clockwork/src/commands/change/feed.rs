@@ -7,9 +7,10 @@ use anyhow::{Context, ensure};
 use client::feed::{Reach, Refusal, Sources};
 use config::Cluster;
 use trust::Role;
-use wire::{NodeId, NodeSet};
+use wire::NodeSet;
 
 use super::wait::Patience;
+use crate::feed_survey::FeedSurvey;
 use crate::output::one_sentence;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -25,10 +26,12 @@ impl OlderFeed {
         if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
             return Ok(());
         }
-        let reaches = sources(cluster)
-            .context("nothing was changed; --lose-older-feed goes on without a look at the feed")?
-            .reaches();
-        for (node, reach) in reaches.iter().filter(|(node, _)| leaving.contains(*node)) {
+        let sources = sources(cluster)
+            .context("nothing was changed; --lose-older-feed goes on without a look at the feed")?;
+        let staying_with = |node| cluster.grid.copies_of(cluster.grid.shard_of(node)) - leaving;
+        let relied_on = leaving.iter().flat_map(|node| staying_with(node).iter()).collect();
+        let survey = FeedSurvey::take(cluster, &sources, relied_on);
+        for (node, reach) in survey.0.iter().filter(|(node, _)| leaving.contains(*node)) {
             let name = cluster.grid.name(*node);
             let Ok(reach) = reach else {
                 eprintln!(
@@ -37,36 +40,43 @@ impl OlderFeed {
                 );
                 continue;
             };
-            let staying = cluster.grid.copies_of(cluster.grid.shard_of(*node)) - leaving;
             ensure!(
-                among(&reaches, staying).any(|other| is_level(other, reach, cluster.tuning.feed_bytes)),
-                "{name} has the feed from slot {}, and no other copy that serves reaches back as far; nothing was \
-                 changed, so run `clockwork wait` first, or add --lose-older-feed",
+                survey.among(staying_with(*node)).any(|other| can_replace(
+                    other,
+                    reach,
+                    cluster.tuning.feed_bytes
+                )),
+                "{name} has the feed from slot {}, and no other copy that serves reaches back as far without a gap; \
+                 nothing was changed, so run `clockwork wait` first, or add --lose-older-feed",
                 reach.oldest
             );
         }
         Ok(())
     }
-}
 
-/// Returns once each copy has as much of the feed as the others of its shard.
-pub fn wait_until_level(cluster: &Cluster, patience: Patience) -> anyhow::Result<()> {
-    if cluster.tuning.feed_bytes == 0 {
-        return Ok(());
-    }
-    match sources(cluster) {
-        Ok(sources) => patience.until(|| expect_level(cluster, &sources.reaches())),
-        Err(error) => {
-            eprintln!("warning: a new node may still lack the older feed: {}", one_sentence(&error));
-            Ok(())
+    /// Returns once each copy has read its whole feed, has no gap, and has as much as the others of its shard.
+    pub fn wait_until_whole(self, cluster: &Cluster, patience: Patience) -> anyhow::Result<()> {
+        if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
+            return Ok(());
         }
+        let sources = match sources(cluster) {
+            Ok(sources) => sources,
+            Err(error) => {
+                eprintln!("warning: a new node may still lack the older feed: {}", one_sentence(&error));
+                return Ok(());
+            }
+        };
+        let mut to_scrub = cluster.grid.nodes();
+        patience.until(|| {
+            let survey = FeedSurvey::take(cluster, &sources, to_scrub);
+            to_scrub = cluster.grid.nodes() - survey.answered();
+            expect_whole(cluster, &survey)
+        })
     }
 }
 
-type Reaches = [(NodeId, Result<Reach, Refusal>)];
-
-fn expect_level(cluster: &Cluster, reaches: &Reaches) -> anyhow::Result<()> {
-    for (node, reach) in reaches {
+fn expect_whole(cluster: &Cluster, survey: &FeedSurvey) -> anyhow::Result<()> {
+    for (node, reach) in &survey.0 {
         let name = cluster.grid.name(*node);
         let reach = match reach {
             Ok(reach) => reach,
@@ -74,7 +84,13 @@ fn expect_level(cluster: &Cluster, reaches: &Reaches) -> anyhow::Result<()> {
             Err(Refusal::Off) => continue,
             Err(refusal) => anyhow::bail!("{name} does not say what it has of the feed: {refusal}"),
         };
-        for other in among(reaches, cluster.grid.copies_of(cluster.grid.shard_of(*node))) {
+        ensure!(
+            !survey.has_gap(cluster, *node),
+            "every node serves, but {name} has a gap in its feed before slot {}; erase no disk yet, and if no other \
+             copy can fill it, see ClockworkFeedHasGap in docs/runbook.md",
+            reach.oldest
+        );
+        for other in survey.among(cluster.grid.copies_of(cluster.grid.shard_of(*node))) {
             ensure!(
                 is_level(reach, other, cluster.tuning.feed_bytes),
                 "every node serves, but {name} has the feed only from slot {}, and another copy from slot {}; \
@@ -93,8 +109,9 @@ fn sources(cluster: &Cluster) -> anyhow::Result<Sources> {
     Ok(Sources::follow(credentials, cluster.follow_feed())?)
 }
 
-fn among(reaches: &Reaches, nodes: NodeSet) -> impl Iterator<Item = &Reach> {
-    reaches.iter().filter(move |(node, _)| nodes.contains(*node)).filter_map(|(_, reach)| reach.as_ref().ok())
+/// Whether giving up `theirs` loses nothing while `ours` stays. Behind a gap that both have, `theirs` may have more.
+fn can_replace(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
+    is_level(ours, theirs, feed_bytes) && !ours.has_gap && (!theirs.has_gap || ours.oldest < theirs.oldest)
 }
 
 /// Whether `ours` reaches back as far as `theirs`, or nearly so and has no room for more. Full copies never agree
@@ -102,7 +119,8 @@ fn among(reaches: &Reaches, nodes: NodeSet) -> impl Iterator<Item = &Reach> {
 fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
     let lacking = ours.oldest.0.saturating_sub(theirs.oldest.0);
     let span = theirs.frontier.applied.0.saturating_sub(theirs.oldest.0);
-    lacking == 0 || ours.bytes >= feed_bytes - feed_bytes / 8 && lacking <= span / 4
+    lacking == 0
+        || ours.stranded_bytes == 0 && ours.bytes >= feed_bytes - feed_bytes / 8 && lacking <= span / 4
 }
 
 #[cfg(test)]
@@ -116,10 +134,33 @@ mod tests {
     fn only_a_full_copy_may_lack_a_little() {
         let (applied, stamp) = (Slot(2_000), Stamp::default());
         let frontier = Frontier { applied, idle_through: stamp };
-        let reach = |oldest, bytes| Reach { oldest: Slot(oldest), since: None, bytes, frontier };
+        let reach = |oldest, bytes| Reach {
+            oldest: Slot(oldest),
+            since: None,
+            bytes,
+            stranded_bytes: 0,
+            has_gap: false,
+            frontier,
+        };
         let is_level = |oldest, bytes| is_level(&reach(oldest, bytes), &reach(1_000, 160), 160);
         assert!(is_level(1_000, 20) && is_level(1_100, 150));
         assert!(!is_level(1_001, 100), "it has room for more");
         assert!(!is_level(1_900, 160), "it is full of what lies before a gap");
+    }
+
+    #[test]
+    fn a_copy_with_a_gap_is_given_up_only_for_one_that_reaches_across_it() {
+        let frontier = Frontier { applied: Slot(2_000), idle_through: Stamp::default() };
+        let whole = |oldest| Reach {
+            oldest: Slot(oldest),
+            since: None,
+            bytes: 20,
+            stranded_bytes: 0,
+            has_gap: false,
+            frontier,
+        };
+        let damaged = Reach { stranded_bytes: 10, has_gap: true, ..whole(1_000) };
+        assert!(can_replace(&whole(1), &damaged, 160));
+        assert!(!can_replace(&whole(1_000), &damaged, 160) && !can_replace(&damaged, &whole(1_000), 160));
     }
 }

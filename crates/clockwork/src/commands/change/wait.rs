@@ -9,7 +9,7 @@ use node::admin::{self, NodeReport};
 use protocol::State;
 use serde_json::json;
 
-use super::feed;
+use super::feed::OlderFeed;
 use super::voice::{Voice, name_list};
 use crate::cluster_file::{ClusterFile, names};
 use crate::survey::survey;
@@ -22,6 +22,8 @@ pub struct Args {
     cluster: ClusterFile,
     #[command(flatten)]
     patience: Patience,
+    #[command(flatten)]
+    older_feed: OlderFeed,
     #[command(flatten)]
     voice: Voice,
 }
@@ -36,7 +38,7 @@ pub struct Patience {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.patience.until_whole(&cluster)?;
-    feed::wait_until_level(&cluster, args.patience)?;
+    args.older_feed.wait_until_whole(&cluster, args.patience)?;
     args.voice.say(format!("All {} nodes serve.", cluster.grid.size()));
     args.voice.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
     Ok(())

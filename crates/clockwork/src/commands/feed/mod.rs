@@ -18,6 +18,7 @@ use wire::Slot;
 
 use self::files::{Files, Limits};
 use crate::cluster_file::ClusterFile;
+use crate::feed_survey::FeedSurvey;
 use crate::stop::Stop;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -53,9 +54,12 @@ pub struct Args {
     /// Give up when a shard has had no serving copy for this long
     #[arg(long, value_name = "S", default_value_t = 60)]
     patience_seconds: u64,
-    /// Only show how far back each node's feed reaches
+    /// Only show how far back each node's feed reaches, after each has read all of it in search of damage
     #[arg(long)]
     reach: bool,
+    /// With --reach, answer at once, from the damage that the nodes already know of
+    #[arg(long, requires = "reach")]
+    no_scrub: bool,
     /// With --reach, print one JSON object
     #[arg(long)]
     json: bool,
@@ -98,7 +102,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let sources = Sources::follow(credentials, cluster.follow_feed())?
         .with_patience(Duration::from_secs(args.patience_seconds));
     if args.reach {
-        return Ok(reach::show(&cluster, &sources, args.json));
+        let to_scrub = cluster.grid.nodes().filter(|_| !args.no_scrub);
+        return Ok(reach::show(&cluster, &FeedSurvey::take(&cluster, &sources, to_scrub), args.json));
     }
     match (args.format, &args.to) {
         (Format::Parquet, Some(folder)) => {

@@ -2,33 +2,36 @@
 
 use std::process::ExitCode;
 
-use client::feed::{Reach, Sources};
+use client::feed::Reach;
 use config::Cluster;
 use serde_json::json;
 
+use crate::feed_survey::FeedSurvey;
 use crate::output::{date, say, size, table};
 
-/// Succeeds if every node serves the feed.
-pub fn show(cluster: &Cluster, sources: &Sources, is_json: bool) -> ExitCode {
-    let mut reaches = sources.reaches();
-    reaches.sort_by_key(|(node, _)| *node);
-    let named = reaches.iter().map(|(node, reach)| (cluster.grid.name(*node), reach));
+/// Succeeds if every node serves the feed, and none has a gap in it.
+pub fn show(cluster: &Cluster, survey: &FeedSurvey, is_json: bool) -> ExitCode {
+    let named = survey
+        .0
+        .iter()
+        .map(|(node, reach)| (cluster.grid.name(*node), reach, survey.has_gap(cluster, *node)));
+    let is_whole = named.clone().all(|(_, reach, has_gap)| reach.is_ok() && !has_gap);
     if is_json {
-        let nodes = named.map(|(name, reach)| match reach {
-            Ok(Reach { oldest, since, bytes, frontier }) => {
+        let nodes = named.map(|(name, reach, has_gap)| match reach {
+            Ok(Reach { oldest, since, bytes, frontier, .. }) => {
                 json!({
                     "name": name, "oldest_slot": oldest, "since": since.map(date), "newest_slot": frontier.applied,
-                    "bytes": bytes,
+                    "bytes": bytes, "has_gap": has_gap,
                 })
             }
             Err(refusal) => json!({ "name": name, "error": refusal.to_string() }),
         });
         say!("{}", json!({ "nodes": nodes.collect::<Vec<_>>() }));
     } else {
-        let rows = named.map(|(name, reach)| match reach {
-            Ok(Reach { oldest, since, bytes, frontier }) => [
+        let rows = named.map(|(name, reach, has_gap)| match reach {
+            Ok(Reach { oldest, since, bytes, frontier, .. }) => [
                 name,
-                oldest.to_string(),
+                if has_gap { format!("{oldest}, after a gap") } else { oldest.to_string() },
                 since.map(date).unwrap_or_default(),
                 frontier.applied.to_string(),
                 size(*bytes),
@@ -37,5 +40,5 @@ pub fn show(cluster: &Cluster, sources: &Sources, is_json: bool) -> ExitCode {
         });
         say!("{}", table(["NODE", "OLDEST SLOT", "SINCE", "NEWEST SLOT", "ON DISK"], rows));
     }
-    if reaches.iter().all(|(_, reach)| reach.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,0 +1,128 @@
+//! Finding corruption in the feed's files, and filling the gaps that it or a copied checkpoint leaves.
+//!
+//! Whoever reads a file and finds it damaged only notes that, which takes the file out of the copy's reach at once.
+//! One job at a time then repairs it. That job keeps every sound block, so that two copies with different damage still
+//! have the whole feed between them, and what is left is an ordinary gap for another copy to fill.
+
+use bytes::Bytes;
+use wire::Slot;
+use wire::feed::Scrubbed;
+
+use super::Feed;
+use super::segment::{Segment, read_from_disk, sound_runs};
+use super::shelf::Shelf;
+use crate::error::survive;
+use crate::folder::{FEED, Folder, SCRATCH};
+use crate::{Access, Disk, StoreError};
+
+/// What one step of repairing the feed found.
+#[derive(Debug)]
+pub struct FeedRepair {
+    /// The last entry that the next older gap lacks, unless there is none that the budget has room for.
+    pub next_gap: Option<Slot>,
+    /// What was wrong with each damaged file that it replaced.
+    pub damage: Vec<String>,
+    /// Whether the feed still lacks entries that it has room for, with older ones before them.
+    pub has_gap: bool,
+}
+
+impl<D: Disk> Feed<D> {
+    /// Checks the newest segment that has entries up to `slot`. Going backward, a round ends however fast the feed grows.
+    pub fn scrub(&self, folder: &Folder<D>, slot: Slot) -> Result<Scrubbed, StoreError> {
+        Ok(match self.read_and_check(folder, |shelf| shelf.newest_through(slot))? {
+            Some((segment, contents)) => Scrubbed { bytes: contents.len() as u64, next: Some(segment.after) },
+            None => Scrubbed { bytes: 0, next: None },
+        })
+    }
+
+    /// Reads the segment that `choose` picks from the disk, and notes it if it is damaged.
+    pub(super) fn read_and_check(
+        &self,
+        folder: &Folder<D>,
+        choose: impl FnOnce(&Shelf) -> Option<Segment>,
+    ) -> Result<Option<(Segment, Bytes)>, StoreError> {
+        // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
+        let shelf = self.shelf();
+        let Some(segment) = choose(&shelf) else { return Ok(None) };
+        let file = survive(folder.open(&segment.name(), Access::Buffered))?;
+        drop(shelf);
+        let contents = file.as_ref().map_or(Ok(Bytes::new()), |file| read_from_disk(file, segment.filled))?;
+        if !segment.is_whole_in(&contents) {
+            let reason = file.map_or_else(|reason| reason, |file| format!("{} is corrupt", file.path));
+            self.shelf().damage.insert(segment.after, reason);
+        }
+        Ok(Some((segment, contents)))
+    }
+
+    /// Replaces the damaged files, and stores what another copy's `blocks` have of the gap that ends with the entry of
+    /// slot `gap`.
+    pub fn mend(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
+        let noted: Vec<Slot> = self.shelf().damage.keys().copied().collect();
+        let mut damage = Vec::new();
+        for after in noted {
+            self.salvage(folder, after)?;
+            damage.extend(self.shelf().damage.remove(&after));
+        }
+        let before_gap = self.shelf().with_entries().map(|it| it.through).filter(|&end| end < gap).max();
+        let fetched = sound_runs(&blocks, before_gap.unwrap_or_default(), gap).pop();
+        if let Some((segment, blocks)) = fetched.filter(|(segment, _)| segment.through == gap) {
+            self.store(folder, segment, &blocks)?;
+            let tip = self.tip.lock().unwrap();
+            self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
+        }
+        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is room for it.
+        let shelf = self.shelf();
+        let is_full = shelf.bytes() + self.segment_bytes() > self.budget;
+        let next_gap = shelf.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last();
+        Ok(FeedRepair { next_gap, damage, has_gap: shelf.has_gap(self.budget) })
+    }
+
+    /// Replaces each damaged segment that begins `after` this slot with files of its sound blocks.
+    fn salvage(&self, folder: &Folder<D>, after: Slot) -> Result<(), StoreError> {
+        let mut tip = self.tip.lock().unwrap();
+        if let Some(old) = tip.take_if(|tip| tip.segment.after == after && !tip.segment.is_empty()) {
+            let end = old.segment.through;
+            *tip = Some(self.roll(folder, Some(old), end, 0)?);
+        }
+        let suspects: Vec<Segment> = self.shelf().with_entries().filter(|it| it.after == after).collect();
+        drop(tip);
+        for suspect in suspects {
+            let read = self.read_and_check(folder, |_| Some(suspect))?;
+            let Some((_, contents)) = read.filter(|(_, contents)| !suspect.is_whole_in(contents)) else {
+                continue;
+            };
+            for (segment, blocks) in sound_runs(&contents, after, suspect.through) {
+                self.store(folder, segment, &blocks)?;
+            }
+            self.shelf().remove(&suspect);
+            folder.remove(&suspect.name())?;
+        }
+        Ok(())
+    }
+
+    /// At the start, an open segment is taken to end at its first bad block, as a power cut may have torn it there. But
+    /// nothing up to the `durable` slot can be torn, or be made again, so this keeps the sound blocks up to there.
+    pub(super) fn salvage_open_segments(&self, folder: &Folder<D>, durable: Slot) -> Result<(), StoreError> {
+        let short: Vec<Segment> = self.shelf().open().filter(|segment| segment.through < durable).collect();
+        for open in short {
+            let Ok(file) = survive(folder.open(&open.name(), Access::Buffered))? else { continue };
+            for (segment, blocks) in sound_runs(&read_from_disk(&file, open.bytes)?, open.through, durable) {
+                self.store(folder, segment, &blocks)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably adds a closed segment.
+    fn store(&self, folder: &Folder<D>, segment: Segment, blocks: &[u8]) -> Result<(), StoreError> {
+        let temporary = format!("{SCRATCH}/{FEED}");
+        folder.remove(&temporary)?;
+        folder.create(&temporary, segment.bytes, Access::Buffered)?.write_whole(blocks)?;
+        // This may replace a longer file of the same name, whose length a reader must not find on the shelf.
+        let mut shelf = self.shelf();
+        folder.rename(&temporary, &segment.name())?;
+        shelf.insert(segment);
+        drop(shelf);
+        folder.sync_directory(FEED)
+    }
+}
