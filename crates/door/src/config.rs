@@ -18,7 +18,7 @@ pub struct DoorConfig {
     pub me: NodeId,
     /// How many threads share the connections, from 1 to 64.
     pub threads: usize,
-    /// The most requests for any one shard that may wait for their answers, over all connections.
+    /// The most that the unanswered requests for any one shard may [cost](wire::Request::cost), over all connections.
     pub room: usize,
     /// The length of a slot.
     pub slot: Duration,

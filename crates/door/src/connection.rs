@@ -11,10 +11,11 @@ use wire::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway
 use wire::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
 
 use crate::gathering::{Gathering, Progress};
-use crate::handoff::{Giver, Origin};
+use crate::handoff::Giver;
 use crate::lane::{Lane, Tally};
 use crate::path::Path;
 use crate::room::ByShard;
+use crate::tickets::{Origin, Tickets};
 use crate::turns::Phase;
 
 /// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
@@ -46,6 +47,7 @@ pub struct Intake<'a> {
     pub now: Moment,
     pub lane: &'a Lane,
     pub core: &'a mut Giver,
+    pub tickets: &'a mut Tickets,
     pub tally: Tally,
 }
 
@@ -57,7 +59,7 @@ pub struct Connection {
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
-    /// Its requests that the core has yet to answer.
+    /// The cost of its requests that the core has yet to answer.
     held: ByShard,
     gathering: Gathering,
     path: Option<Path>,
@@ -135,7 +137,7 @@ impl Connection {
         origin: Origin,
         answer: &Answer<'_>,
     ) -> Result<Progress, Goodbye> {
-        self.held[origin.shard] -= 1;
+        self.held[origin.shard] -= origin.cost;
         let progress = self.gathering.add(now, patience, origin.party, origin.tag, answer);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
@@ -228,15 +230,15 @@ impl Connection {
         Ok(())
     }
 
-    /// Passes on as many requests as are fair and allowed, and refuses the rest.
+    /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
     fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
-        let Intake { now, lane, ref mut core, ref mut tally } = *intake;
+        let Intake { now, lane, ref mut core, ref mut tickets, ref mut tally } = *intake;
         let counters = &lane.counters;
         tally.messages += 1;
         tally.requests += requests.len();
 
-        let serving = lane.is_serving();
-        let mut places = if serving && !core.is_full() {
+        let (grid, serving) = (lane.config.grid, lane.is_serving());
+        let mut granted = if serving && !core.is_full() {
             self.take_room(requests.clone(), lane)
         } else {
             ByShard::default()
@@ -245,39 +247,47 @@ impl Connection {
             true => (Outcome::OVERLOADED, &counters.overloaded),
             false => (Outcome::UNAVAILABLE, &counters.unavailable),
         };
-        let (party, mut refused) = (self.gathering.party(now), 0);
+        let (party, mut refused, mut invalid) = (self.gathering.party(now), 0, 0);
         for (tag, request) in requests {
-            let shard = lane.shard_for(request.account);
+            let (shard, cost) = (lane.shard_for(request.account), request.cost() as u32);
             if !self.role.may_request(request.kind) {
                 counters.forbidden.add(1);
                 self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
-            } else if places[shard] == 0 {
+            } else if !request.is_valid() && serving {
+                invalid += 1;
+                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
+            } else if granted[shard] < cost {
                 refused += 1;
                 self.gathering.refuse(now, tag, &Answer::undecided(refusal));
             } else {
-                places[shard] -= 1;
-                self.held[shard] += 1;
+                granted[shard] -= cost;
+                self.held[shard] += cost;
                 self.gathering.expect(party);
-                core.push(
-                    Origin { keeper: self.keeper, seat: self.seat, party, shard, tag }.into(),
-                    &request,
-                );
+                let origin = Origin { keeper: self.keeper, seat: self.seat, party, shard, tag, cost };
+                core.push(tickets.issue(origin), &request);
             }
         }
+        if refused > 0 {
+            granted.among(grid).for_each(|(shard, rest)| lane.rooms[shard.index()].give_back_unused(rest));
+        }
         refusals.add(refused);
+        counters.invalid.add(invalid);
     }
 
-    /// Takes as many places in each shard's room as are fair, for the requests that are allowed.
+    /// Takes as much of each shard's room as is fair, for the requests that are allowed and valid.
     #[inline]
     fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
-        let (grid, mut wanted, mut places) = (lane.config.grid, ByShard::default(), ByShard::default());
-        for (_, request) in requests.filter(|(_, request)| self.role.may_request(request.kind)) {
-            wanted[lane.shard_for(request.account)] += 1;
+        let (grid, mut wanted, mut granted) = (lane.config.grid, ByShard::default(), ByShard::default());
+        let mut dearest = 0;
+        for (_, request) in requests.filter(|(_, it)| self.role.may_request(it.kind) && it.is_valid()) {
+            let cost = request.cost();
+            wanted[lane.shard_for(request.account)] += cost as u32;
+            dearest = dearest.max(cost);
         }
-        for (shard, count) in wanted.among(grid) {
-            places[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, count) as u32;
+        for (shard, total) in wanted.among(grid) {
+            granted[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, total, dearest) as u32;
         }
-        places
+        granted
     }
 }
 

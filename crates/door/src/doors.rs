@@ -12,10 +12,11 @@ use trust::Credentials;
 use wire::{Answer, Request, ShardMap, Ticket};
 
 use crate::acceptor::{Acceptor, Entrance};
-use crate::handoff::{self, Giver, Origin, Taker};
+use crate::handoff::{self, Giver, Taker};
 use crate::keeper::{Bell, Keeper, Queues};
 use crate::lane::Lane;
 use crate::rationer::Rationer;
+use crate::tickets::{Origin, Tickets};
 use crate::turns::Pacer;
 use crate::{DoorConfig, DoorStats, Limits};
 
@@ -120,9 +121,7 @@ impl Doors {
     /// Keeps an answer for the next `flush`.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        let Origin { keeper, shard, .. } = ticket.into();
-        self.rationers[shard.index()].count_answer();
-        self.keepers[usize::from(keeper)].answers.push(ticket, &answer);
+        self.keepers[Tickets::issuer(ticket)].answers.push(ticket, &answer);
     }
 
     /// Sends the answers on their way, and says whether gateways should use this node: they should if it gives

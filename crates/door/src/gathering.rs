@@ -10,7 +10,7 @@ use wire::gateway::{Outbox, Tag};
 use wire::{Answer, Moment};
 
 /// The requests that a connection brought in one round. Their tickets carry its number.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Party(pub u8);
 
 impl Party {

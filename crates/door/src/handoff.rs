@@ -4,64 +4,13 @@
 use std::mem;
 
 use crossbeam_channel::{Receiver, Sender};
-use wire::gateway::{Item, Tag};
-use wire::{Grid, Reader, ShardId, Ticket};
-
-use crate::gathering::Party;
+use wire::gateway::Item;
+use wire::{Reader, Ticket};
 
 const QUEUED_BUFFERS: usize = 64;
 const SPARE_BUFFERS: usize = 8;
 /// A buffer that has grown this large is full, and is not kept for another round.
 const LARGE_BYTES: usize = 16 << 20;
-
-/// Where a request came from. It travels to the core and back as a [`Ticket`].
-#[derive(Clone, Copy, Debug)]
-pub struct Origin {
-    pub keeper: u8,
-    /// The connection's place with its keeper.
-    pub seat: usize,
-    pub party: Party,
-    /// Whose room it has taken.
-    pub shard: ShardId,
-    pub tag: Tag,
-}
-
-impl Origin {
-    /// How many keepers a ticket can tell apart.
-    pub const KEEPERS: usize = 1 << 6;
-    /// How many seats of one keeper it can, while leaving the highest tickets to the node itself.
-    pub const SEATS: usize = (1 << 16) - 1;
-    const PARTIES: usize = 1 << Party::BITS;
-}
-
-const _: () = assert!(
-    Origin::KEEPERS * Origin::SEATS * Origin::PARTIES * Grid::MAX_NODES
-        <= (Ticket::FIRST_INTERNAL.0 >> 32) as usize
-);
-
-impl From<Origin> for Ticket {
-    fn from(Origin { keeper, seat, party, shard, tag }: Origin) -> Self {
-        let place = usize::from(keeper) * Origin::SEATS + seat;
-        let place = place * Origin::PARTIES + usize::from(party.0);
-        let place = place * Grid::MAX_NODES + shard.index();
-        Self((place as u64) << 32 | u64::from(tag.0))
-    }
-}
-
-impl From<Ticket> for Origin {
-    fn from(Ticket(bits): Ticket) -> Self {
-        let place = (bits >> 32) as usize;
-        let (place, shard) = (place / Grid::MAX_NODES, ShardId((place % Grid::MAX_NODES) as u8));
-        let (place, party) = (place / Self::PARTIES, Party((place % Self::PARTIES) as u8));
-        Self {
-            keeper: (place / Self::SEATS) as u8,
-            seat: place % Self::SEATS,
-            party,
-            shard,
-            tag: Tag(bits as u32),
-        }
-    }
-}
 
 pub fn channel() -> (Giver, Taker) {
     let (give, take) = crossbeam_channel::bounded(QUEUED_BUFFERS);

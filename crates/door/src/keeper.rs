@@ -22,12 +22,13 @@ use wire::Moment;
 use wire::gateway::MAX_MESSAGE_BYTES;
 
 use crate::connection::{Connection, Intake};
-use crate::handoff::{Giver, Origin, Taker};
+use crate::handoff::{Giver, Taker};
 use crate::lane::{Lane, Tally};
 use crate::path;
 use crate::room::ByShard;
 use crate::seats::Seats;
 use crate::stream::Stream;
+use crate::tickets::Tickets;
 use crate::turns::Phase;
 
 const BELL: Token = Token(usize::MAX);
@@ -72,6 +73,7 @@ pub struct Keeper {
     poll: Poll,
     bell: Arc<Bell>,
     seats: Seats,
+    tickets: Tickets,
     was_serving: bool,
     next_sweep: Moment,
     buffer: Vec<u8>,
@@ -89,6 +91,7 @@ impl Keeper {
         Ok(Self {
             number,
             seats: Seats::new(Arc::clone(&lane)),
+            tickets: Tickets::default(),
             lane,
             queues,
             poll,
@@ -202,21 +205,22 @@ impl Keeper {
 
     fn take_answers(&mut self, now: Moment) {
         self.queues.answers.take(|mut handed| {
-            let mut counts = ByShard::default();
+            let mut costs = ByShard::default();
             while let Some((ticket, answer)) = handed.next_item() {
-                let origin = Origin::from(ticket);
+                let origin = self.tickets.redeem(ticket);
                 self.seats.deliver(now, origin, &answer);
-                counts[origin.shard] += 1;
+                costs[origin.shard] += origin.cost;
             }
-            for (shard, count) in counts.among(self.lane.config.grid) {
-                self.lane.rooms[shard.index()].give_back(count);
+            for (shard, cost) in costs.among(self.lane.config.grid) {
+                self.lane.rooms[shard.index()].give_back(cost);
             }
         });
     }
 
     fn read_requests(&mut self, now: Moment) {
-        let core = &mut self.queues.requests;
-        let (mut intake, mut arrived) = (Intake { now, lane: &self.lane, core, tally: Tally::default() }, 0);
+        let (core, tickets) = (&mut self.queues.requests, &mut self.tickets);
+        let mut intake = Intake { now, lane: &self.lane, core, tickets, tally: Tally::default() };
+        let mut arrived = 0;
         for _ in 0..DATAGRAM_READS_IN_A_ROUND {
             let Some(socket) = self.socket.as_ref().filter(|_| self.has_datagrams) else { break };
             self.has_datagrams = self.arrivals.receive(socket);

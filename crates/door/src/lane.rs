@@ -21,7 +21,7 @@ const HEARTBEAT: Duration = Duration::from_millis(20);
 pub struct DoorStats {
     /// Connections open now.
     pub connections: u64,
-    /// Requests that wait for their answers now.
+    /// The [cost](wire::Request::cost) of the requests that wait for their answers now.
     pub in_flight: u64,
     /// The time between a gateway's turns now. Zero if gateways send at once.
     pub period_micros: u64,
@@ -39,6 +39,8 @@ pub struct DoorStats {
     pub turned_away: u64,
     /// Requests refused because the sender's role does not allow them.
     pub forbidden: u64,
+    /// Requests refused because they make no sense.
+    pub invalid: u64,
     /// Callers that never got through their handshake.
     pub strangers: u64,
     /// Datagrams that gateways sealed.
@@ -88,6 +90,7 @@ pub struct Counters {
     pub unavailable: Counter,
     pub turned_away: Counter,
     pub forbidden: Counter,
+    pub invalid: Counter,
     pub strangers: Counter,
     pub datagrams_received: Counter,
     pub datagrams_sent: Counter,
@@ -203,6 +206,7 @@ impl Lane {
             unavailable: counters.unavailable.get(),
             turned_away: counters.turned_away.get(),
             forbidden: counters.forbidden.get(),
+            invalid: counters.invalid.get(),
             strangers: counters.strangers.get(),
             datagrams_received: counters.datagrams_received.get(),
             datagrams_sent: counters.datagrams_sent.get(),

@@ -11,8 +11,8 @@
 //!                |  path: the shortcut by datagram
 //! ```
 //!
-//! One request: a `keeper` reads it, and its `connection` checks the role and takes a place in the shard's `room`. It
-//! crosses the `handoff` with a ticket that names its seat. The answer comes back the same way, frees the place, and
+//! One request: a `keeper` reads it, and its `connection` checks that it is allowed and valid, and takes its cost from the
+//! shard's `room`. It crosses the `handoff` with one of the `tickets`. The answer comes back the same way, frees that room, and
 //! waits in the `gathering` for the rest of its batch. Meanwhile the core's end sets each room's ration (`rationer`)
 //! and the gateways' `turns`.
 
@@ -29,6 +29,7 @@ mod rationer;
 mod room;
 mod seats;
 mod stream;
+mod tickets;
 mod turns;
 
 pub use config::{DoorConfig, Limits};

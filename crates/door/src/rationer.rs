@@ -36,7 +36,7 @@ const LEAN_WINDOWS: usize = 4;
 const LEAST_QUEUE: usize = 8_192;
 const MOST_GROWTH: f64 = 2.0;
 
-/// Sets a room's ration by how fast its shard answers.
+/// Sets a room's ration by how fast its shard answers. Requests and answers count by their cost, as in the room.
 #[derive(Debug, Default)]
 pub struct Rationer {
     answered: usize,
@@ -80,14 +80,10 @@ struct Rationing {
 }
 
 impl Rationer {
-    #[inline]
-    pub fn count_answer(&mut self) {
-        self.answered += 1;
-    }
-
     /// Call it at least once a slot.
     pub fn review(&mut self, now: Moment, room: &Room) {
         let taken = room.taken();
+        self.answered = room.answered();
         self.window.least_taken = self.window.least_taken.min(taken);
         if now - self.window.since >= WINDOW {
             self.judge_window(now, taken, room.take_refused());
@@ -172,9 +168,8 @@ mod tests {
     fn run_lane(offered: usize, speeds: impl IntoIterator<Item = usize>) -> (usize, usize) {
         let (room, mut rationer, mut refused) = (Room::new(500_000), Rationer::default(), 0);
         for (millis, speed) in (0..).zip(speeds) {
-            refused += offered - room.take(room.taken(), offered);
+            refused += offered - room.take(room.taken(), offered, 1);
             let answered = speed.min(room.taken());
-            (0..answered).for_each(|_| rationer.count_answer());
             room.give_back(answered);
             rationer.review(Moment(millis * 1_000_000), &room);
         }
@@ -195,14 +190,13 @@ mod tests {
         let (mut queue, mut held, mut decided) = (VecDeque::new(), [0; 480], [0_usize; 480]);
         for millis in 0..5_000 {
             for (gateway, held) in held.iter_mut().enumerate() {
-                let granted = room.take(*held, asked(gateway));
+                let granted = room.take(*held, asked(gateway), 1);
                 *held += granted;
                 queue.extend(iter::repeat_n(gateway, granted));
             }
             for gateway in queue.drain(..SPEED) {
                 held[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 2_000);
-                rationer.count_answer();
             }
             room.give_back(SPEED);
             rationer.review(Moment(millis * 1_000_000), &room);
@@ -223,15 +217,14 @@ mod tests {
         let (mut queue, mut held, mut decided) = (VecDeque::new(), [0; 480], [0; 480]);
         for millis in 0..8_000 {
             for (gateway, held) in held.iter_mut().enumerate() {
-                let granted = lanes[gateway % 4].0.take(*held, asked(millis, gateway));
+                let granted = lanes[gateway % 4].0.take(*held, asked(millis, gateway), 1);
                 *held += granted;
                 queue.extend(iter::repeat_n(gateway, granted));
             }
             for gateway in queue.drain(..SPEED.min(queue.len())) {
-                let (room, rationer) = &mut lanes[gateway % 4];
+                let (room, _) = &lanes[gateway % 4];
                 held[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 5_000);
-                rationer.count_answer();
                 room.give_back(1);
             }
             for ((room, rationer), lane) in lanes.iter_mut().zip(0..) {

@@ -1,5 +1,7 @@
 //! Sharing the lane's room among connections.
 //!
+//! Room is measured in [cost](wire::Request::cost), as the sequencer's queue and its frames are.
+//!
 //! Each shard has a room of its own, and all that follows is by shard. In a common one, the requests that wait for a
 //! slow shard would use up each connection's share, and get its requests for the healthy ones refused.
 //!
@@ -19,7 +21,7 @@ use wire::{Grid, ShardId};
 
 const TIMES_FREE: usize = 3;
 
-/// A count of requests for each shard.
+/// A cost for each shard.
 #[derive(Debug)]
 pub struct ByShard([u32; Grid::MAX_NODES]);
 
@@ -55,28 +57,34 @@ impl IndexMut<ShardId> for ByShard {
     }
 }
 
-/// Counts the requests that wait for one shard's answers. It shares no cache line with the next.
+/// Adds up the cost of the requests that wait for one shard's answers. It shares no cache line with the next.
 #[derive(Debug)]
 #[repr(align(64))]
 pub struct Room {
     size: usize,
     taken: AtomicUsize,
+    /// All that answers have ever given back.
+    answered: AtomicUsize,
     ration: AtomicUsize,
     /// The most that a connection has held since the rationer last asked.
     most_held: AtomicUsize,
-    /// The requests refused since it last asked.
+    /// The cost refused since it last asked.
     refused: AtomicUsize,
 }
 
 impl Room {
     pub fn new(size: usize) -> Self {
-        let (taken, most_held, refused) = Default::default();
-        Self { size, taken, ration: AtomicUsize::new(usize::MAX), most_held, refused }
+        let (taken, answered, most_held, refused) = Default::default();
+        Self { size, taken, answered, ration: AtomicUsize::new(usize::MAX), most_held, refused }
     }
 
-    /// Takes room for as many of `wanted` requests as are fair to a connection that has `held` already.
-    pub fn take(&self, held: usize, wanted: usize) -> usize {
-        let (allowed, mut granted) = (self.ration.load(Relaxed).saturating_sub(held).min(wanted), 0);
+    /// Takes as much of `wanted` as is fair to a connection that has `held` already.
+    ///
+    /// A connection that is below its ration may pass it by one request, which costs at most `dearest`. Otherwise a
+    /// small ration would shut out costly requests altogether.
+    pub fn take(&self, held: usize, wanted: usize, dearest: usize) -> usize {
+        let rest = self.ration.load(Relaxed).saturating_sub(held);
+        let (allowed, mut granted) = (if rest == 0 { 0 } else { rest.max(dearest).min(wanted) }, 0);
         self.taken.update(Relaxed, Relaxed, |taken| {
             // The most that keeps `held + granted <= TIMES_FREE * (free - granted)`, rounded up so that the
             // last place can be used too.
@@ -93,8 +101,19 @@ impl Room {
         granted
     }
 
-    pub fn give_back(&self, count: usize) {
-        self.taken.fetch_sub(count, Relaxed);
+    /// Frees the room of requests that have been answered.
+    pub fn give_back(&self, cost: usize) {
+        self.answered.fetch_add(cost, Relaxed);
+        self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    /// Frees the rest of a grant, which was too small for any further request.
+    pub fn give_back_unused(&self, cost: usize) {
+        self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    pub fn answered(&self) -> usize {
+        self.answered.load(Relaxed)
     }
 
     pub fn taken(&self) -> usize {
@@ -121,17 +140,25 @@ mod tests {
     #[test]
     fn a_lone_gateway_may_use_most_of_the_room_but_leaves_some_for_the_next() {
         let room = Room::new(1_000);
-        assert_eq!(room.take(0, 5_000), 750);
-        assert_eq!(room.take(750, 1), 0);
-        assert_eq!(room.take(0, 100), 100);
+        assert_eq!(room.take(0, 5_000, 1), 750);
+        assert_eq!(room.take(750, 1, 1), 0);
+        assert_eq!(room.take(0, 100, 1), 100);
     }
 
     #[test]
     fn the_room_is_used_to_the_last_place_and_never_beyond() {
         let room = Room::new(100);
-        assert_eq!((0..500).map(|_| room.take(0, 7)).sum::<usize>(), 100);
+        assert_eq!((0..500).map(|_| room.take(0, 7, 1)).sum::<usize>(), 100);
         room.give_back(1);
-        assert_eq!(room.take(0, 7), 1);
+        assert_eq!(room.take(0, 7, 1), 1);
+    }
+
+    #[test]
+    fn a_ration_smaller_than_a_request_still_lets_one_in_at_a_time() {
+        let room = Room::new(10_000);
+        room.set_ration(Some(50));
+        assert_eq!(room.take(0, 1_190, 119), 119);
+        assert_eq!(room.take(119, 1_190, 119), 0);
     }
 
     #[test]
@@ -143,7 +170,7 @@ mod tests {
         for step in 0..50 * STEPS_TO_ANSWER {
             for (recent, asked) in granted.iter_mut().zip(asked_each_step) {
                 room.give_back(std::mem::take(&mut recent[step % STEPS_TO_ANSWER]));
-                recent[step % STEPS_TO_ANSWER] = room.take(recent.iter().sum(), asked);
+                recent[step % STEPS_TO_ANSWER] = room.take(recent.iter().sum(), asked, 1);
             }
         }
         let held = granted.map(|recent| recent.iter().sum::<usize>());

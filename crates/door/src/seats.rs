@@ -13,10 +13,10 @@ use wire::{Answer, Moment};
 
 use crate::connection::{Connection, Goodbye, Intake};
 use crate::gathering::Progress;
-use crate::handoff::Origin;
 use crate::lane::Lane;
 use crate::path;
 use crate::stream::{End, Stream};
+use crate::tickets::Origin;
 
 /// How long an answer may wait for the others of its message.
 const GATHERING_SLOTS: u32 = 2;
@@ -35,7 +35,7 @@ pub struct Seats {
 #[derive(Default)]
 struct Seat {
     guest: Option<(Stream, Connection)>,
-    /// Tickets that the core still holds for a connection that has ended.
+    /// The cost of the requests that the core still holds for a connection that has ended.
     orphans: usize,
     is_stirred: bool,
 }
@@ -125,8 +125,8 @@ impl Seats {
                 Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
             }
         } else {
-            let orphans = self.all[number].orphans.checked_sub(1).expect("a ticket is answered once");
-            self.leave_orphans(number, orphans);
+            let orphans = self.all[number].orphans.checked_sub(origin.cost as usize);
+            self.leave_orphans(number, orphans.expect("a ticket is answered once"));
         }
     }
 

@@ -178,7 +178,7 @@ impl Cluster {
     fn turn(&mut self, me: NodeId) {
         let (now, mut datagram) = (self.now, Vec::new());
         let Some(node) = self.node(me) else { return };
-        node.advance(now);
+        node.advance(now, || true);
         node.poll_answers(|_, _| {});
         while let Some(to) = self.node(me).and_then(|node| node.poll_datagram(now, &mut datagram)) {
             if let Some(edits) = self.edits_for(Channel::Frames) {

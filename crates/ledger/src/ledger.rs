@@ -49,6 +49,19 @@ struct Reached {
     checkpoint_is_due: bool,
 }
 
+/// How far the ledger has come within an entry.
+struct Progress {
+    slot: Slot,
+    /// Whether the entry has an undo record open.
+    is_speculative: bool,
+    frames_done: usize,
+    /// The commands done of the next frame, and their size.
+    commands_done: u32,
+    bytes_done: usize,
+    /// Those of the finished frames, if the ledger leaves trails.
+    results: Vec<u8>,
+}
+
 /// One shard's accounts and remembered requests.
 pub struct Ledger {
     pub(crate) state: State,
@@ -56,11 +69,14 @@ pub struct Ledger {
     applied: Reached,
     /// The entries after it that the state has too, and that can still be undone. The caller bounds them.
     ahead: VecDeque<Reached>,
+    /// The entry after those, if time ran out within it.
+    unfinished: Option<Progress>,
     checkpoint_every: u64,
     /// The running snapshot's image, as yet without its parts and digest.
     snapshot: Option<Image>,
     /// Stored parts that the next snapshot must do without.
     rotten: BTreeSet<PartKey>,
+    /// Of the frame that is being applied.
     results: Vec<u8>,
     /// Oldest first. The last are those of the entries applied ahead. The caller bounds them.
     trails: VecDeque<Trail>,
@@ -95,6 +111,7 @@ impl Ledger {
                 checkpoint_is_due: false,
             },
             ahead: VecDeque::new(),
+            unfinished: None,
             checkpoint_every: settings.checkpoint_every,
             snapshot: None,
             rotten: BTreeSet::new(),
@@ -107,15 +124,58 @@ impl Ledger {
     /// Applies a committed entry, and calls `results` for each of its frames, in order, with the encoded
     /// answers to the frame's commands.
     pub fn apply(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
-        assert!(self.ahead.is_empty(), "what follows an uncommitted entry is not committed");
-        self.applied = self.execute(entry, results);
+        self.apply_while(entry, || true, results);
     }
 
-    /// The same for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
+    /// The same, but it asks `has_time` after every few commands, and stops if not. It always gets a little further.
+    ///
+    /// Returns whether it finished. If not, the next call must be with the same entry. Where it stops changes no
+    /// answer and no state.
+    pub fn apply_while(
+        &mut self,
+        entry: &Entry,
+        mut has_time: impl FnMut() -> bool,
+        results: impl FnMut(NodeId, &[u8]),
+    ) -> bool {
+        assert!(self.ahead.is_empty(), "what follows an uncommitted entry is not committed");
+        let progress = match self.unfinished.take() {
+            Some(progress) => {
+                assert_eq!(progress.slot, entry.point.slot, "an unfinished entry comes first");
+                if progress.is_speculative {
+                    self.state.turn(Turn::Keep);
+                }
+                Some(Progress { is_speculative: false, ..progress })
+            }
+            None => self.begin_entry(entry, false, &mut has_time),
+        };
+        let reached = progress.and_then(|progress| self.execute(entry, progress, has_time, results));
+        self.applied = reached.unwrap_or(self.applied);
+        reached.is_some()
+    }
+
+    /// As [`apply`](Self::apply), for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
     pub fn apply_ahead(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+        self.apply_ahead_while(entry, || true, results);
+    }
+
+    /// The same, for as long as `has_time`. An entry that this leaves unfinished is undone, or else finished by
+    /// [`apply_while`](Self::apply_while) once it is committed. So no entry leaves more to undo than one call could do.
+    pub fn apply_ahead_while(
+        &mut self,
+        entry: &Entry,
+        mut has_time: impl FnMut() -> bool,
+        results: impl FnMut(NodeId, &[u8]),
+    ) {
+        assert!(self.unfinished.is_none(), "an unfinished entry comes first");
         self.state.turn(Turn::Begin);
-        let reached = self.execute(entry, results);
-        self.ahead.push_back(reached);
+        let progress = self.begin_entry(entry, true, &mut has_time);
+        let reached = progress.and_then(|progress| self.execute(entry, progress, has_time, results));
+        self.ahead.extend(reached);
+    }
+
+    /// Whether time ran out within an entry, which is yet to be finished or undone.
+    pub fn is_within_entry(&self) -> bool {
+        self.unfinished.is_some()
     }
 
     /// The key that it hashes with. Under another, it would not answer as its peers do.
@@ -136,13 +196,24 @@ impl Ledger {
 
     /// Undoes those of them that lie past `slot`, and returns how many that was.
     pub fn undo_after(&mut self, slot: Slot) -> usize {
-        let undone = self.ahead.iter().filter(|reached| reached.point.slot > slot).count();
+        let finished = self.ahead.iter().filter(|reached| reached.point.slot > slot).count();
+        self.ahead.truncate(self.ahead.len() - finished);
+        let undone = finished + usize::from(self.abandon_unfinished(slot));
         for _ in 0..undone {
-            self.ahead.pop_back();
             self.state.turn(if Bug::NoUndo.is_planted() { Turn::Keep } else { Turn::Undo });
         }
         self.drop_undone_trails();
         undone
+    }
+
+    /// Forgets an unfinished entry that was applied ahead and lies past `slot`. If so, the caller must undo it.
+    fn abandon_unfinished(&mut self, slot: Slot) -> bool {
+        let is_abandoned = self.unfinished.take_if(|it| it.is_speculative && it.slot > slot).is_some();
+        if is_abandoned {
+            self.results.clear();
+            self.state.notes.iter_mut().for_each(|notes| *notes = Notes::default());
+        }
+        is_abandoned
     }
 
     /// From now on each entry leaves a [`Trail`].
@@ -180,22 +251,65 @@ impl Ledger {
         *self.ahead.back().unwrap_or(&self.applied)
     }
 
-    fn execute(&mut self, entry: &Entry, mut results: impl FnMut(NodeId, &[u8])) -> Reached {
-        let last = self.newest();
-        assert!(entry.point.slot > last.point.slot, "entries are applied in order, and once");
-        let now_millis = entry.time.millis();
-        self.state.begin_entry(now_millis);
-        let mut all_results = Vec::new();
-        for (lane, commands) in entry.frames() {
-            self.apply_frame(Framed { slot: entry.point.slot, lane, index: 0 }, commands, now_millis);
-            results(lane, &self.results);
-            if self.state.notes.is_some() {
-                all_results.extend_from_slice(&self.results);
+    /// Does what is due before an entry's commands. Returns where they begin, unless that took all the time.
+    fn begin_entry(
+        &mut self,
+        entry: &Entry,
+        is_speculative: bool,
+        has_time: &mut impl FnMut() -> bool,
+    ) -> Option<Progress> {
+        let slot = entry.point.slot;
+        assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
+        self.state.begin_entry(entry.time.millis());
+        let results = Vec::new();
+        self.unfinished =
+            Some(Progress { slot, is_speculative, frames_done: 0, commands_done: 0, bytes_done: 0, results });
+        self.unfinished.take_if(|_| has_time())
+    }
+
+    /// Applies one batch of the entry's commands, and further ones while `has_time`. Returns `None` if some are left.
+    fn execute(
+        &mut self,
+        entry: &Entry,
+        mut progress: Progress,
+        mut has_time: impl FnMut() -> bool,
+        mut results: impl FnMut(NodeId, &[u8]),
+    ) -> Option<Reached> {
+        let mut frames = entry.frames().skip(progress.frames_done).peekable();
+        let mut batch = Vec::with_capacity(BATCH);
+        while let Some(&(lane, commands)) = frames.peek() {
+            let mut requests = Requests::new(&commands[progress.bytes_done..]);
+            let framed = Framed { slot: progress.slot, lane, index: progress.commands_done };
+            self.apply_batch(&mut requests, &mut batch, framed, entry.time.millis());
+            progress.commands_done += batch.len() as u32;
+            progress.bytes_done = commands.len() - requests.rest().len();
+            if requests.rest().is_empty() {
+                results(lane, &self.results);
+                if self.state.notes.is_some() {
+                    progress.results.extend_from_slice(&self.results);
+                }
+                self.results.clear();
+                progress = Progress {
+                    frames_done: progress.frames_done + 1,
+                    commands_done: 0,
+                    bytes_done: 0,
+                    ..progress
+                };
+                frames.next();
+            }
+            if frames.peek().is_some() && !has_time() {
+                self.unfinished = Some(progress);
+                return None;
             }
         }
+        Some(self.finish_entry(entry, progress.results))
+    }
+
+    fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
+        let last = self.newest();
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let (shard, after, entry) = (self.state.shard, last.point, entry.clone());
-            let trail = Trail { shard, after, entry, results: all_results, notes };
+            let trail = Trail { shard, after, entry, results, notes };
             self.trail_bytes += trail.bytes();
             self.trails.push_back(trail);
         }
@@ -215,33 +329,31 @@ impl Ledger {
 
     /// Finding an account is two cache misses, one after the other. A batch takes each of them for all its
     /// commands at once, and only then are the commands executed, in order.
-    fn apply_frame(&mut self, mut framed: Framed, commands: &[u8], now_millis: u64) {
+    fn apply_batch<'a>(
+        &mut self,
+        requests: &mut Requests<'a>,
+        batch: &mut Vec<Command<'a>>,
+        mut framed: Framed,
+        now_millis: u64,
+    ) {
         let state = &mut self.state;
-        let mut requests = Requests::new(commands);
-        let mut batch = Vec::with_capacity(BATCH);
-        self.results.clear();
-        loop {
-            batch.clear();
-            while batch.len() < BATCH
-                && let Some(request) = requests.next()
-            {
-                batch.push(Command::new(&state.hash_key, request));
-            }
-            prefetch_batch::<SEARCH_LINES, _>(&batch, |command| {
-                state.accounts.address_in_index(command.account)
-            });
-            prefetch_batch::<SEARCH_LINES, _>(&batch, |command| state.remembered.address_of(&command.key));
-            prefetch_batch::<1, _>(&mut batch, |command| {
-                command.likely_row = state.accounts.guess(command.account);
-                state.accounts.address_of(command.likely_row)
-            });
-            for command in &batch {
-                state.execute(command, framed, now_millis, &mut self.results);
-                framed.index += 1;
-            }
-            if batch.len() < BATCH {
-                return;
-            }
+        batch.clear();
+        while batch.len() < BATCH
+            && let Some(request) = requests.next()
+        {
+            batch.push(Command::new(&state.hash_key, request));
+        }
+        prefetch_batch::<SEARCH_LINES, _>(&*batch, |command| {
+            state.accounts.address_in_index(command.account)
+        });
+        prefetch_batch::<SEARCH_LINES, _>(&*batch, |command| state.remembered.address_of(&command.key));
+        prefetch_batch::<1, _>(&mut *batch, |command| {
+            command.likely_row = state.accounts.guess(command.account);
+            state.accounts.address_of(command.likely_row)
+        });
+        for command in &*batch {
+            state.execute(command, framed, now_millis, &mut self.results);
+            framed.index += 1;
         }
     }
 
@@ -260,12 +372,20 @@ impl Ledger {
         self.applied.checkpoint_is_due
     }
 
-    /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running.
+    /// Whether it can get back to the state just after that entry, which it cannot from within the next committed one.
+    pub fn can_begin_snapshot(&self) -> bool {
+        self.unfinished.as_ref().is_none_or(|progress| progress.is_speculative)
+    }
+
+    /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running, and the ledger
+    /// must [be able to](Self::can_begin_snapshot).
     ///
     /// Whatever is applied ahead is undone first, and may then be applied again.
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
-        self.ahead.drain(..).for_each(|_| self.state.turn(Turn::Undo));
+        assert!(self.can_begin_snapshot(), "a snapshot is of the state between two entries");
+        let undone = self.ahead.drain(..).count() + usize::from(self.abandon_unfinished(self.applied().slot));
+        (0..undone).for_each(|_| self.state.turn(Turn::Undo));
         self.drop_undone_trails();
         let State { accounts, profiles, remembered, .. } = &mut self.state;
         for key in std::mem::take(&mut self.rotten) {

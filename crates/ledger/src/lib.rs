@@ -4,7 +4,8 @@
 //! each memory budget are functions of the log and the shared settings and key alone, so copies agree whether they
 //! applied the whole log or loaded a checkpoint on the way.
 //!
-//! It can also apply entries ahead of their commit, and undo them without a trace.
+//! It can also apply entries ahead of their commit, and undo them without a trace. And it can stop within an entry
+//! and go on later, so that its caller keeps its deadlines however long the entry takes.
 //!
 //! A snapshot is exact at one slot although entries keep being applied. It comes out as [`Part`]s and an
 //! [`Image`] that lists them, from which a [`Loader`] builds the ledger again. A [`Resharder`] deals the accounts

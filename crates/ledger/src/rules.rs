@@ -59,19 +59,16 @@ enum Change<'a> {
 impl<'a> Change<'a> {
     #[inline]
     fn parse(request: &Request<'a>) -> Option<Self> {
-        let amount = request.amount as i64;
-        match (request.kind, request.payload) {
-            (Kind::AUTHORIZE, []) if amount > 0 => Some(Self::Authorize(request.amount)),
-            (Kind::CREDIT, []) if amount > 0 => Some(Self::Credit(request.amount)),
-            (Kind::REVERSE, []) => Some(Self::Reverse),
-            (Kind::OPEN, payload) => {
+        let &Request { kind, amount, payload, .. } = Some(request).filter(|request| request.is_valid())?;
+        match kind {
+            Kind::AUTHORIZE => Some(Self::Authorize(amount)),
+            Kind::CREDIT => Some(Self::Credit(amount)),
+            Kind::REVERSE => Some(Self::Reverse),
+            Kind::OPEN => {
                 let (limit, profile) = payload.split_first_chunk()?;
-                let limit = i64::from_le_bytes(*limit);
-                (amount >= limit).then_some(Self::Open { balance: amount, limit, profile })
+                Some(Self::Open { balance: amount.cast_signed(), limit: i64::from_le_bytes(*limit), profile })
             }
-            (Kind::WRITE_PROFILE, profile) if (1..=Request::MAX_PROFILE_BYTES).contains(&profile.len()) => {
-                Some(Self::WriteProfile(profile))
-            }
+            Kind::WRITE_PROFILE => Some(Self::WriteProfile(payload)),
             _ => Instruction::parse(request).map(Self::Instruction),
         }
     }

@@ -6,7 +6,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use door::Doors;
@@ -30,6 +30,8 @@ use crate::{NodeError, events};
 /// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
 /// pause of twice the usual `crash_after`.
 const MAX_BATCHES_PER_TURN: usize = 256;
+/// However much the protocol has to do, it stops this often in a slot, so that frames come in and go out.
+const TURNS_IN_A_BUSY_SLOT: u32 = 2;
 
 /// The core thread's ends of the socket and of the other threads.
 pub(crate) struct Surroundings {
@@ -111,7 +113,8 @@ impl Driver {
         }
         self.outside.doors.take_requests(|ticket, request| self.node.handle_request(ticket, request));
         let now = self.hear_peers();
-        let deadline = self.node.advance(now);
+        let work_until = Instant::now() + self.slot / TURNS_IN_A_BUSY_SLOT;
+        let deadline = self.node.advance(now, || Instant::now() < work_until);
         while let Some(action) = self.node.poll_action() {
             self.perform(action)?;
         }

@@ -23,11 +23,6 @@ use crate::machine::Machine;
 use crate::ports::Ports;
 use crate::{NodeError, admin, monitor, threads};
 
-/// Requests in flight at one node: more than a tenth of a second of the whole peak.
-const DOOR_ROOM: usize = 1 << 19;
-/// The shards divide that, but into no smaller parts than this, as one account may take half of all traffic.
-const MOST_ROOM_DIVISOR: usize = 4;
-
 /// The heap that the backlog of a failover at the peak needs.
 const BACKLOG_MEBIBYTES: usize = 128;
 /// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
@@ -139,7 +134,7 @@ fn open_doors(
         grid: cluster.grid,
         me,
         threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
-        room: DOOR_ROOM / usize::from(cluster.grid.shards).min(MOST_ROOM_DIVISOR),
+        room: protocol::admission_limit(&cluster.settings, &cluster.tuning),
         turns: Turns {
             budget_per_s: cluster.turn_budget_per_s,
             longest: Duration::from_micros(cluster.longest_turn_micros),

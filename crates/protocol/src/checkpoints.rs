@@ -57,6 +57,8 @@ pub struct Checkpoints {
     stage: Stage,
     /// Rot was found, so the next checkpoint must not wait until it is due.
     is_wanted: bool,
+    /// One was to begin while the ledger was within an entry, and begins at that entry's end.
+    is_put_off: bool,
     /// Parts on disk that the published checkpoint may no longer list.
     garbage: BTreeSet<PartId>,
     /// Garbage that a joiner was still copying when last looked at.
@@ -85,6 +87,7 @@ impl Checkpoints {
             born_in,
             stage: Stage::Idle,
             is_wanted: false,
+            is_put_off: false,
             garbage: BTreeSet::new(),
             spared: BTreeSet::new(),
             is_removing: false,
@@ -126,9 +129,14 @@ impl Checkpoints {
         self.is_hurried
     }
 
+    pub fn is_put_off(&self) -> bool {
+        self.is_put_off
+    }
+
     /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
     pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
-        if matches!(self.stage, Stage::Idle) {
+        self.is_put_off = !ledger.can_begin_snapshot();
+        if matches!(self.stage, Stage::Idle) && !self.is_put_off {
             ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
             let replay_from = self.next_replay_from(ledger, log);
             self.stage =

@@ -26,7 +26,7 @@ use crate::feed::Feed;
 use crate::trim::{Mark, Trimmed, trim};
 use crate::{Event, Fatal};
 
-/// Entries are applied about this many bytes at a time, so that a backlog never delays a slot boundary.
+/// Small entries are applied about this many bytes at a time, so that their results leave promptly.
 const APPLY_BYTES: usize = 96 * 1024;
 /// How far a copy applies ahead, which bounds the undo records. Beyond it, entries wait for the commit.
 const AHEAD_ENTRIES: usize = 16;
@@ -111,40 +111,59 @@ impl ShardCopy {
         self.tail.front().is_some_and(|entry| entry.point.slot <= self.committed)
     }
 
-    /// Applies some of the committed entries, and hands over each lane's results unless that was done ahead.
-    pub fn apply(&mut self, cx: &Context, mut results: impl FnMut(&Entry, NodeId, &[u8])) {
+    /// Applies committed entries while `has_time`, and hands over each lane's results unless that was done ahead.
+    /// An entry that is left unfinished stays in the tail.
+    pub fn apply(
+        &mut self,
+        cx: &Context,
+        mut has_time: impl FnMut() -> bool,
+        mut results: impl FnMut(&Entry, NodeId, &[u8]),
+    ) {
         let mut bytes = 0;
         while bytes < APPLY_BYTES
-            && let Some(entry) = self.tail.pop_front_if(|entry| entry.point.slot <= self.committed)
+            && let Some(entry) = self.tail.front().filter(|entry| entry.point.slot <= self.committed)
         {
-            self.tail_bytes -= entry.body.len();
             if self.ledger.ahead() > 0 {
                 self.ledger.keep();
-            } else {
-                self.ledger.apply(&entry, |lane, answers| results(&entry, lane, answers));
+            } else if self
+                .ledger
+                .apply_while(entry, &mut has_time, |lane, answers| results(entry, lane, answers))
+            {
                 bytes += entry.body.len();
+            } else {
+                return;
             }
             assert_eq!(
                 self.ledger.applied(),
                 entry.point,
                 "the ledger commits entries in the order of the log"
             );
-            if self.ledger.checkpoint_is_due() {
+            self.tail_bytes -= entry.body.len();
+            self.tail.pop_front();
+            if self.ledger.checkpoint_is_due() || self.checkpoints.is_put_off() {
                 self.checkpoints.begin(cx, &mut self.ledger, &self.log);
             }
         }
     }
 
-    /// Applies one more entry ahead of its commit, if there is one within the bounds. Returns whether it did.
-    pub fn apply_ahead(&mut self, cx: &Context, mut results: impl FnMut(&Entry, NodeId, &[u8])) -> bool {
+    /// Applies one more entry ahead of its commit, if there is one within the bounds. Returns whether it began one.
+    ///
+    /// If time runs out within the entry, the copy has none to spare, and the rest waits for the commit.
+    pub fn apply_ahead(
+        &mut self,
+        cx: &Context,
+        mut has_time: impl FnMut() -> bool,
+        mut results: impl FnMut(&Entry, NodeId, &[u8]),
+    ) -> bool {
         let ahead = self.ledger.ahead();
         let bytes: usize = self.tail.iter().take(ahead + 1).map(|entry| entry.body.len()).sum();
-        let is_within_bounds = ahead < AHEAD_ENTRIES && bytes <= AHEAD_BYTES;
+        let is_within_bounds =
+            ahead < AHEAD_ENTRIES && bytes <= AHEAD_BYTES && !self.ledger.is_within_entry();
         let longest = cx.config.tuning.ahead_bytes_per_s as f64 * cx.limits.slot.as_secs_f64();
         let next =
             self.tail.get(ahead).filter(|entry| is_within_bounds && entry.body.len() as f64 <= longest);
-        let Some(entry) = next else { return false };
-        self.ledger.apply_ahead(entry, |lane, answers| results(entry, lane, answers));
+        let Some(entry) = next.filter(|_| has_time()) else { return false };
+        self.ledger.apply_ahead_while(entry, has_time, |lane, answers| results(entry, lane, answers));
         true
     }
 

@@ -24,6 +24,7 @@ mod copy;
 pub mod datagram;
 mod event;
 mod feed;
+mod in_flight;
 mod io;
 mod join;
 mod lane;
@@ -43,6 +44,7 @@ mod watch;
 mod withheld;
 
 pub use event::{Cause, Disagreement, Drain, Event, Fatal, Hindrance, Names, Reason, Stuck, Unfit};
+pub use in_flight::admission_limit;
 pub use io::{Action, CallId, Config, LoanRequest, Now, Stretch, TransferReply, TransferRequest};
 pub use node::Node;
 pub use peers::Heard;

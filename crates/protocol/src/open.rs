@@ -152,14 +152,25 @@ impl OpenEpoch {
     }
 
     /// Appends each slot that all lanes have closed to the log, and confirms those that have reached the disk.
-    pub fn hold(&mut self, cx: &mut Context, record: &Record, copy: &mut ShardCopy) {
-        while let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| copy.admits(bytes)) {
+    /// Returns whether time ran out before the last of those slots.
+    pub fn hold(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        copy: &mut ShardCopy,
+        mut has_time: impl FnMut() -> bool,
+    ) -> bool {
+        let mut is_cut_short = false;
+        while !is_cut_short
+            && let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| copy.admits(bytes))
+        {
             let body = self.merge.take(next);
             assert!(slot >= record.first_slot, "an epoch logs only its own slots");
             assert!(slot <= self.closed, "a slot is logged only once this node has closed it too (Rule 1)");
             let entry = Entry::new(copy.end().digest, record.epoch, slot, record.time_of(slot), body);
             self.unconfirmed.push_back(entry.point);
             copy.append(cx, entry);
+            is_cut_short = self.merge.next().is_some() && !has_time();
         }
         while let Some(point) = self.unconfirmed.pop_front_if(|point| point.slot <= copy.held().slot) {
             self.send(self.copies_of(cx, cx.shard()), Message::Held(point));
@@ -167,6 +178,7 @@ impl OpenEpoch {
         while let Some(Withholding { lane, point, results }) = self.withheld.release(copy.held()) {
             self.send_results(cx, lane, point, &results);
         }
+        is_cut_short
     }
 
     /// Every entry of this epoch up to this slot is in the log.

@@ -67,6 +67,10 @@ pub struct Machines {
     pub latency: Duration,
     /// The longest that a turn of a node's loop takes. What arrives meanwhile waits for the next.
     pub turn: Duration,
+    /// What each new request that the ledger decides adds to a turn.
+    pub command: Duration,
+    /// A turn runs out of time after anything from no steps of work to so many. With `None` it never does.
+    pub most_steps: Option<u64>,
     /// The longest that a disk job usually takes.
     pub disk_job: Duration,
     pub arbiter_timeout: Duration,
@@ -286,6 +290,8 @@ fn machines(dice: &mut Dice, profile: Profile, slot: Duration) -> Machines {
         receive_buffer_bytes: if is_roomy { 8 * MIB } else { dice.spread(32 * KIB..=4 * MIB) } as usize,
         latency: dice.span(slot / 20, if is_roomy { slot / 4 } else { slot }),
         turn: dice.span(slot / 16, slot / 4),
+        command: Duration::ZERO,
+        most_steps: Some(255),
         disk_job: dice.span(slot / 8, slot * 3),
         arbiter_timeout: dice.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),
         arbiter_clock_step: if dice.one_in(4) { Duration::from_secs(1) } else { Duration::from_nanos(1) },

@@ -101,6 +101,8 @@ pub enum Bug {
     PathVerdictNeverLapses,
     /// A sequencer queues more than it can frame in a second.
     QueueBeyondASecond,
+    /// An entry is applied to its end, however long that takes.
+    ApplyWholeEntries,
 }
 
 #[cfg(feature = "planted-bugs")]

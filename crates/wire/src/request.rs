@@ -2,7 +2,7 @@
 //! is called a command.
 
 use crate::codec::named_codes;
-use crate::{Malformed, Reader};
+use crate::{Instruction, Malformed, Reader, Statement};
 
 /// Any `u64` can number an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,6 +107,49 @@ impl<'a> Request<'a> {
     pub const MAX_PROFILE_BYTES: usize = 4096;
     /// The longest payload: a limit and a profile.
     pub const MAX_PAYLOAD_BYTES: usize = 8 + Self::MAX_PROFILE_BYTES;
+    /// The highest [cost](Self::cost) of a valid request.
+    pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
+
+    /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
+    /// refused wherever it is first seen.
+    #[inline]
+    pub fn is_valid(&self) -> bool {
+        let amount = self.amount.cast_signed();
+        match self.kind {
+            Kind::AUTHORIZE | Kind::CREDIT => self.payload.is_empty() && amount > 0,
+            kind if kind.is_read() || kind == Kind::REVERSE => self.payload.is_empty(),
+            Kind::OPEN => {
+                self.payload.first_chunk().is_some_and(|&limit| amount >= i64::from_le_bytes(limit))
+            }
+            Kind::WRITE_PROFILE => (1..=Self::MAX_PROFILE_BYTES).contains(&self.payload.len()),
+            _ => Instruction::parse(self).is_some(),
+        }
+    }
+
+    /// What it takes to serve the request, counted in plain authorizations: its own bytes and the longest payload that
+    /// its answer can have, over the bytes of one authorization.
+    ///
+    /// Every limit on requests is in this one unit: what a connection may have in flight, what a sequencer queues, and
+    /// what goes into a frame. Were one to count requests and another bytes, a sender could stay within its share of
+    /// the first while it used up the second for everybody.
+    #[inline]
+    pub fn cost(&self) -> usize {
+        let answer_bytes = match self.kind {
+            Kind::AUTHORIZE if self.payload.is_empty() => return 1,
+            Kind::READ_PROFILE => Self::MAX_PROFILE_BYTES,
+            Kind::READ_STATEMENT => Statement::MAX_BYTES,
+            Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
+            // These return the amount that they moved.
+            kind if (Kind::REVERSE.0..=Kind::CLOSE_HOLD.0).contains(&kind.0) => size_of::<u64>(),
+            _ => 0,
+        };
+        (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES)
+    }
+
+    /// The most that requests may [cost](Self::cost) if they are to fit in `bytes`.
+    pub fn cost_within(bytes: usize) -> usize {
+        bytes / Self::HEAD_BYTES
+    }
 
     /// How many bytes `encode` writes.
     #[inline]
@@ -157,6 +200,11 @@ impl<'a> Requests<'a> {
     /// Reads `bytes` from the start.
     pub fn new(bytes: &'a [u8]) -> Self {
         Self(Reader::new(bytes))
+    }
+
+    /// What has not been read yet.
+    pub fn rest(&self) -> &'a [u8] {
+        self.0.rest()
     }
 }
 

@@ -22,7 +22,8 @@ pub struct Settings {
     pub id_memory: u64,
     /// Bytes for one shard's accounts and profiles.
     pub account_memory: u64,
-    /// The most bytes of commands that a lane sends one shard in one slot. A single command always fits.
+    /// The most that a lane sends one shard in one slot, counting each command by its [cost](crate::Request::cost).
+    /// A single command always fits.
     pub frame_bytes: u32,
     /// The most bytes of commands between two checkpoints. A small ledger takes them more often.
     pub checkpoint_every: u64,
@@ -71,7 +72,7 @@ pub struct Tuning {
     pub redial_millis: u32,
     /// How far two slot clocks may differ.
     pub skew_bound_micros: u32,
-    /// The most bytes of requests that a lane keeps unanswered, over all shards.
+    /// The most bytes of requests that a lane keeps unanswered, over all shards, counted by cost.
     pub lane_bytes: u64,
     /// The size of the log, which is a ring.
     pub log_bytes: u64,

@@ -43,6 +43,10 @@ pub struct OpenHold {
 impl Statement {
     /// How many holds an account can have open. With that many, a statement is still no longer than a profile.
     pub const MOST_HOLDS: u8 = 100;
+    /// The size of a statement that lists no holds.
+    pub const SUMMARY_BYTES: usize = 46;
+    /// The size of one that lists the most.
+    pub const MAX_BYTES: usize = Self::SUMMARY_BYTES + Self::MOST_HOLDS as usize * 40;
 
     /// Appends the statement to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clockwork_door::Limits;
 use net::LobbyLimits;
 use wire::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
-use wire::{ClusterId, Kind, Outcome};
+use wire::{ClusterId, Kind, Outcome, Request};
 
 use crate::harness::{CLUSTER, LONG, Node, Raw, eventually, request};
 
@@ -71,9 +71,14 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     ];
     allowed.sort_by_key(|kind| kind.0);
     for kind in (0..=u8::MAX).map(Kind) {
-        gateway.send(1, request(kind, 0)).unwrap();
-        let outcome = if allowed.contains(&kind) { Outcome::OK } else { Outcome::FORBIDDEN };
-        assert_eq!(gateway.answers(1), [(outcome, 0)]);
+        let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16)];
+        let shapes =
+            shapes.map(|(amount, bytes)| Request { payload: &[1; 16][..bytes], ..request(kind, amount) });
+        let sent = shapes.into_iter().find(Request::is_valid).unwrap_or(request(kind, 0));
+        gateway.send(1, sent).unwrap();
+        let answer =
+            if allowed.contains(&kind) { (Outcome::OK, sent.amount as i64) } else { (Outcome::FORBIDDEN, 0) };
+        assert_eq!(gateway.answers(1), [answer]);
     }
     assert!(wire::Requests::new(&node.core().seen).map(|request| request.kind).eq(allowed));
     assert_eq!(node.stats().in_flight, 0);
@@ -132,7 +137,7 @@ fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
 
 #[test]
 fn a_gateway_that_reads_late_loses_nothing() {
-    let node = Node::start(0);
+    let node = Node::start_with(0, 100_000 * Request::MAX_COST, Limits::default());
     let mut late = Raw::greet(&node);
     let (mut socket, requests) =
         (late.0.sock.try_clone().unwrap(), late.encrypt(10_000, request(Kind::READ_PROFILE, 4096)));
@@ -155,6 +160,44 @@ fn a_flood_is_refused_at_once_and_leaves_room_for_the_modest() {
     node.core().is_answering = true;
     assert_eq!(modest.answers(50), [(Outcome::OK, 2); 50]);
     assert_eq!(flood.answers(750), [(Outcome::OK, 1); 750]);
+}
+
+#[test]
+fn a_flood_of_long_requests_or_long_answers_gets_no_more_than_its_share_of_the_cost() {
+    let write = Request { payload: &[7; 4096], ..request(Kind::WRITE_PROFILE, 0) };
+    for costly in [write, request(Kind::READ_PROFILE, 4096), request(Kind::READ_STATEMENT, 0)] {
+        let node = Node::start_with(0, 1_000, Limits::default());
+        node.core().is_answering = false;
+        let (mut flood, mut modest) = (Raw::greet(&node), Raw::greet(&node));
+        // Six of them fit in three quarters of the room.
+        flood.send(100, costly).unwrap();
+        eventually(|| node.stats().requests == 100);
+        assert_eq!(node.stats().overloaded, 94);
+        assert_eq!(flood.answers(94), [(Outcome::OVERLOADED, 0); 94]);
+
+        modest.send(200, request(Kind::AUTHORIZE, 2)).unwrap();
+        eventually(|| node.stats().in_flight == 6 * costly.cost() as u64 + 200);
+        drop(flood);
+        node.core().is_answering = true;
+        assert_eq!(modest.answers(200), [(Outcome::OK, 2); 200]);
+        eventually(|| node.stats().in_flight == 0);
+    }
+}
+
+#[test]
+fn invalid_requests_are_refused_before_they_take_any_room() {
+    let node = Node::start_with(0, 1_000, Limits::default());
+    let mut gateway = Raw::greet(&node);
+    let padded = |kind| Request { payload: &[0; Request::MAX_PAYLOAD_BYTES], ..request(kind, 1) };
+    let zero = request(Kind::AUTHORIZE, 0);
+    for invalid in
+        [padded(Kind::AUTHORIZE), padded(Kind::READ), padded(Kind::PLACE_HOLD), zero, request(Kind(99), 1)]
+    {
+        gateway.send(20, invalid).unwrap();
+        assert_eq!(gateway.answers(20), [(Outcome::INVALID, 0); 20]);
+    }
+    assert_eq!((node.stats().invalid, node.stats().in_flight), (100, 0));
+    assert!(node.core().seen.is_empty());
 }
 
 #[test]

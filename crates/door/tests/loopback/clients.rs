@@ -63,7 +63,7 @@ fn each_call_sends_the_request_that_it_names() {
 fn threads_that_share_a_client_each_get_their_own_answers() {
     let (_nodes, client) = patient_client();
     thread::scope(|scope| {
-        for first in [0, 10_000, 20_000, 30_000] {
+        for first in [1, 10_001, 20_001, 30_001] {
             let client = client.clone();
             scope.spawn(move || {
                 let amounts = first..first + 10_000;
@@ -171,15 +171,15 @@ fn one_driver_carries_a_hundred_gateways_through_a_crash() {
     let mut doomed = Some(doomed);
     let deadline = driver.now() + LONG;
     let mut waiting = BTreeSet::new();
-    for amount in 0.. {
-        if amount < 20_000 {
+    for amount in 1.. {
+        if amount <= 20_000 {
             let gateway = gateways[amount as usize % gateways.len()];
             driver.submit(gateway, request(Kind::AUTHORIZE, amount), deadline, amount).unwrap();
             waiting.insert((gateway, amount));
         } else if waiting.is_empty() {
             break;
         }
-        doomed.take_if(|_| amount == 10_000);
+        doomed.take_if(|_| amount == 10_001);
         let poll = driver.poll(deadline, |gateway, done| {
             assert_eq!((done.outcome, done.balance as u64), (Outcome::OK, done.token));
             assert!(waiting.remove(&(gateway, done.token)));

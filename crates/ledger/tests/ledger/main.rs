@@ -9,5 +9,6 @@ mod naive_account;
 mod outcomes;
 mod resharding;
 mod snapshots;
+mod stopping;
 mod support;
 mod undoing;

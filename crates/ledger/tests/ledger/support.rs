@@ -123,7 +123,7 @@ impl Shard {
         )
     }
 
-    fn replies_to(
+    pub fn replies_to(
         &mut self,
         entry: &Entry,
         apply: impl FnOnce(&mut Ledger, &mut dyn FnMut(NodeId, &[u8])),
@@ -131,8 +131,11 @@ impl Shard {
         let (mut frames, mut replies) = (entry.frames(), Vec::new());
         apply(&mut self.ledger, &mut |lane, bytes| {
             let mut results = Results::new(Position::new(entry.point.slot, lane, self.id, 0), bytes);
-            for _ in Requests::new(frames.next().unwrap().1) {
+            for request in Requests::new(frames.next().unwrap().1) {
                 let wire::Answer { outcome, position, balance, payload } = results.take().unwrap();
+                // Admission goes by these two, without asking a ledger.
+                assert!(request.encoded_len() + payload.len() <= request.cost() * Request::HEAD_BYTES);
+                assert!(request.is_valid() || outcome == Outcome::INVALID, "{request:?} got {outcome}");
                 replies.push(Reply { outcome, position, balance, payload: payload.to_vec() });
             }
             assert!(results.take().is_err(), "there is one result for each command");

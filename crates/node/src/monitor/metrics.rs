@@ -93,7 +93,11 @@ impl Subject<'_> {
     fn answers(&self, page: &mut Exposition) {
         let NodeReport { status, door, outcomes, timings, .. } = self.report;
         page.counter("requests", "Requests received, the refused included", door.requests);
-        page.gauge("requests_in_flight", "Requests that wait for their answers", door.in_flight);
+        page.gauge(
+            "requests_in_flight",
+            "Requests that wait for their answers, each weighed by its cost",
+            door.in_flight,
+        );
         page.counters("answers", "Answers given to gateways");
         for (outcome, from_lane) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
             let Some(name) = outcome.name() else { continue };
@@ -101,6 +105,7 @@ impl Subject<'_> {
                 Outcome::OVERLOADED => door.overloaded,
                 Outcome::UNAVAILABLE => door.unavailable,
                 Outcome::FORBIDDEN => door.forbidden,
+                Outcome::INVALID => door.invalid,
                 _ => 0,
             };
             let class = match outcome.class() {

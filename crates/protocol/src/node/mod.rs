@@ -215,9 +215,13 @@ impl Node {
     }
 
     /// Does what is due and what has become possible. Returns when to be called again at the latest.
-    pub fn advance(&mut self, now: Now) -> Moment {
+    ///
+    /// No frame leaves during the call, and no count of bytes says how long commands will take. So it asks `has_time`
+    /// between short steps of work, and once that says no it leaves the rest for the next call. Each kind of work still
+    /// gets one step, and the replies of `has_time` change no answer.
+    pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.observe(now);
-        self.move_entries();
+        let has_more_to_log = self.move_entries(&mut has_time);
         let is_tick = now.monotonic >= self.next_tick;
         if is_tick {
             self.tick(now);
@@ -237,16 +241,17 @@ impl Node {
         // own. That is put off for one call only, or a steady stream of news would starve it.
         let has_output = !self.paths.due.is_empty() || !self.cx.actions.is_empty();
         self.has_put_off_work = has_output && !self.has_put_off_work;
-        let is_busy = self.has_put_off_work || self.work();
-        if is_busy || is_tick { now.monotonic } else { self.next_tick }
+        let is_busy = self.has_put_off_work || self.work(has_time);
+        if is_busy || is_tick || has_more_to_log { now.monotonic } else { self.next_tick }
     }
 
     /// Does one short stretch of applying, or else of a checkpoint. Returns whether more may be waiting.
-    fn work(&mut self) -> bool {
+    fn work(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
         let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else {
             return false;
         };
         let (cx, has_entries) = (&mut self.cx, copy.has_more_to_apply());
+        let mut has_time = || has_time() || Bug::ApplyWholeEntries.is_planted();
         let is_open = matches!(role, Role::Open(_));
         // The lanes of an earlier epoch have sent their commands again, and want no results for them.
         let mut return_results = |entry: &Entry, lane, results: &[u8]| match role {
@@ -255,8 +260,9 @@ impl Node {
             }
             _ => {}
         };
-        copy.apply(cx, &mut return_results);
-        let went_ahead = is_open && !copy.has_more_to_apply() && copy.apply_ahead(cx, return_results);
+        copy.apply(cx, &mut has_time, &mut return_results);
+        let went_ahead =
+            is_open && !copy.has_more_to_apply() && copy.apply_ahead(cx, has_time, return_results);
         // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
         let has_applied = has_entries || went_ahead;
         let may_checkpoint = !has_applied || copy.checkpoints.is_hurried();
@@ -276,10 +282,12 @@ impl Node {
     }
 
     /// Takes entries as far along as they can go: from the links or a source, into the log, to their commit.
-    fn move_entries(&mut self) {
+    /// Returns whether time ran out before all were in the log.
+    fn move_entries(&mut self, has_time: impl FnMut() -> bool) -> bool {
         let sources = self.sources();
-        let (cx, Some(record)) = (&mut self.cx, &self.record) else { return };
+        let (cx, Some(record)) = (&mut self.cx, &self.record) else { return false };
         let mut found: Vec<Divergence> = Vec::new();
+        let mut is_cut_short = false;
         match &mut self.holding {
             Holding::Recovering | Holding::Copy(_, Role::Sealed) => {}
             // A damaged disk's record may be old. A folder born under it would claim to have been there since.
@@ -296,13 +304,14 @@ impl Node {
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);
                 if found.is_empty() && !self.diverged.contains(cx.shard()) {
-                    open.hold(cx, record, copy);
+                    is_cut_short = open.hold(cx, record, copy, has_time);
                     found.extend(open.deliver(cx, &mut self.lane));
                     found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));
                 }
             }
         }
         found.into_iter().for_each(|divergence| self.diverge(divergence));
+        is_cut_short
     }
 
     /// A slot boundary.

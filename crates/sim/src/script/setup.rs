@@ -38,6 +38,9 @@ pub struct Setup {
     /// What a node's socket can hold.
     #[arg(long, default_value = "8MiB")]
     receive_buffer: ByteSize,
+    /// How long a ledger takes to decide one new request.
+    #[arg(long, default_value = "0s")]
+    command_takes: humantime::Duration,
     /// Requests a second from all gateways, while traffic is on.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
@@ -82,6 +85,8 @@ impl Setup {
             receive_buffer_bytes: self.receive_buffer.0 as usize,
             latency: Duration::from_micros(200),
             turn: Duration::from_micros(100),
+            command: *self.command_takes,
+            most_steps: (!self.command_takes.is_zero()).then_some(2),
             disk_job: Duration::from_micros(400),
             arbiter_timeout: arbiter::CALL_TIMEOUT,
             arbiter_clock_step: Duration::from_nanos(1),

@@ -6,14 +6,16 @@
 use std::time::Duration;
 
 use protocol::{Action, Event, Fatal, Now};
-use wire::{AccountId, NodeId};
+use wire::{AccountId, Moment, NodeId};
 
 use super::host::{Input, Pid, Process};
 use super::{Death, Observation, World};
 use crate::Trace;
+use crate::dice::Dice;
 use crate::failure::{Step, demand, fail};
 use crate::judge::Expect;
 use crate::probe::Probe;
+use crate::scenario::Machines;
 use crate::workload::Ask;
 
 impl World {
@@ -30,7 +32,7 @@ impl World {
 
         let clocks = self.read_clocks(pid);
         self.take_inputs(pid, clocks)?;
-        let deadline = self.running(pid).core.advance(clocks);
+        let (deadline, applying) = self.advance_core(pid, clocks);
         self.note_applied(pid)?;
         if self.loses_its_core(pid, clocks) {
             return Ok(());
@@ -43,13 +45,25 @@ impl World {
         let (clock, length) =
             (self.hosts[pid.node.index()].clock, self.dice.about(self.scenario.machines.turn));
         let Some(process) = self.process(pid) else { return Ok(()) };
-        process.busy_until = process.busy_until.max(now + length);
+        process.busy_until = process.busy_until.max(now + length + applying);
         let deadline =
             clock.when(process.network_layer.next_deadline().map_or(deadline, |held| held.min(deadline)));
         let next = process.inbox.next_due().map_or(deadline, |input| input.min(deadline));
         process.next_turn = Duration::MAX;
         self.wake(pid, next);
         Ok(())
+    }
+
+    /// Returns the core's deadline, and how long its commands took.
+    fn advance_core(&mut self, pid: Pid, clocks: Now) -> (Moment, Duration) {
+        let Machines { command, most_steps, .. } = self.scenario.machines;
+        let mut dice = Dice::new(self.now.as_nanos() as u64);
+        let mut steps = 1..most_steps.map_or(u64::MAX, |most| dice.spread(1..=most + 1));
+        let process = self.running(pid);
+        let decided = |process: &Process| process.core.ledger().map_or(0, |ledger| ledger.stats().remembered);
+        let before = decided(process);
+        let deadline = process.core.advance(clocks, || steps.next().is_some());
+        (deadline, command * decided(process).saturating_sub(before) as u32)
     }
 
     /// The process whose turn it is.
