@@ -104,6 +104,12 @@ impl Setup {
         self.set("log_bytes", "128 MiB")
     }
 
+    /// With the longest profiles that there can be.
+    pub fn long_profiles(mut self) -> Self {
+        self.accounts.profile_bytes = wire::Request::MAX_PROFILE_BYTES as u16;
+        self
+    }
+
     /// With 4 MB of accounts in each shard, which take two seconds to copy.
     pub fn slow_copy(mut self) -> Self {
         self.accounts.count = 4_000 * u32::from(self.grid.shards);

@@ -1,6 +1,8 @@
 //! More requests than a cluster can decide.
 
-use crate::setup::grid;
+use wire::{Kind, Outcome, Request};
+
+use crate::setup::{Because, grid};
 
 stories! {
     /// After a freeze, impatient gateways retry faster than a lane decides. A quiet one is served, and the storm ends.
@@ -16,5 +18,23 @@ stories! {
         trial.blow_until(&mut storm, 600_000)?;
         trial.expect_quiet_gateway_served(&mut storm)?;
         trial.expect_storm_to_end(storm)
+    }
+
+    /// One caller floods with short reads whose answers are long. No node is taken for dead, and nobody else is refused.
+    flood_of_long_answers(trial: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).long_profiles().set("lane_bytes", "2 MiB")) {
+        let before = trial.calm()?;
+        trial.flood(500_000, Kind::READ_PROFILE, &[], Outcome::OK)?;
+        trial.expect_undisturbed(before)
+    }
+
+    /// One caller floods with long requests, invalid and then valid. Nobody else is refused.
+    flood_of_long_requests(trial: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)
+        .set("lane_bytes", "2 MiB").set("frame_bytes", "16 KiB"))
+    {
+        let (before, payload) = (trial.calm()?, [0; Request::MAX_PROFILE_BYTES]);
+        trial.flood(50_000, Kind::AUTHORIZE, &payload, Outcome::INVALID)?;
+        // The account's profile has another size, so these are logged and declined, and change nothing.
+        trial.flood(50_000, Kind::WRITE_PROFILE, &payload, Outcome::WRONG_PROFILE_SIZE)?;
+        trial.expect_undisturbed(before)
     }
 }

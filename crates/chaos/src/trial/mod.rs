@@ -6,6 +6,7 @@ mod detour;
 mod disks;
 mod failover;
 mod faults;
+mod flood;
 mod intruders;
 mod storm;
 mod strangers;
