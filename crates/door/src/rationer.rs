@@ -251,6 +251,14 @@ mod tests {
     }
 
     #[test]
+    fn a_stall_that_fills_one_window_is_not_taken_for_a_slow_shard_even_if_its_backlog_drains_slowly() {
+        for before in 500..750 {
+            let speeds = [vec![1_200; before], vec![0; 330], vec![1_200; 1_500]].concat();
+            assert_eq!(run_lane(1_000, speeds).0, 0, "the stall began after {before} ms");
+        }
+    }
+
+    #[test]
     fn the_backlog_of_a_failover_is_never_refused_wherever_it_falls_in_a_window() {
         for (before, stall) in (500..750).flat_map(|before| [(before, 150), (before, 330)]) {
             let speeds = [vec![2_000; before], vec![0; stall], vec![2_000; 600]].concat();

@@ -48,7 +48,7 @@ fn a_request_that_pushes_the_horizon_past_itself_is_too_old() {
 
 #[test]
 fn a_trickle_is_never_refused_and_stays_within_the_budget() {
-    for id_memory in [8 << 10, 1 << 20] {
+    for id_memory in [4 << 10, 8 << 10, 1 << 20] {
         let mut shard = Shard::new(Settings { id_memory, ..Settings::default() });
         shard.open(1, 0, 0, &[]);
         for _ in 0..20_000 {

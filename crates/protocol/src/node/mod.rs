@@ -7,6 +7,8 @@ mod membership;
 mod replicas;
 mod report;
 mod succession;
+#[cfg(test)]
+mod tests;
 mod time;
 mod transfers;
 

@@ -109,7 +109,7 @@ pub enum NetworkEvent {
     },
     /// Datagrams take this much longer.
     Delay { from: String, to: String, span: Duration },
-    /// Calls for a checkpoint or for the log take this much longer.
+    /// Calls for a checkpoint or for the log, and replies to such calls, take this much longer.
     DelayCalls { from: String, to: String, span: Duration },
     /// Ends all of the above.
     Mend { from: String, to: String },
@@ -156,6 +156,8 @@ pub enum Condition {
     Stuck { node: String },
     /// The joiner has chosen this node to fetch from.
     Fetching { joiner: String, source: String },
+    /// The node's log reaches the cut of the last epoch.
+    CaughtUp { node: String },
     /// The node has a checkpoint from the present epoch.
     Checkpoint { node: String },
 }
@@ -174,6 +176,8 @@ pub enum Forbidden {
     Admission { nodes: Vec<String> },
     /// One of these nodes declares itself unhealthy.
     Unhealthy { nodes: Vec<String> },
+    /// One of these joiners says that it is not ready to be admitted.
+    Unready { nodes: Vec<String> },
     /// A node asks the others to slow down.
     Throttling,
     /// A request is refused as invalid. Ordinary traffic has such requests, so it must be off.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
-use protocol::Event;
+use protocol::{Event, Stage};
 use storage::{DiskSnapshot, FileKind};
 use wire::{NodeId, NodeSet, Outcome, ShardId};
 
@@ -142,9 +142,7 @@ impl<'a> Player<'a> {
             HoldCalls => self.world.hold_calls(),
             ReleaseCalls => self.world.release_calls(),
             CutArbiter { nodes } => {
-                for node in self.nodes(nodes).iter() {
-                    self.world.change_layers(node, |faults| faults.network.cut_arbiter = true);
-                }
+                self.nodes(nodes).iter().for_each(|node| self.world.cut_from_arbiter(node))
             }
         }
     }
@@ -181,7 +179,7 @@ impl<'a> Player<'a> {
     fn run(&mut self, span: Duration) -> Step {
         let end = self.world.now() + span;
         while self.world.now() < end {
-            self.world.run_for(self.world.scenario.slots(10).min(end - self.world.now()))?;
+            self.world.run_for(self.world.scenario.slots(1).min(end - self.world.now()))?;
             self.enforce_bans()?;
         }
         Ok(())
@@ -211,6 +209,10 @@ impl<'a> Player<'a> {
             Condition::Fetching { joiner, source } => {
                 status(joiner).and_then(|it| it.progress?.source).map(NodeSet::only)
                     == Some(self.named(source))
+            }
+            Condition::CaughtUp { node } => {
+                let cut = |node| world.record().last_cut(world.grid().shard_of(node)).slot;
+                status(node).is_some_and(|it| self.named(node).iter().all(|node| it.held.slot >= cut(node)))
             }
             Condition::Checkpoint { node } => status(node)
                 .and_then(|it| it.checkpoint)
@@ -248,6 +250,13 @@ impl<'a> Player<'a> {
                     matches!(it, Observation::Event(node, Event::Unfit(_)) if self.nodes(nodes).contains(*node))
                 });
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
+            }
+            Forbidden::Unready { nodes } => {
+                let progress = |node| world.status(node)?.progress;
+                let bad = self
+                    .nodes(nodes)
+                    .filter(|node| progress(node).is_some_and(|it| it.stage != Stage::Ready));
+                demand!(bad.is_empty(), Forbidden, "{} is not ready\n{}", names(grid, bad), world.describe());
             }
             Forbidden::Throttling => {
                 let bad = grid.nodes().filter(|node| world.status(node).is_some_and(|it| it.throttle > 0));

@@ -32,6 +32,9 @@ pub struct Setup {
     part_bytes: ByteSize,
     #[arg(long, default_value = "1MiB")]
     checkpoint_every: ByteSize,
+    /// Room for so few IDs that the oldest are soon forgotten, after a retry window of 100 ms.
+    #[arg(long)]
+    id_memory: Option<ByteSize>,
     /// The largest datagram.
     #[arg(long, default_value_t = 1_472)]
     mtu: usize,
@@ -50,7 +53,8 @@ impl Setup {
     pub fn scenario(&self) -> Scenario {
         let settings = Settings {
             shards: self.shards,
-            id_memory: 16 * MIB,
+            id_memory: self.id_memory.map_or(16 * MIB, |size| size.0),
+            retry_window_millis: self.id_memory.map_or(Settings::default().retry_window_millis, |_| 100),
             account_memory: 16 * MIB,
             frame_bytes: self.frame_bytes.0 as u32,
             checkpoint_every: self.checkpoint_every.0,
@@ -104,7 +108,7 @@ impl Setup {
             opening_balance: 100_000,
             limit: 0,
             profile_bytes: 400,
-            is_memory_tight: false,
+            is_memory_tight: self.id_memory.is_some(),
             has_cards: false,
         }
     }

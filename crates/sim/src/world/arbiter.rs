@@ -47,7 +47,8 @@ impl Arbiter {
 impl World {
     pub(super) fn ask_arbiter(&mut self, pid: Pid, clocks: Now, request: ArbiterRequest) {
         let timeout = self.scenario.machines.arbiter_timeout;
-        let is_reached = self.running(pid).network_layer.reaches_arbiter(clocks.monotonic);
+        let is_reached = self.hosts[pid.node.index()].reaches_arbiter
+            && self.running(pid).network_layer.reaches_arbiter(clocks.monotonic);
         let is_swap = request != ArbiterRequest::Read;
         let way = match self.arbiter.fault {
             _ if !is_reached => None,

@@ -51,6 +51,11 @@ impl World {
         &mut self.hosts[from.index()].links[to.index()]
     }
 
+    /// Unlike the network layer's cut, this leaves the node's other calls as quick as ever.
+    pub fn cut_from_arbiter(&mut self, node: NodeId) {
+        self.hosts[node.index()].reaches_arbiter = false;
+    }
+
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {
         &mut self.hosts[node.index()].trouble
     }

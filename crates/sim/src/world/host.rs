@@ -54,6 +54,7 @@ pub struct Host {
     pub stall_at_epochs: Option<Duration>,
     /// Its links to the other nodes, by node.
     pub links: Vec<LinkFaults>,
+    pub reaches_arbiter: bool,
     pub has_power: bool,
     /// How many replicas its cluster file has.
     pub replicas: u8,
@@ -114,6 +115,7 @@ impl Host {
             starvation: None,
             stall_at_epochs: None,
             links: vec![LinkFaults::default(); scenario.grid.size()],
+            reaches_arbiter: true,
             has_power: true,
             replicas: scenario.grid.replicas,
             ledger_settings: scenario.settings,

@@ -116,7 +116,7 @@ impl World {
         if process.network_layer.can_send(clocks.monotonic, caller.node)
             && !self.link_faults(pid.node, caller.node).is_cut
         {
-            let delay = self.stream_latency(pid.node);
+            let delay = self.stream_latency(pid.node) + self.link_faults(pid.node, caller.node).call_delay;
             self.deliver(caller, delay, Input::Reply(theirs, Some(Box::new(reply))));
         } else {
             self.lose_call(caller, theirs);

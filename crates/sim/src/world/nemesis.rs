@@ -92,7 +92,7 @@ impl World {
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node.index()];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
-            (host.starvation, host.stall_at_epochs) = (None, None);
+            (host.starvation, host.stall_at_epochs, host.reaches_arbiter) = (None, None, true);
             host.links.fill(LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fuse = None);
             self.start(node)?;

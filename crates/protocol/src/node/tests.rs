@@ -1,0 +1,54 @@
+//! Numbers from a peer or the arbiter that would overflow a node's arithmetic.
+
+use storage::{Done, Recovery};
+use wire::{
+    ArbiterReply, ClusterId, Grid, HashKey, Moment, NodeId, Point, Record, Settings, Slot, Tuning, UnixTime,
+};
+
+use super::Node;
+use crate::datagram::{Header, Standing};
+use crate::{Action, Config, Fatal, Now};
+
+const CLUSTER: ClusterId = ClusterId(7);
+const NOW: Now = Now { monotonic: Moment(0), wall: UnixTime(1 << 60), slot_clock_error: 0 };
+
+/// One of two nodes, which has found its disk empty and has asked the arbiter for the record.
+fn started(me: NodeId) -> Node {
+    let config = Config {
+        cluster: CLUSTER,
+        grid: Grid { replicas: 2, shards: 1 },
+        me,
+        settings: Settings::default(),
+        tuning: Tuning::default(),
+        datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; 2],
+        receive_buffer_bytes: 1 << 20,
+        seed: me.0.into(),
+    };
+    let mut node = Node::new(config, NOW);
+    node.handle_disk(NOW, Done::Recovered(Recovery::Blank));
+    node.advance(NOW, || true);
+    node
+}
+
+#[test]
+fn a_record_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_message() {
+    let mut node = started(NodeId(0));
+    let genesis = Record::genesis(CLUSTER, Settings::default(), HashKey::new([7; 16]));
+    let record = Record { first_slot: Slot(u64::MAX - 1), ..genesis };
+    node.handle_arbiter(NOW, ArbiterReply::Current { record, clock: NOW.wall });
+    let mut actions = std::iter::from_fn(|| node.poll_action());
+    assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleRecord { .. }))));
+}
+
+#[test]
+fn a_report_of_a_slot_that_no_cluster_reaches_is_malformed() {
+    let (mut receiver, mut datagram) = (started(NodeId(0)), Vec::new());
+    started(NodeId(1)).poll_datagram(NOW, &mut datagram).expect("a heartbeat is due");
+    let (mut header, _) = Header::decode(&datagram).unwrap();
+    for (slot, is_accepted) in [(Slot(1), true), (Slot(u64::MAX), false)] {
+        let held = Point { slot, ..Point::default() };
+        header.head.as_mut().unwrap().report.standing = Standing::Sealed { held };
+        header.encode([&[], &[]], &mut datagram);
+        assert_eq!(receiver.handle_datagram(NOW, NodeId(1), &datagram).is_ok(), is_accepted);
+    }
+}
