@@ -498,3 +498,9 @@ account numbers and payloads, and shows each attack working without the key.
 Found by an outside audit. A closed file was checked only when a reader asked for it, and `wait` and `--reach` judged the feed by the files' names. So they
 let an operator replace the only disk with a sound copy. A node that did meet a bad block also dropped the rest of that file. The files are now scrubbed, their sound
 blocks are kept, and both commands have them read first ([feed-integrity.md](feed-integrity.md)).
+
+## ISO 8583 moved the wrong money
+
+The edge ignored every field that it did not need. So a 0200 that quoted its 0100 debited a second time, a foreign amount was debited at face value, and a
+refund with field 25 = `06` captured a hold. An outside audit found them. The edge now has [lists of what it allows](edge.md#allowing-only-what-is-understood), and declines the
+rest. The tests in `edge/src/iso8583/allowed.rs` hold each case, and try every field.

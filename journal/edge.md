@@ -64,3 +64,13 @@ for ISO 8583 and 1.9 million for HTTP), which is a short run.
 
 Counting each request costs a few atomic additions and two readings of the clock. One quiet run of 4 s for each door at 50,000 a second gave
 p99 4.5 ms on 1.79 cores for HTTP, and 3.8 ms on 1.04 cores for ISO 8583. The code before it was not run beside it.
+
+## Allowing only what is understood
+
+The ISO 8583 listener first ignored every field that it had no use for, and an outside audit showed three messages that then moved the wrong money.
+Declining just those three would have left fees, cash back, account verifications, advices of declined payments and adjustments, which we found by reading the
+standard's fields. So the edge now allows listed message types, processing codes, condition codes and fields, and declines everything else.
+
+The price is that a switch must strip its private fields (48 and 61, for example), since each network gives them a meaning of its own, sometimes an amount. We also decline
+the reversal of a refund, which used to get `25` as if the refund had never been made. Two mistakes still cannot be seen from one message: a foreign amount that
+has only field 49, because an account has no currency; and a 0200 that follows its 0100 without quoting it.

@@ -66,12 +66,16 @@ def test_a_hold_is_completed_reduced_and_later_closed(line, card):
 
 
 @pytest.mark.parametrize("spec", [default_ascii, default], ids=["hexadecimal", "raw"])
-def test_every_standard_field_may_be_there(cluster, card, spec):
+def test_every_standard_field_is_read_and_only_descriptive_ones_are_ignored(cluster, card, spec):
     def longest(field):
         return "1" * spec[field]["max_len"] * (2 if spec[field]["data_enc"] == "b" else 1)
 
     line, everything = Line(cluster.iso8583, spec=spec), {str(field): longest(str(field)) for field in range(2, 129)}
-    assert line.ask(everything | message("0100", card, 1))["39"] == "00"
+    declined = line.ask(everything | message("0100", card, 1))
+    assert (declined["39"], declined["44"]) == ("12", "field 25: unsupported")
+    descriptive = [*range(12, 25), 26, 27, 33, 36, 37, 40, 42, 43, 44, 45, 52, 53, 55, 64, 100, 128]
+    approved = line.ask({str(field): longest(str(field)) for field in descriptive} | message("0100", card, 1))
+    assert (approved["39"], balances(approved)) == ("00", {"02": 9_999})
     echo = line.ask({"t": "0800", "11": "000001", "70": "301"})
     assert (echo["t"], echo["39"], echo["70"]) == ("0810", "00", "301")
 
@@ -83,9 +87,12 @@ def test_bad_input_names_its_field_and_changes_nothing(curl, line, card):
         (good | {"4": "0" * 12}, "13", "field 4: out of range"),
         (good | {"7": "0230120000"}, "30", "field 7: no such time"),
         (good | {"3": "400000"}, "12", "field 3: unsupported"),
+        (about("0200", good, f11=good["11"]), "12", "field 90: not a follow-up"),
+        (good | {"6": "000000000130", "51": "392"}, "12", "field 6: not field 4"),
+        (about("0200", good, f11=good["11"], f3="200000", f25="06"), "12", "field 25: only for debits"),
         (good | {"t": "0600"}, "12", "unsupported message type"),
         (good | {"t": "0400"}, "30", "field 90: missing"),
-        (about("0400", good, f11=good["11"], f95="1" * 42), "12", "field 95: only for holds"),
+        (about("0400", good, f11=good["11"], f95="1" * 12 + "0" * 30), "12", "field 95: only for holds"),
         (message("0200", card, 1, offset_seconds=3_600, f11=good["11"]), "12", "invalid"),
         (line.encode(good)[:-1], "30", "field 49: cut short"),
         (line.encode(good) + b"0", "30", "bytes after last field"),

@@ -50,6 +50,8 @@ impl Field {
     pub const OPTIONS: Self = Self(60);
     /// Another: the slot and the place of a decision.
     pub const POSITION: Self = Self(63);
+    /// The network management code: what an 0800 is for.
+    pub const NETWORK_CODE: Self = Self(70);
     /// The original data elements, which name an earlier message.
     pub const ORIGINAL: Self = Self(90);
     /// The replacement amounts: what a partial reversal leaves standing.

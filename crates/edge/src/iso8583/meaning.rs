@@ -2,14 +2,11 @@
 
 use wire::{AccountId, Instruction, Kind, UnixTime};
 
+use super::allowed::{PARTIAL_APPROVAL, Purpose};
 use super::field::Field;
-use super::message::{Flaw, Message, number};
+use super::message::{Flaw, Message, MessageType, number};
 use super::origin::{Origin, request_id};
 use crate::order::{HOLD_SECONDS, Order};
-
-/// The condition code of every message about a hold.
-const PRE_AUTHORIZATION: &[u8] = b"06";
-const PARTIAL_APPROVAL: &[u8] = b"PARTIAL";
 
 /// A reversal this soon after its hold is the ledger's `reverse`. A later one may find the hold's ID forgotten, and
 /// closes the hold instead. Both times are in the message, so a repeat goes the same way.
@@ -17,7 +14,7 @@ const RECENT_MILLIS: u64 = 60_000;
 
 pub(super) enum Meaning {
     Order(Order),
-    /// An echo test, a sign-on or the like. The edge keeps no state that one could change.
+    /// A sign-on, a sign-off or an echo test. The edge keeps no state that one could change.
     NetworkManagement,
 }
 
@@ -28,58 +25,58 @@ pub(super) enum Objection {
     Flaw(#[from] Flaw),
     #[error("{0}: out of range")]
     Amount(Field),
+    #[error("{0}: {1}")]
+    Field(Field, &'static str),
     #[error("{0}")]
     Unsupported(&'static str),
 }
 
 impl Meaning {
     pub(super) fn of(message: &Message, now: UnixTime) -> Result<Self, Objection> {
-        match message.message_type.without_repeat().0 {
-            100 => payment(message, now).map(Self::Order),
-            200 | 220 if is_about_hold(message) => completion(message, now).map(Self::Order),
-            200 => payment(message, now).map(Self::Order),
-            400 | 420 => reversal(message, now).map(Self::Order),
-            800 => Ok(Self::NetworkManagement),
-            _ => Err(Objection::Unsupported("unsupported message type")),
+        if message.message_type.without_repeat() != MessageType(800) {
+            return order(message, now).map(Self::Order);
+        }
+        match message.get(Field::NETWORK_CODE) {
+            None | Some(b"001" | b"002" | b"301") => Ok(Self::NetworkManagement),
+            Some(_) => Err(Objection::Field(Field::NETWORK_CODE, "unsupported")),
         }
     }
 }
 
-fn payment(message: &Message, now: UnixTime) -> Result<Order, Objection> {
-    let account = account(message)?;
-    let code =
-        message.get(Field::PROCESSING_CODE).map_or(Ok(0), |_| message.number(Field::PROCESSING_CODE))?;
+fn order(message: &Message, now: UnixTime) -> Result<Order, Objection> {
+    let (purpose, account) = (Purpose::of(message)?, account(message)?);
     let up_to = message.get(Field::OPTIONS) == Some(PARTIAL_APPROVAL);
-    Ok(match code / 10_000 {
-        0..=19 if is_about_hold(message) => {
-            let hold = Instruction::PlaceHold {
-                amount: amount(message)?,
-                lifetime_millis: HOLD_SECONDS * 1_000,
-                up_to,
-            };
-            Order::instruct(account, request_id(message, now)?, hold)
+    let instruct = |instruction| Ok(Order::instruct(account, request_id(message, now)?, instruction));
+    match purpose {
+        Purpose::Debit => Ok(Order::authorize(account, request_id(message, now)?, amount(message)?, up_to)),
+        Purpose::Refund => Ok(Order::new(Kind::CREDIT, account, request_id(message, now)?, amount(message)?)),
+        Purpose::Inquiry => Ok(Order::read(Kind::READ_SUMMARY, account)),
+        Purpose::Hold => instruct(Instruction::PlaceHold {
+            amount: amount(message)?,
+            lifetime_millis: HOLD_SECONDS * 1_000,
+            up_to,
+        }),
+        Purpose::Completion => {
+            instruct(Instruction::Capture(Origin::quoted(message, now)?.id(), amount(message)?))
         }
-        0..=19 => Order::authorize(account, request_id(message, now)?, amount(message)?, up_to),
-        20..=29 => Order::new(Kind::CREDIT, account, request_id(message, now)?, amount(message)?),
-        30 | 31 => Order::read(Kind::READ_SUMMARY, account),
-        _ => return Err(Objection::Unsupported("field 3: unsupported")),
-    })
+        Purpose::Reversal { is_about_hold } => reversal(message, account, is_about_hold, now),
+    }
 }
 
-fn completion(message: &Message, now: UnixTime) -> Result<Order, Objection> {
-    let capture = Instruction::Capture(Origin::quoted(message, now)?.id(), amount(message)?);
-    Ok(Order::instruct(account(message)?, request_id(message, now)?, capture))
-}
-
-fn reversal(message: &Message, now: UnixTime) -> Result<Order, Objection> {
-    let (account, original) = (account(message)?, Origin::quoted(message, now)?);
+fn reversal(
+    message: &Message,
+    account: AccountId,
+    is_about_hold: bool,
+    now: UnixTime,
+) -> Result<Order, Objection> {
+    let original = Origin::quoted(message, now)?;
     let (id, standing) = (original.id(), standing_amount(message)?);
     let reverse = Order::new(Kind::REVERSE, account, id, 0);
-    if !(is_about_hold(message) && original.is_authorization()) {
+    if !(is_about_hold && original.is_authorization()) {
         return if standing == 0 {
             Ok(reverse)
         } else {
-            Err(Objection::Unsupported("field 95: only for holds"))
+            Err(Objection::Field(Field::REPLACEMENT, "only for holds"))
         };
     }
     let own_id = request_id(message, now)?;
@@ -94,19 +91,14 @@ fn reversal(message: &Message, now: UnixTime) -> Result<Order, Objection> {
     })
 }
 
-fn is_about_hold(message: &Message) -> bool {
-    message.get(Field::CONDITION) == Some(PRE_AUTHORIZATION)
-}
-
-fn account(message: &Message) -> Result<AccountId, Flaw> {
-    match (message.get(Field::CARD), message.get(Field::TRACK_2)) {
-        (None, Some(track)) => {
-            let card = track.split(|byte| matches!(byte, b'=' | b'D')).next();
-            card.and_then(number).ok_or(Flaw::NotDigits(Field::TRACK_2))
-        }
-        _ => message.number(Field::CARD),
+fn account(message: &Message) -> Result<AccountId, Objection> {
+    let Some(track) = message.get(Field::TRACK_2) else { return Ok(AccountId(message.number(Field::CARD)?)) };
+    let card = track.split(|byte| matches!(byte, b'=' | b'D')).next();
+    let card = card.and_then(number).ok_or(Flaw::NotDigits(Field::TRACK_2))?;
+    if message.get(Field::CARD).is_some() && message.number(Field::CARD)? != card {
+        return Err(Objection::Field(Field::TRACK_2, "not field 2"));
     }
-    .map(AccountId)
+    Ok(AccountId(card))
 }
 
 fn amount(message: &Message) -> Result<u64, Objection> {

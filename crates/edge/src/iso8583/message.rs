@@ -133,6 +133,11 @@ impl Message {
         self.fields.get(&field).map(Vec::as_slice)
     }
 
+    /// The fields that are there, in order.
+    pub(super) fn fields(&self) -> impl Iterator<Item = (Field, &[u8])> {
+        self.fields.iter().map(|(&field, value)| (field, value.as_slice()))
+    }
+
     /// Adds or replaces a field. The value must have the field's shape.
     pub fn set(&mut self, field: Field, value: impl Into<Vec<u8>>) {
         let value = value.into();

@@ -1,8 +1,10 @@
 //! The ISO 8583 door: the 1987 version in ASCII, each message after a two-byte big-endian length.
 //!
-//! `message` reads the bytes, `meaning` finds the request in them, `origin` gives it its ID, and `response`
-//! turns the reply into fields. None of them does I/O or reads a clock. That is left to `connection`.
+//! `message` reads the bytes, `allowed` declines what is not fully understood, `meaning` finds the request in the rest,
+//! `origin` gives it its ID, and `response` turns the reply into fields. None of them does I/O or reads a clock. That
+//! is left to `connection`.
 
+mod allowed;
 mod connection;
 mod field;
 mod meaning;

@@ -76,7 +76,8 @@ pub fn sent_at(time: UnixTime) -> String {
     format!("{:02}{:02}{hour:02}{minute:02}{second:02}", u8::from(time.month()), time.day())
 }
 
-/// A sender that gets no response to a request may send it again as an advice: 0400 as 0420, or 0200 as 0220.
+/// A sender that gets no response to a request may send it again as an advice: 0400 as 0420, or a
+/// completion's 0200 as 0220.
 fn naming_type(message_type: MessageType) -> MessageType {
     match message_type.without_repeat() {
         MessageType(220) => MessageType(200),

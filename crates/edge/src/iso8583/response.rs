@@ -43,7 +43,7 @@ impl Draft {
 
     pub(super) fn object(mut self, objection: Objection) -> Message {
         let code = match objection {
-            Objection::Unsupported(_) => "12",
+            Objection::Unsupported(_) | Objection::Field(..) => "12",
             Objection::Amount(_) => "13",
             Objection::Flaw(_) => "30",
         };
