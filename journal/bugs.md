@@ -504,3 +504,8 @@ blocks are kept, and both commands have them read first ([feed-integrity.md](fee
 The edge ignored every field that it did not need. So a 0200 that quoted its 0100 debited a second time, a foreign amount was debited at face value, and a
 refund with field 25 = `06` captured a hold. An outside audit found them. The edge now has [lists of what it allows](edge.md#allowing-only-what-is-understood), and declines the
 rest. The tests in `edge/src/iso8583/allowed.rs` hold each case, and try every field.
+
+## Other roles could take every connection from gateways
+
+A TLS edge limited each certificate to three quarters of its connections, so two certificates could fill it, even of roles that may send no request. An outside audit
+found it, and a node's port for gateways had the same flaw with issuers and backups. Both now have a quota for each role (`net::RoleQuotas`), and a test that fills them.

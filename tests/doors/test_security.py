@@ -39,21 +39,29 @@ def test_a_caller_gets_the_lesser_of_its_role_and_the_edges(cluster, card, edge_
     assert (answer["outcome"] == "forbidden") != may_credit
 
 
+def connections_won(cluster, edge, name, kept):
+    """Connects as `name` until the edge hangs up, and leaves the connections open in `kept`."""
+    before = len(kept)
+    with contextlib.suppress(OSError):
+        while len(kept) < 100:
+            _, line = callers(cluster, edge, name)
+            line.ask({"t": "0800", "70": "301"})
+            kept.append(line)
+    return len(kept) - before
+
+
+def test_other_roles_together_cannot_take_every_connection_from_gateways(cluster):
+    # Of 48 connections, issuers may have 39, and roles that send no requests 3.
+    edge, kept = secure_edge(cluster, "besieged", "issuer", through=["prlimit", "--nofile=144"]), []
+    names = ["settlement", "operator", "issuer", "besieged", "gateway"]
+    assert [connections_won(cluster, edge, name, kept) for name in names] == [3, 0, 36, 3, 6]
+
+
 def test_one_certificate_cannot_take_every_connection(cluster):
     # A door takes a third as many connections as the process may have files: 40, and 30 for one certificate.
     edge = secure_edge(cluster, "crowded", "issuer", through=["prlimit", "--nofile=120"])
     kept = []
-
-    def seats_won(name):
-        before = len(kept)
-        with contextlib.suppress(OSError):
-            while len(kept) < 100:
-                _, line = callers(cluster, edge, name)
-                line.ask({"t": "0800", "70": "301"})
-                kept.append(line)
-        return len(kept) - before
-
-    assert (seats_won("gateway"), seats_won("issuer")) == (30, 10)
+    assert [connections_won(cluster, edge, name, kept) for name in ("gateway", "issuer")] == [30, 10]
     turned_away = [metric(edge, f'turned_away_total{{door="iso8583",reason="{why}"}}') for why in ("share", "full")]
     assert turned_away == [1, 1]
 

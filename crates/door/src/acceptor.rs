@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use net::Lobby;
+use net::{Lobby, RolePermit, RoleQuotas};
 use rustix::process::{getpriority_process, setpriority_process};
 use wire::Kind;
 use wire::gateway::{Outbox, Reason};
@@ -24,11 +24,12 @@ pub struct Acceptor {
     lane: Arc<Lane>,
     entrances: Vec<Entrance>,
     accepted: u64,
+    quotas: RoleQuotas,
 }
 
 impl Acceptor {
     pub fn new(lane: Arc<Lane>, entrances: Vec<Entrance>) -> Self {
-        Self { lane, entrances, accepted: 0 }
+        Self { quotas: RoleQuotas::new(lane.limits.connections), lane, entrances, accepted: 0 }
     }
 
     pub fn run(mut self, mut lobby: Lobby) {
@@ -45,12 +46,15 @@ impl Acceptor {
 
     fn deal(&mut self, mut stream: Stream) {
         let counters = &self.lane.counters;
-        if let Err(goodbye) = self.check(&stream) {
-            counters.turned_away.add(1);
-            let mut outbox = Outbox::default();
-            goodbye.encode(&mut outbox);
-            let _ = stream.write(outbox.unsent());
-            return;
+        match self.check(&stream) {
+            Ok(permit) => stream.keep_until_closed(permit),
+            Err(goodbye) => {
+                counters.turned_away.add(1);
+                let mut outbox = Outbox::default();
+                goodbye.encode(&mut outbox);
+                let _ = stream.write(outbox.unsent());
+                return;
+            }
         }
         self.accepted += 1;
         counters.connections.add(1);
@@ -60,7 +64,7 @@ impl Acceptor {
         entrance.bell.ring();
     }
 
-    fn check(&self, stream: &Stream) -> Result<(), Goodbye> {
+    fn check(&self, stream: &Stream) -> Result<RolePermit, Goodbye> {
         let (holder, limit) = (stream.peer().identity(), self.lane.limits.connections);
         if !holder.role().may_request(Kind::READ) {
             let text = format!("{holder} may not send requests; use a gateway's or an issuer's certificate");
@@ -73,7 +77,11 @@ impl Acceptor {
             let text = format!("{holder} has three quarters of the {limit} connections that the node takes");
             Err(Goodbye { reason: Reason::TOO_MANY_CONNECTIONS, text })
         } else {
-            Ok(())
+            self.quotas.admit(holder.role()).ok_or_else(|| {
+                let text =
+                    format!("the role of {holder} has its whole quota of the node's {limit} connections");
+                Goodbye { reason: Reason::TOO_MANY_CONNECTIONS, text }
+            })
         }
     }
 }

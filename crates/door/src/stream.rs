@@ -6,6 +6,7 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use net::RolePermit;
 use socket2::{SockRef, TcpKeepalive};
 use trust::{Peer, Session};
 
@@ -31,6 +32,7 @@ pub struct Stream {
     is_readable: bool,
     is_writable: bool,
     is_ending: bool,
+    permit: Option<RolePermit>,
 }
 
 impl Stream {
@@ -43,7 +45,12 @@ impl Stream {
             is_readable: true,
             is_writable: true,
             is_ending: false,
+            permit: None,
         })
+    }
+
+    pub fn keep_until_closed(&mut self, permit: RolePermit) {
+        self.permit = Some(permit);
     }
 
     pub fn peer(&self) -> &Peer {

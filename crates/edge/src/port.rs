@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use client::{Client, Credentials};
-use net::{Lobby, LobbyLimits};
+use net::{Lobby, LobbyLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -81,6 +81,7 @@ impl Port {
             credentials: edge.credentials.clone(),
             seats,
             share: capacity - capacity / 4,
+            quotas: RoleQuotas::new(capacity),
             server: http::Server::new(),
             runtime: edge.runtime.handle().clone(),
             metrics: Arc::clone(&edge.metrics),
@@ -136,6 +137,7 @@ struct Usher {
     seats: Arc<Semaphore>,
     /// The most connections for one certificate, so that one caller gone wrong cannot lock out the rest.
     share: usize,
+    quotas: RoleQuotas,
     server: http::Server,
     runtime: Handle,
     metrics: Arc<Metrics>,
@@ -160,7 +162,10 @@ impl Usher {
 
     /// Closes the socket if there is no seat. An error means that the caller has left already.
     fn seat(&self, socket: TcpStream, session: Option<Session>) -> io::Result<()> {
-        if session.as_ref().is_some_and(|session| session.peer().sessions() > self.share) {
+        // Without TLS all callers have one role, and no quota.
+        let peer = session.as_ref().map(Session::peer);
+        let permit = peer.and_then(|peer| self.quotas.admit(peer.identity().role()));
+        if peer.is_some_and(|peer| permit.is_none() || peer.sessions() > self.share) {
             self.metrics.of(self.door).turned_away_for_share.increment();
             return Ok(());
         }
@@ -184,7 +189,7 @@ impl Usher {
                 Door::Iso8583 => iso8583::converse(stream, caller, &closing).await,
             }
             metrics.of(door).connections.decrement();
-            drop(seat);
+            drop((seat, permit));
         });
         Ok(())
     }

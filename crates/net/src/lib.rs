@@ -11,6 +11,7 @@ pub mod greeting;
 pub mod http;
 mod link;
 mod lobby;
+mod quota;
 mod server;
 mod timed_stream;
 
@@ -21,6 +22,7 @@ pub use error::NetError;
 pub use greeting::{Service, VERSION};
 pub use link::{Link, look_up};
 pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
+pub use quota::{RolePermit, RoleQuotas};
 pub use server::Server;
 pub use timed_stream::TimedStream;
 

@@ -120,6 +120,14 @@ fn one_holder_cannot_take_every_connection() {
 }
 
 #[test]
+fn other_roles_together_cannot_take_every_connection() {
+    let node = Node::start_with(0, 100, Limits { connections: 16, ..Limits::default() });
+    let _hoard = (Raw::greet_as("backup", &node), [(); 12].map(|()| Raw::greet(&node)));
+    assert_eq!(Raw::connect_as("backup", &node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
+    assert_is_served(&mut Raw::greet_as("gateway", &node));
+}
+
+#[test]
 fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
     let node =
         Node::start_with(0, 1_000, Limits { reading: Duration::from_millis(200), ..Limits::default() });
