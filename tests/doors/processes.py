@@ -83,7 +83,7 @@ class Cluster:
         return subprocess.run([BINARY, *line.split()], cwd=self.folder, capture_output=True, text=True, check=check)
 
     def nodes(self):
-        return json.loads(self.run("status --json").stdout.splitlines()[-1])["nodes"]
+        return json.loads(self.run("status --json", check=False).stdout.splitlines()[-1])["nodes"]
 
     def nodes_once_serving(self):
         def if_all_serve():

@@ -1,4 +1,4 @@
-//! `clockwork status`. It succeeds whatever it finds, since a node that is down is an answer too.
+//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves.
 
 use std::process::ExitCode;
 use std::thread;
@@ -10,7 +10,7 @@ use node::admin::{self, AdminError, NodeReport};
 use protocol::{Progress, State, Status};
 use serde_json::{Value, json};
 use trust::{Credentials, Role};
-use wire::{Epoch, NodeId};
+use wire::{Epoch, NodeId, ShardId};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{count, say, size, table};
@@ -39,7 +39,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if overview.is_serving() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 struct Overview<'a> {
@@ -64,6 +64,20 @@ impl<'a> Overview<'a> {
 
     fn statuses(&self) -> impl Iterator<Item = &Status> {
         self.nodes.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.status))
+    }
+
+    fn is_serving(&self) -> bool {
+        self.cluster.grid.shard_ids().all(|shard| self.serves(shard))
+    }
+
+    /// Whether a replica of the shard takes requests, with enough copies to decide them.
+    fn serves(&self, shard: ShardId) -> bool {
+        let replicas = self.cluster.grid.copies_of(shard);
+        let mut reports = replicas.iter().filter_map(|node| self.nodes[node.index()].1.as_ref().ok());
+        reports.any(|NodeReport { is_serving, status, .. }| {
+            let has_copies = (status.members & replicas).len() >= self.cluster.settings.min_copies.into();
+            *is_serving && has_copies && status.state != State::Diverged
+        })
     }
 
     fn recorded_epoch(&self) -> Option<Epoch> {
@@ -110,6 +124,7 @@ impl<'a> Overview<'a> {
         });
         json!({
             "cluster": self.cluster.id.to_string(),
+            "serving": self.is_serving(),
             "epoch": self.epoch(),
             "arbiter_pid": self.arbiter_pid(),
             "arbiter_state": self.arbiter_state(),
@@ -163,7 +178,8 @@ impl<'a> Overview<'a> {
 
     /// A line for each thing that is out of the ordinary.
     fn notes(&self) -> Vec<String> {
-        let mut notes = Vec::new();
+        let unserved = self.cluster.grid.shard_ids().filter(|&shard| !self.serves(shard));
+        let mut notes = Vec::from_iter(unserved.map(|shard| format!("shard {} does not serve", shard.0)));
         match &self.arbiter {
             Err(error) => notes.push(error.to_string()),
             Ok(_) if self.recorded_epoch().is_some() => {}

@@ -73,7 +73,7 @@ fn status_shows_each_member_and_a_lone_one_answers_nothing() {
     fixture.local.kill_together([Process::Etcd(1), Process::Etcd(2)]);
     let is_alone = |status: &Value| members(status) == ["no leader", "down", "down"];
     assert_eq!(status_when(fixture.path(), "a lone member", is_alone)["arbiter_state"], "down");
-    fixture.run("status").exits(0).says("cannot reach etcd1 at https://");
+    fixture.run("status").exits(1).says("cannot reach etcd1 at https://");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use config::Cluster;
 use local::{Layout, Process};
 use serde_json::{Value, json};
-use wire::NodeSet;
+use wire::{Grid, NodeId, NodeSet};
 
 use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
 
@@ -233,4 +233,23 @@ fn a_lost_record_is_rebuilt_only_with_the_word_of_every_node() {
     fixture.run("recover rebuild-record").exits(0);
     fixture.wait_until_serving(PAIR.nodes());
     assert_eq!(fixture.balance(), 999);
+}
+
+#[test]
+fn status_fails_exactly_while_some_shard_does_not_serve() {
+    for (min_copies, exit_with_one_down) in [(1, 0), (2, 1)] {
+        let mut fixture =
+            Fixture::started(&Layout::small(Grid { replicas: 2, shards: 2 }).set("min_copies", min_copies));
+        let exits = |fixture: &Fixture, code: i32| {
+            eventually("the exit code", || {
+                let run = fixture.run("status --json");
+                (run.json()["serving"] == (code == 0)).then(|| run.exits(code).json())
+            })
+        };
+        exits(&fixture, 0);
+        fixture.local.kill(NodeId(1));
+        assert_eq!(states(&exits(&fixture, exit_with_one_down))[1], "down");
+        fixture.local.kill(NodeId(3));
+        fixture.run("status").exits(1).says("shard 1 does not serve");
+    }
 }

@@ -129,7 +129,7 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
 /// The first `status --json` for which `holds`.
 #[track_caller]
 pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
-    eventually(what, || Some(clockwork(folder, "status --json").exits(0).json()).filter(&holds))
+    eventually(what, || Some(clockwork(folder, "status --json").json()).filter(&holds))
 }
 
 pub fn states(status: &Value) -> Vec<&str> {
