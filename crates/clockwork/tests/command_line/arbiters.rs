@@ -6,13 +6,15 @@ use std::time::{Duration, UNIX_EPOCH};
 use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
 use local::{Keeper, Layout};
-use wire::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, Point, Record, Slot, UnixTime};
+use wire::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, HashKey, Point, Record, Slot, UnixTime};
 
 use crate::support::{Fixture, PAIR, eventually};
 
+const HASH_KEY: HashKey = HashKey::new([1; 16]);
+
 /// A running arbiter with a new cluster's record, and no nodes.
 pub fn start(keeper: Keeper) -> Fixture {
-    let mut fixture = Fixture::laid_out(&Layout::small(PAIR).kept_by(keeper));
+    let mut fixture = Fixture::laid_out(&Layout::small(PAIR).kept_by(keeper).hashed_with(HASH_KEY));
     start_again(&mut fixture);
     fixture
 }
@@ -31,7 +33,7 @@ pub fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
     Record {
         epoch: Epoch(epoch),
         first_slot: Slot(mark),
-        ..Record::genesis(cluster.id, cluster.settings, wire::HashKey::new([1; 16]))
+        ..Record::genesis(cluster.id, cluster.settings, HASH_KEY)
     }
 }
 
