@@ -51,6 +51,15 @@ A backup asks a member for the key, and keeps it in its manifest, because replay
 that a new shard still reads only the old shards that overlap it. A backup of format 1 is replayed with the unkeyed hashes, and the restored cluster's
 key is derived from the manifest, so that separate machines agree on it.
 
+## The result
+
+One gateway sent 100,000 colliding IDs to a 2x2 cluster, once to each build, while another paid every 2 ms for 40 s.
+
+| | Approvals | Time in gaps of over 100 ms | Changes of epoch |
+| --- | --- | --- | --- |
+| `54921b7` | 119 | All of it | 86 |
+| Keyed | 9,044 | None | 0 |
+
 ## What remains
 
 - A caller can still learn an account's shard by reading it, and then send all its traffic there. So can one with a single hot account. Admission deals with both.
