@@ -83,6 +83,11 @@ impl Kind {
     pub fn is_read(self) -> bool {
         matches!(self, Self::READ | Self::READ_SUMMARY | Self::READ_PROFILE | Self::READ_STATEMENT)
     }
+
+    #[inline]
+    fn changes_hold(self) -> bool {
+        (Self::PLACE_HOLD.0..=Self::CLOSE_HOLD.0).contains(&self.0)
+    }
 }
 
 /// One request: `kind u8 | payload length u16 | id u128 | account u64 | amount u64 | payload`.
@@ -109,6 +114,8 @@ impl<'a> Request<'a> {
     pub const MAX_PAYLOAD_BYTES: usize = 8 + Self::MAX_PROFILE_BYTES;
     /// The highest [cost](Self::cost) of a valid request.
     pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
+    /// Holds are kept in trees, so the ledger takes about this many times as long over one as over an authorization.
+    const HOLD_COST: usize = 8;
 
     /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
     /// refused wherever it is first seen.
@@ -127,7 +134,7 @@ impl<'a> Request<'a> {
     }
 
     /// What it takes to serve the request, counted in plain authorizations: its own bytes and the longest payload that
-    /// its answer can have, over the bytes of one authorization.
+    /// its answer can have, over the bytes of one authorization. A change to a hold counts for more than its bytes.
     ///
     /// Every limit on requests is in this one unit: what a connection may have in flight, what a sequencer queues, and
     /// what goes into a frame. Were one to count requests and another bytes, a sender could stay within its share of
@@ -140,10 +147,13 @@ impl<'a> Request<'a> {
             Kind::READ_STATEMENT => Statement::MAX_BYTES,
             Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
             // These return the amount that they moved.
-            kind if (Kind::REVERSE.0..=Kind::CLOSE_HOLD.0).contains(&kind.0) => size_of::<u64>(),
+            kind if kind == Kind::REVERSE || kind == Kind::AUTHORIZE_UP_TO || kind.changes_hold() => {
+                size_of::<u64>()
+            }
             _ => 0,
         };
-        (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES)
+        let least = if self.kind.changes_hold() { Self::HOLD_COST } else { 1 };
+        (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES).max(least)
     }
 
     /// The most that requests may [cost](Self::cost) if they are to fit in `bytes`.
