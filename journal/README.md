@@ -43,6 +43,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [gateway-link](gateway-link.md) | Batches, turns and standbys. |
 | [gateway-datagrams](gateway-datagrams.md) | Datagrams beside the stream. |
 | [rations](rations.md) | Fair refusals, and one slow shard. |
+| [bursts](bursts.md) | A cost for each request, and a time limit on the work between two frames. |
 | [slow-home](slow-home.md) | Leaving a node that is slow but not silent. |
 | [two-of-three](two-of-three.md) | Losing two replicas at once. |
 | [encryption](encryption.md) | TLS and sealed frames, and their cost. |

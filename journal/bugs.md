@@ -509,3 +509,14 @@ rest. The tests in `edge/src/iso8583/allowed.rs` hold each case, and try every f
 
 A TLS edge limited each certificate to three quarters of its connections, so two certificates could fill it, even of roles that may send no request. An outside audit
 found it, and a node's port for gateways had the same flaw with issuers and backups. Both now have a quota for each role (`net::RoleQuotas`), and a test that fills them.
+
+## One burst made live nodes look dead, and resending repeated it
+
+Found by an outside audit. An entry was applied whole, however long that took, and a frame of short reads could ask for 61 MB of profiles. The epoch that the
+silence ended was followed by one that logged the same commands again. Work now stops after half a slot, frames count their answers, and repeated resending
+backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`, the tests in `protocol/src/lane.rs` and the chaos scenario `flood_of_long_answers` hold this.
+
+## A flooder got other gateways refused
+
+Found by the same audit. Admission shared out a count of requests, while the sequencer filled by bytes and refused whoever came next. Both now count
+[one cost](bursts.md), and invalid requests are refused before they take any. `door/tests/loopback/bad_gateways.rs` and the chaos scenario `flood_of_long_requests` hold this.
