@@ -282,6 +282,29 @@ tests:
               summary: "a sees a slot clock outside the skew bound"
               runbook: docs/runbook.md#clockworkclockskewed
 
+  - name: fires when ledger time is far from a wall clock either way, but not for a second or for a moment
+    interval: 15s
+    input_series:
+      - series: clockwork_ledger_time_lead_seconds{job="clockwork", instance="a"}
+        values: -3600x20
+      - series: clockwork_ledger_time_lead_seconds{job="clockwork", instance="b"}
+        values: 4x20
+      - series: clockwork_ledger_time_lead_seconds{job="clockwork", instance="c"}
+        values: 1.2x10 60 60 1.2x8
+    alert_rule_test:
+      - { alertname: ClockworkLedgerTimeOff, eval_time: 30s, exp_alerts: [] }
+      - alertname: ClockworkLedgerTimeOff
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "ledger time is over 2 s from the wall clock of a"
+              runbook: docs/runbook.md#clockworkledgertimeoff
+          - exp_labels: { job: clockwork, instance: b, severity: warning }
+            exp_annotations:
+              summary: "ledger time is over 2 s from the wall clock of b"
+              runbook: docs/runbook.md#clockworkledgertimeoff
+
   - name: fires when losses go on, but not for one burst
     interval: 15s
     input_series:

@@ -115,6 +115,14 @@ groups:
           summary: "{{ $labels.instance }} sees a slot clock outside the skew bound"
           runbook: docs/runbook.md#clockworkclockskewed
 
+      - alert: ClockworkLedgerTimeOff
+        expr: abs(clockwork_ledger_time_lead_seconds) > 2
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "ledger time is over 2 s from the wall clock of {{ $labels.instance }}"
+          runbook: docs/runbook.md#clockworkledgertimeoff
+
       - alert: ClockworkLossesBeyondBound
         expr: rate(clockwork_losses_beyond_bound_total[1m]) > 0
         for: 5m

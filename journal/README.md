@@ -29,7 +29,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [remembering-requests](remembering-requests.md) | 360 million IDs in bounded memory. |
 | [keyed-hashes](keyed-hashes.md) | Why callers cannot choose IDs or accounts that collide. |
 | [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
-| [ledger-time](ledger-time.md) | Why an epoch that is learned of late no longer begins in the past. |
+| [ledger-time](ledger-time.md) | Why no one machine's clocks can move ledger time, and why an epoch that is learned of late does not begin in the past. |
 | [holds](holds.md) | Holds and card controls, at no cost to the main job. |
 | [log-format](log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |

@@ -520,3 +520,9 @@ backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`
 
 Found by the same audit. Admission shared out a count of requests, while the sequencer filled by bytes and refused whoever came next. Both now count
 [one cost](bursts.md), and invalid requests are refused before they take any. `door/tests/loopback/bad_gateways.rs` and the chaos scenario `flood_of_long_requests` hold this.
+
+## One machine's clock could carry ledger time days ahead
+
+Found by an outside audit. Rule 5 checked wall clocks only as an epoch began, and trusted the monotonic clock from then on. A jump of that clock was
+followed by a lone survivor, and by everybody in an epoch's first second. Fresh holds then expired, and the held money was spent. The simulator never made a
+monotonic clock jump. Every slot now needs the word of two wall clocks ([ledger-time.md](ledger-time.md)), and the scenario is `lone-survivors-clocks-jump`.

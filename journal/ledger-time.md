@@ -1,4 +1,51 @@
-# Ledger time after an outage
+# Ledger time
+
+One machine's monotonic clock could carry ledger time days ahead, for good. Now every slot that is proposed, closed or confirmed must be within 5 s of
+what most wall clocks, and at least two, were heard to say, and slot clocks are steered to the median. The price is that a lone replica needs the
+arbiter all the time, and that service waits when most clocks are set back.
+
+## The problem
+
+An outside audit preloaded a library that made one node's monotonic clock jump by eight days, or run 8% fast, which is what chrony may do. Three things let
+it through. Slot clocks followed the fastest member, without limit in an epoch's first second. Other machines' wall clocks were kept as offsets from the
+local monotonic clock, so they jumped with it. And nothing was checked between two epochs. The simulator missed it because it injected errors only
+after the steering, and its judge allowed for whatever had been injected.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Compare the monotonic clock with the local wall clock. | Reasoned only. On Linux both come from one clock source, and go wrong together. |
+| Keep following the fastest, but always slowly. | Reasoned only. It does nothing for a lone survivor, and a drift still wins in the end. |
+| Steer only by wall clocks. | Reasoned only. They differ by tens of milliseconds, and slots must agree to two. |
+| Limit slots by readings as heard, and steer by estimates. | Kept. Safety then depends on no local clock, so steering is free to step either way. |
+| Have every node ask the arbiter all the time. | Reasoned only. A call in flight would delay each failover's first read. It is asked only while the replicas' clocks are too few or disagree. |
+
+## The decision
+
+`protocol/src/clock` holds the evidence and the steering, and knows nothing of epochs. The slot clock is no longer set by each epoch. That removed the
+free steps of an epoch's first second, the allowance for later ones, the joiner's slow clock, the guard against leapfrogging, and the change of epoch for
+time that is behind. One reason to change epoch is new: a slot clock that was set back behind slots that it had closed.
+
+The rule is about time, which the model checker leaves out, so the simulator holds it. Its judge records the readings that each process is given, and
+checks every proposal, closed slot and confirmation against them. It checks the two machines but not the majority, which depends on whom a node counts as
+alive; unit tests hold that. `CarryReadingsForward` plants the old mistake.
+
+## What failed
+
+The first version let a node that had just restarted propose an epoch by its own wall clock, if the arbiter's reply came between two slots. The judge
+found it in one of 1,000 seeds, as a lead of 311 ms. A node that hears no member now takes the wall clocks' time before every decision.
+
+It also trusted the first round trip to a peer. In a seed of `long-outage` that spanned the pause, so three nodes each took the others' readings to be 100 ms
+old, and stepped past each other by 256 ms. Nothing is now added for a reading's way until round trips have been measured for a quarter of a second.
+
+What is left: a lone survivor knows the arbiter's clock only to a second, as etcd tells no more, so a fast clock leads by that second and by four times its
+gain per second. Two clocks that are ahead together still move ledger time. Service then stops when they are set right, where it used to go on at the wrong time.
+
+Prior work: NTP also treats a reading as an interval as wide as its round trip, and follows a majority (Marzullo). CockroachDB stops a node whose clock is far
+from most others.
+
+## Ledger time after an outage
 
 A node that learned of its epoch a minute late decided requests at the time before that minute ([bugs.md](bugs.md)). Rule 5 forbids the easy
 answer, which is to believe the local wall clock.
@@ -15,8 +62,7 @@ The first version of the doubt failed 1 of 200 seeds of `long-outage`. Three nod
 it, and was outvoted by what its two peers had said before the outage. So a doubt that the arbiter shares now stands for twice `crash_after`.
 Then 1,500 seeds passed, as did the audit's two stories.
 
-What is left: while the arbiter is down no epoch can change, so machines that wake from a suspension then serve at the old time. We prefer that
-to stopping whenever a time server steps all clocks during an outage of the arbiter.
+Since then the slot clock steps forward within an epoch, so machines that wake from a suspension no longer need the arbiter to catch up, if they hear each other.
 
 ## A partition that spreads slowly
 

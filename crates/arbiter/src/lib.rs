@@ -66,7 +66,7 @@ pub struct Report {
 
 impl From<Report> for ArbiterReply {
     fn from(Report { record, clock, .. }: Report) -> Self {
-        record.map_or(Self::Missing, |record| Self::Current { record, clock })
+        record.map_or(Self::Missing { clock }, |record| Self::Current { record, clock })
     }
 }
 

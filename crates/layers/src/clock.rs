@@ -87,8 +87,12 @@ mod tests {
 
     #[test]
     fn drift_adds_to_skew_from_when_it_was_set_up_to_its_limit() {
-        let faults =
-            ClockFaults { skew_micros: 40, drift_ppm: -100, drift_limit_micros: Some(250), jitter_micros: 0 };
+        let faults = ClockFaults {
+            skew_micros: 40,
+            drift_ppm: -100,
+            drift_limit_micros: Some(250),
+            ..ClockFaults::default()
+        };
         let mut layer = layer(faults);
         assert_eq!(layer.error(Moment(SECOND)), 40_000);
         assert_eq!(layer.error(Moment(3 * SECOND)), -160_000);

@@ -7,7 +7,7 @@ use wire::NodeSet;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
-    /// What is wrong with its slot clock.
+    /// What is wrong with its clocks.
     pub clock: ClockFaults,
     /// What is wrong with its links.
     pub network: NetworkFaults,
@@ -20,7 +20,10 @@ impl Faults {
     }
 
     /// Checks values that came from a person.
-    pub fn validate(&self) -> Result<(), NotAPercentage> {
+    pub fn validate(&self) -> Result<(), OutOfRange> {
+        if self.clock.monotonic_drift_ppm <= -1_000_000 {
+            return Err(OutOfRange::Rate(self.clock.monotonic_drift_ppm));
+        }
         let NetworkFaults { loss_percent, duplicate_percent, reorder_percent, .. } = self.network;
         [
             ("loss_percent", loss_percent),
@@ -29,19 +32,23 @@ impl Faults {
         ]
         .into_iter()
         .find(|(_, value)| !(0.0..=100.0).contains(value))
-        .map_or(Ok(()), |(name, value)| Err(NotAPercentage { name, value }))
+        .map_or(Ok(()), |(name, value)| Err(OutOfRange::Share(name, value)))
     }
 }
 
-/// A share of the datagrams is out of range.
+/// A value that no fault can have.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
-#[error("{name} is {value}; give a number from 0 to 100")]
-pub struct NotAPercentage {
-    name: &'static str,
-    value: f64,
+pub enum OutOfRange {
+    /// A share of the datagrams, by its name.
+    #[error("{0} is {1}; give a number from 0 to 100")]
+    Share(&'static str, f64),
+    /// The monotonic clock's drift.
+    #[error("monotonic_drift_ppm is {0}; give a number above -1000000, at which the clock would stand still")]
+    Rate(i32),
 }
 
-/// The error of a slot clock. Positive is ahead.
+/// The errors of a node's clocks. Positive is ahead. The first four are the slot clock's, and are added after it has been
+/// steered. The others are the host's own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClockFaults {
@@ -53,6 +60,12 @@ pub struct ClockFaults {
     pub drift_limit_micros: Option<u32>,
     /// A random error of up to this much, either way.
     pub jitter_micros: u32,
+    /// The monotonic clock jumps this far forward, once, when the faults are set.
+    pub monotonic_jump_millis: u64,
+    /// Microseconds that the monotonic clock gains each second.
+    pub monotonic_drift_ppm: i32,
+    /// Whether the wall clock jumps and drifts with the monotonic clock, as it does on Linux.
+    pub wall_follows: bool,
 }
 
 /// What happens on a node's links. Delay, loss, duplication and reordering act on the datagrams that it

@@ -6,8 +6,10 @@
 
 mod clock;
 mod faults;
+mod host_clock;
 mod network;
 
 pub use clock::ClockLayer;
-pub use faults::{ClockFaults, Faults, NetworkFaults, NotAPercentage};
+pub use faults::{ClockFaults, Faults, NetworkFaults, OutOfRange};
+pub use host_clock::HostClock;
 pub use network::NetworkLayer;

@@ -87,6 +87,8 @@ impl Driver {
         self.clock.set_faults(faults.clock);
         self.network.set(faults.network, self.clock.monotonic());
         self.faults = faults;
+        // A jump happens once, and must not be repeated when these faults are read, amended and set again.
+        self.faults.clock.monotonic_jump_millis = 0;
     }
 
     /// Runs until the node has drained, or must stop.

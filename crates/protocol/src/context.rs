@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use storage::Job;
 use wire::planted::Bug;
-use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId, UnixTime};
+use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId};
 
-use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, TransferRequest};
+use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, Now, TransferRequest};
 
 /// The timeouts, worked out once from the settings.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +47,8 @@ pub struct Context {
     /// Time that passed while this process was running. Every timeout counts in it, so a node that was
     /// paused does not blame others for what it missed itself.
     pub awake: Moment,
-    /// The wall clock, as last seen.
-    pub wall: UnixTime,
+    /// The host's clocks, as last seen.
+    pub now: Now,
     pub counters: Counters,
     /// Jobs that the disk has not finished.
     pub jobs_in_flight: usize,
@@ -58,13 +58,13 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config) -> Self {
+    pub fn new(config: Config, now: Now) -> Self {
         let mut context = Self {
             limits: Limits::new(&config),
             incarnation: Incarnation(config.seed),
             config,
             awake: Moment(0),
-            wall: UnixTime(0),
+            now,
             counters: Counters::default(),
             jobs_in_flight: 0,
             stopped: false,

@@ -14,7 +14,7 @@ use wire::{
 use crate::link::LinkState;
 use crate::{Cause, Unfit};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// The most that a datagram without a head needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;

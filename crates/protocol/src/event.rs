@@ -80,9 +80,9 @@ pub enum Reason {
     /// Joiners have caught up.
     #[error("{0} caught up")]
     Joiner(Names),
-    /// Ledger time needs a jump forward, which only a new epoch can record (Rule 5).
-    #[error("ledger time has fallen behind the wall clocks")]
-    TimeBehind,
+    /// A member's slot clock was ahead. Only a new epoch can use the slots again that it closed meanwhile.
+    #[error("a slot clock was set back")]
+    ClockSetBack,
 }
 
 /// What set off a change of epoch. A member that seals because another has takes over that one's cause, so whoever
@@ -167,6 +167,9 @@ pub enum Stuck {
         /// The shard.
         shard: ShardId,
     },
+    /// Its first slot would be too far ahead of the wall clocks that have been heard (Rule 5).
+    #[error("ledger time is over 5 s ahead of most wall clocks, or fewer than two machines are heard")]
+    TimeAhead,
 }
 
 /// What two copies disagreed about.

@@ -5,12 +5,12 @@ use std::time::Duration;
 use wire::planted::Bug;
 use wire::{ArbiterReply, ArbiterRequest, Epoch, Moment, Record, UnixTime};
 
-use crate::clock::{difference, shifted};
+use crate::clock::Reading;
 use crate::context::Context;
 use crate::{Action, Event, Now};
 
-/// The arbiter's clock counts as a witness for this long after it was read.
-const CLOCK_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// etcd tells the time in whole seconds, rounded down.
+const CLOCK_ROUNDING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Health {
@@ -23,9 +23,8 @@ enum Health {
 
 /// The arbiter's wall clock.
 #[derive(Clone, Copy)]
-struct Reading {
-    /// What it showed, minus this node's monotonic clock.
-    offset: i64,
+struct ArbiterClock {
+    reading: Reading,
     came_at: Moment,
     /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
     asked_at: UnixTime,
@@ -33,12 +32,12 @@ struct Reading {
 
 #[derive(Default)]
 pub struct Liaison {
-    /// With this node's wall clock when it was made.
-    in_flight: Option<(ArbiterRequest, UnixTime)>,
+    /// With this node's monotonic and wall clocks when it was made.
+    in_flight: Option<(ArbiterRequest, Moment, UnixTime)>,
     replied_at: Option<Moment>,
     health: Health,
     has_seen_record: bool,
-    clock: Option<Reading>,
+    clock: Option<ArbiterClock>,
 }
 
 impl Liaison {
@@ -52,14 +51,14 @@ impl Liaison {
         self.has_seen_record
     }
 
-    pub fn wall(&self, cx: &Context, now: Now) -> Option<UnixTime> {
-        let reading = self.clock.filter(|reading| cx.since(reading.came_at) < CLOCK_COUNTS_FOR)?;
-        Some(shifted(UnixTime(now.monotonic.0), reading.offset))
+    /// The arbiter's wall clock, if this node has run for less than `span` since it was heard.
+    pub fn wall_within(&self, cx: &Context, span: Duration) -> Option<Reading> {
+        self.clock.filter(|clock| cx.since(clock.came_at) < span).map(|clock| clock.reading)
     }
 
-    /// Whether [`wall`](Self::wall) was asked for within `span`, with no longer pause or step of the clock since.
+    /// Whether that reading was asked for within `span`, with no longer pause or step of the clock since.
     pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
-        self.clock.is_some_and(|reading| (reading.asked_at..reading.asked_at + span).contains(&now.wall))
+        self.clock.is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
     }
 
     /// Reads the record, unless a request is in flight or the last one ended less than `gap` ago.
@@ -75,7 +74,8 @@ impl Liaison {
     }
 
     pub fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
-        assert!(self.in_flight.replace((request.clone(), cx.wall)).is_none(), "one request at a time");
+        let earlier = self.in_flight.replace((request.clone(), cx.now.monotonic, cx.now.wall));
+        assert!(earlier.is_none(), "one request at a time");
         cx.act(Action::Arbiter(request));
     }
 
@@ -89,23 +89,23 @@ impl Liaison {
         known: Option<&Record>,
         reply: ArbiterReply,
     ) -> Option<Record> {
-        let (request, asked_at) = self.in_flight.take().expect("a reply follows a request");
+        let (request, began, asked_at) = self.in_flight.take().expect("a reply follows a request");
         self.replied_at = Some(cx.awake);
+        if let ArbiterReply::Current { clock: time, .. } | ArbiterReply::Missing { clock: time } = reply {
+            let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING;
+            let reading = Reading { time, heard_at: now.monotonic, uncertainty };
+            self.clock = Some(ArbiterClock { reading, came_at: cx.awake, asked_at });
+        }
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, record) = match (reply, request) {
-            (ArbiterReply::Current { record, clock }, _) => {
-                self.clock = Some(Reading {
-                    offset: difference(clock.0, now.monotonic.0),
-                    came_at: cx.awake,
-                    asked_at,
-                });
+            (ArbiterReply::Current { record, .. }, _) => {
                 let is_believable = known.is_none_or(|known| record.epoch > known.epoch || record == *known);
                 if is_believable { (Health::Good, Some(record)) } else { (Health::Amnesic, None) }
             }
             (_, ArbiterRequest::Swap(proposal)) if Bug::AssumeSwapWon.is_planted() => {
                 (Health::Good, Some(proposal))
             }
-            (ArbiterReply::Missing, _) => (Health::Amnesic, None),
+            (ArbiterReply::Missing { .. }, _) => (Health::Amnesic, None),
             (ArbiterReply::Unreachable, _) => (Health::Unreachable, None),
         };
         self.has_seen_record |= record.is_some();

@@ -40,6 +40,8 @@ pub struct OpenEpoch {
     merge: Merge,
     /// Entries on their way to this node's disk.
     unconfirmed: VecDeque<Point>,
+    /// The last entry that this node has confirmed in this epoch.
+    last_confirmed: Option<Slot>,
     /// For each copy of this node's shard, what it has confirmed and is not yet committed.
     confirmed: Vec<(NodeId, VecDeque<Point>)>,
     withheld: Withheld,
@@ -59,6 +61,7 @@ impl OpenEpoch {
             closed,
             merge: Merge::new(members, closed),
             unconfirmed: VecDeque::new(),
+            last_confirmed: None,
             confirmed: copies.iter().map(|copy| (copy, VecDeque::new())).collect(),
             withheld: Withheld::default(),
         }
@@ -117,6 +120,14 @@ impl OpenEpoch {
         self.links.iter_mut().flatten().for_each(|link| link.close(self.closed));
     }
 
+    pub fn closed(&self) -> Slot {
+        self.closed
+    }
+
+    pub fn last_confirmed(&self) -> Option<Slot> {
+        self.last_confirmed
+    }
+
     /// Hands the messages that have arrived to the copy's merge and to the lane.
     pub fn deliver(&mut self, cx: &Context, lane: &mut Lane) -> Vec<Divergence> {
         let mut found = Vec::new();
@@ -152,17 +163,19 @@ impl OpenEpoch {
     }
 
     /// Appends each slot that all lanes have closed to the log, and confirms those that have reached the disk.
-    /// Returns whether time ran out before the last of those slots.
+    /// Slots after `allowed` wait for the wall clocks (Rule 5). Returns whether time ran out before the last of the others.
     pub fn hold(
         &mut self,
         cx: &mut Context,
         record: &Record,
         copy: &mut ShardCopy,
+        allowed: Slot,
         mut has_time: impl FnMut() -> bool,
     ) -> bool {
         let mut is_cut_short = false;
         while !is_cut_short
             && let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| copy.admits(bytes))
+            && slot <= allowed
         {
             let body = self.merge.take(next);
             assert!(slot >= record.first_slot, "an epoch logs only its own slots");
@@ -172,10 +185,12 @@ impl OpenEpoch {
             copy.append(cx, entry);
             is_cut_short = self.merge.next().is_some() && !has_time();
         }
-        while let Some(point) = self.unconfirmed.pop_front_if(|point| point.slot <= copy.held().slot) {
+        let confirmable = copy.held().slot.min(allowed);
+        while let Some(point) = self.unconfirmed.pop_front_if(|point| point.slot <= confirmable) {
             self.send(self.copies_of(cx, cx.shard()), Message::Held(point));
+            self.last_confirmed = Some(point.slot);
         }
-        while let Some(Withholding { lane, point, results }) = self.withheld.release(copy.held()) {
+        while let Some(Withholding { lane, point, results }) = self.withheld.release(confirmable) {
             self.send_results(cx, lane, point, &results);
         }
         is_cut_short

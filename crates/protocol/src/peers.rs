@@ -6,7 +6,7 @@ use wire::planted::Bug;
 use wire::{Epoch, Grid, Incarnation, Moment, NodeId, NodeSet, UnixTime};
 
 use crate::Now;
-use crate::clock::SlotClock;
+use crate::clock::Reading;
 use crate::context::Context;
 use crate::datagram::{Clocks, Header, Report, Standing};
 use crate::peer_clock::{PeerClock, WINDOW};
@@ -116,20 +116,20 @@ impl Peers {
         head.is_some()
     }
 
-    /// Takes in the clock readings of the newest head. If the sender keeps `epoch`'s schedule, returns a time
-    /// that its steered clock has surely reached.
+    /// Takes in the clock readings of the newest head. `own` is what this node's slot clock shows.
     pub fn handle_clocks(
         &mut self,
         cx: &Context,
         now: Now,
-        clock: &SlotClock,
+        own: UnixTime,
         epoch: Epoch,
         (from, theirs): (NodeId, &Clocks),
-    ) -> Option<UnixTime> {
-        let peer = self.peers[from.index()].as_mut()?;
-        peer.clock.handle_reading(now, theirs);
+    ) {
+        let Some(peer) = &mut self.peers[from.index()] else { return };
         let keeps_schedule = peer.heard.epoch == epoch && peer.heard.report.standing == Standing::Open;
-        keeps_schedule.then(|| peer.clock.compare(cx, now, clock, theirs))
+        if peer.clock.handle_reading(cx, now, theirs) && keeps_schedule {
+            peer.clock.compare(cx, now, own, theirs);
+        }
     }
 
     /// The number of the newest head that came from `node`.
@@ -144,14 +144,14 @@ impl Peers {
     }
 
     /// The wall clock of a node that is alive.
-    pub fn wall_of(&self, node: NodeId, now: Now) -> Option<UnixTime> {
-        self.peer(node).map(|peer| peer.clock.wall(now))
+    pub fn wall_of(&self, node: NodeId) -> Option<Reading> {
+        self.peer(node)?.clock.wall()
     }
 
-    /// The most by which a queue may have made another node's wall clock look slow.
-    pub fn longest_queue(&self) -> Duration {
-        let queues = self.alive.iter().filter_map(|node| Some(self.peer(node)?.clock.queue()));
-        queues.max().unwrap_or_default()
+    /// The slot clock of a node that is alive, and a member of `epoch` or a later one.
+    pub fn slot_clock_of(&self, node: NodeId, epoch: Epoch) -> Option<Reading> {
+        let is_member = |peer: &&Peer| peer.heard.epoch >= epoch && peer.heard.report.standing.is_member();
+        self.peer(node).filter(is_member)?.clock.slot_clock()
     }
 
     /// After this node's own pause: gives each of the others a whole `crash_after` again.
@@ -159,8 +159,8 @@ impl Peers {
         self.peers.iter_mut().flatten().for_each(|peer| peer.heard_at = awake);
     }
 
-    /// Once a slot.
-    pub fn tick(&mut self, cx: &Context, now: Now, clock: &SlotClock, silence_limit: Duration) {
+    /// Once a slot. `own` is what this node's slot clock shows.
+    pub fn tick(&mut self, cx: &Context, now: Now, own: UnixTime, silence_limit: Duration) {
         self.alive = self.alive.filter(|node| {
             self.peers[node.index()].as_ref().is_some_and(|peer| {
                 // Until one incarnation is given up, the next is not heard.
@@ -174,7 +174,7 @@ impl Peers {
         }
         self.window_began = cx.awake;
         self.peers.iter_mut().flatten().for_each(|peer| peer.clock.end_window(cx));
-        let odd = self.own_clock_is_odd(cx, clock.reading(now).0.abs_diff(now.wall.0));
+        let odd = self.own_clock_is_odd(cx, own.0.abs_diff(now.wall.0));
         self.skewed_windows = if odd { self.skewed_windows + 1 } else { 0 };
     }
 

@@ -30,6 +30,8 @@ pub struct Status {
     pub held: Point,
     /// The reading of its slot clock.
     pub ledger_time: UnixTime,
+    /// How far ledger time is ahead of its own wall clock (or behind, if negative).
+    pub lead_nanos: i64,
     /// How far the farthest member's slot clock is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
     /// Why the others should do without it, if they can.
@@ -62,7 +64,7 @@ pub enum State {
     Serving,
     /// A member that has sealed its epoch, and waits for the next.
     Sealed,
-    /// A member that has long missed another, and cannot reach the arbiter to do anything about it.
+    /// A member that has long missed another, or a second wall clock, and cannot reach the arbiter to do anything about it.
     Stalled,
     /// It knows of copies that disagree (Rule 4).
     Diverged,

@@ -29,7 +29,8 @@ pub struct Scene<'a> {
     pub peers: &'a Peers,
     /// Its own report.
     pub own: &'a Report,
-    pub time_is_behind: bool,
+    /// Whether its slot clock has been set back far behind the slots that it has closed.
+    pub has_closed_ahead: bool,
 }
 
 /// How often a node was left out lately, and when last.
@@ -195,7 +196,7 @@ impl Scene<'_> {
             .filter(can_be_spared)
             .iter()
             .find_map(|node| self.report(cx, node)?.unfit.map(|unfit| Reason::Unfit(cx.name(node), unfit)));
-        unfit.or(self.time_is_behind.then_some(Reason::TimeBehind))
+        unfit.or(self.has_closed_ahead.then_some(Reason::ClockSetBack))
     }
 }
 

@@ -30,8 +30,8 @@ impl Withheld {
         }
     }
 
-    /// The next results whose entry is within a log that is `held` on disk.
-    pub fn release(&mut self, held: Point) -> Option<Withholding> {
-        self.waiting.pop_front_if(|oldest| oldest.point.slot <= held.slot)
+    /// The next results whose entry is no later than `confirmable`.
+    pub fn release(&mut self, confirmable: Slot) -> Option<Withholding> {
+        self.waiting.pop_front_if(|oldest| oldest.point.slot <= confirmable)
     }
 }

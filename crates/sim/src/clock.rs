@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use layers::{ClockFaults, HostClock};
 use rand::Rng;
 use wire::{Moment, UnixTime};
 
@@ -34,6 +35,7 @@ pub struct Clock {
     /// When the monotonic clock stood still.
     stood_still_at: Duration,
     stood_still_for: Duration,
+    faults: HostClock,
 }
 
 impl Clock {
@@ -46,12 +48,18 @@ impl Clock {
             wall_step: 0,
             stood_still_at: Duration::ZERO,
             stood_still_for: Duration::ZERO,
+            faults: HostClock::default(),
         }
     }
 
     /// Has the monotonic clock miss `span` from `now` on. It happens at most once in a run.
     pub fn stand_still(&mut self, now: Duration, span: Duration) {
         (self.stood_still_at, self.stood_still_for) = (now, span);
+    }
+
+    /// Makes the monotonic clock jump and drift as `faults` say, and perhaps the wall clock with it.
+    pub fn set_faults(&mut self, faults: ClockFaults, now: Duration) {
+        self.faults.set(faults, self.sound_monotonic(now));
     }
 
     /// What the crystal counts in `span`.
@@ -61,16 +69,22 @@ impl Clock {
     }
 
     pub fn monotonic(&self, now: Duration) -> Moment {
+        self.faults.monotonic(self.sound_monotonic(now))
+    }
+
+    fn sound_monotonic(&self, now: Duration) -> Moment {
         let missed = now.saturating_sub(self.stood_still_at).min(self.stood_still_for);
         self.origin + self.counted(now - missed)
     }
 
     pub fn wall(&self, now: Duration) -> UnixTime {
-        UnixTime((DAWN + self.counted(now)).0.saturating_add_signed(self.wall_offset + self.wall_step))
+        let wall = (DAWN + self.counted(now)).0.saturating_add_signed(self.wall_offset + self.wall_step);
+        self.faults.wall(self.sound_monotonic(now), UnixTime(wall))
     }
 
     /// A true time by which the monotonic clock has just reached `moment`.
     pub fn when(&self, moment: Moment) -> Duration {
+        let moment = self.faults.when(moment);
         let nanos =
             (moment - self.origin).as_nanos() as i128 * MILLION / (MILLION + i128::from(self.drift_ppm));
         // This division and the one in `counted` may each lose a nanosecond.

@@ -46,6 +46,10 @@ pub enum Fault {
     Jitter,
     /// Wall clocks are stepped, by up to hours.
     WallStep,
+    /// The monotonic clock jumps forward by up to days, with or without the wall clock.
+    MonotonicJump,
+    /// It runs up to a fifth too fast or too slow, with or without the wall clock.
+    MonotonicDrift,
 
     SlowDisk,
     HungDisk,

@@ -142,7 +142,7 @@ impl Probe {
             Reason::Unfit(..) => Self::SealedForUnfitness,
             Reason::Drained(_) => Self::SealedForDrain,
             Reason::Joiner(_) => Self::SealedForJoiner,
-            Reason::TimeBehind => Self::SealedForTime,
+            Reason::ClockSetBack => Self::SealedForTime,
         }
     }
 

@@ -44,6 +44,10 @@ pub enum Profile {
     LongOutage,
     /// One of two nodes seldom gets to run, but never misses `crash_after` frames. It runs only when it is named.
     Starvation,
+    /// One machine's monotonic clock jumps or drifts, for good. It runs only when it is named.
+    BadClock,
+    /// A lone survivor loses the only other clock that agrees with its own. It runs only when it is named.
+    SecondClock,
 }
 
 /// One run's cluster, traffic and faults.
@@ -161,7 +165,7 @@ impl Scenario {
             Profile::LaterCheckpoint => {
                 (settings.min_copies, settings.checkpoint_every, tuning.crash_after) = (1, KIB, 400)
             }
-            Profile::LongOutage => settings.min_copies = 1,
+            Profile::LongOutage | Profile::BadClock | Profile::SecondClock => settings.min_copies = 1,
             Profile::Starvation => tuning.crash_after = 500_000 / settings.slot_micros,
             _ => {}
         }
@@ -191,6 +195,8 @@ impl Profile {
                 | Self::LaterCheckpoint
                 | Self::LongOutage
                 | Self::Starvation
+                | Self::BadClock
+                | Self::SecondClock
         )
     }
 }
@@ -201,6 +207,7 @@ fn grid(dice: &mut Dice, profile: Profile) -> Grid {
         Profile::Large => return Grid { replicas: 2, shards: 32 },
         Profile::StaleSibling | Profile::Starvation => return Grid { replicas: 2, shards: 1 },
         Profile::LaterCheckpoint | Profile::LongOutage => return Grid { replicas: 3, shards: 1 },
+        Profile::BadClock | Profile::SecondClock => return Grid { replicas: dice.pick(&[2, 3]), shards: 1 },
         _ => {}
     }
     let needs_copies =

@@ -18,6 +18,8 @@ pub enum Bug {
     IgnoreDigests,
     /// Rule 5: one machine's wall clock sets a new epoch's ledger time, forward or backward.
     TrustOneClock,
+    /// Rule 5: the local monotonic clock carries other machines' readings forward.
+    CarryReadingsForward,
     /// Rule 6: joiners alone may make up a shard's new copies.
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.

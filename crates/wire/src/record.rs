@@ -125,7 +125,10 @@ pub enum ArbiterReply {
         clock: UnixTime,
     },
     /// The arbiter has no record: `init` was never run, or the record was lost.
-    Missing,
+    Missing {
+        /// As above. A lone survivor needs it to go on (Rule 5).
+        clock: UnixTime,
+    },
     /// No reply came. A swap may still have happened, or may happen later.
     Unreachable,
 }

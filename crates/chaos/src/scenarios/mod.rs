@@ -18,6 +18,7 @@ macro_rules! stories {
 }
 
 mod changes;
+mod clocks;
 mod crashes;
 mod disks;
 mod elsewhere;
@@ -86,6 +87,7 @@ impl Scenario {
             crashes::STORIES,
             pauses::STORIES,
             network::STORIES,
+            clocks::STORIES,
             overload::STORIES,
             rejoining::STORIES,
             disks::STORIES,

@@ -142,6 +142,22 @@ impl Trial {
                 drift_ppm: millis * 100,
                 drift_limit_micros: Some(millis.unsigned_abs() * 100),
                 jitter_micros: 200,
+                ..ClockFaults::default()
+            };
+        })
+    }
+
+    /// The node's monotonic and wall clocks jump forward together, and then gain `drift_ppm`.
+    pub fn break_clock_source(&mut self, name: &str, jump: Duration, drift_ppm: i32) -> Result<()> {
+        self.note_fault(format_args!(
+            "make the clocks of {name} jump by {jump:?} and drift by {drift_ppm:+} ppm"
+        ));
+        self.change_faults(self.node(name), |faults| {
+            faults.clock = ClockFaults {
+                monotonic_jump_millis: jump.as_millis() as u64,
+                monotonic_drift_ppm: drift_ppm,
+                wall_follows: true,
+                ..ClockFaults::default()
             };
         })
     }

@@ -27,22 +27,12 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Fault {
-    /// Replace the error of the nodes' slot clocks
+    /// Replace the errors of the nodes' clocks
     #[command(allow_negative_numbers = true)]
     Clock {
         nodes: String,
-        /// A constant error; positive is ahead
-        #[arg(long, default_value_t = 0)]
-        skew_micros: i64,
-        /// Microseconds gained each second
-        #[arg(long, default_value_t = 0)]
-        drift_ppm: i32,
-        /// Stop the drift once it adds up to this much
-        #[arg(long)]
-        drift_limit_micros: Option<u32>,
-        /// A random error of up to this much, either way
-        #[arg(long, default_value_t = 0)]
-        jitter_micros: u32,
+        #[command(flatten)]
+        errors: ClockErrors,
     },
     /// Replace what happens to the datagrams that the nodes send. Partitions stay
     Network {
@@ -78,6 +68,45 @@ enum Fault {
         #[arg(default_value = "all")]
         nodes: String,
     },
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+struct ClockErrors {
+    /// A constant error of the slot clock; positive is ahead
+    #[arg(long, default_value_t = 0)]
+    skew_micros: i64,
+    /// Microseconds that the slot clock gains each second
+    #[arg(long, default_value_t = 0)]
+    drift_ppm: i32,
+    /// Stop that drift once it adds up to this much
+    #[arg(long)]
+    drift_limit_micros: Option<u32>,
+    /// A random error of the slot clock, of up to this much either way
+    #[arg(long, default_value_t = 0)]
+    jitter_micros: u32,
+    /// Make the monotonic clock itself jump this far forward, once
+    #[arg(long, default_value_t = 0)]
+    monotonic_jump_millis: u64,
+    /// Microseconds that the monotonic clock itself gains each second
+    #[arg(long, default_value_t = 0)]
+    monotonic_drift_ppm: i32,
+    /// Make the wall clock jump and drift with the monotonic clock, as it does on Linux
+    #[arg(long)]
+    wall_follows: bool,
+}
+
+impl From<ClockErrors> for ClockFaults {
+    fn from(errors: ClockErrors) -> Self {
+        Self {
+            skew_micros: errors.skew_micros,
+            drift_ppm: errors.drift_ppm,
+            drift_limit_micros: errors.drift_limit_micros,
+            jitter_micros: errors.jitter_micros,
+            monotonic_jump_millis: errors.monotonic_jump_millis,
+            monotonic_drift_ppm: errors.monotonic_drift_ppm,
+            wall_follows: errors.wall_follows,
+        }
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -143,8 +172,9 @@ type Outcomes = Vec<(NodeId, Result<(), admin::AdminError>)>;
 fn inject(cluster: &Cluster, fault: &Fault) -> anyhow::Result<Outcomes> {
     let named = |list: &str| select(cluster, list.split(','));
     Ok(match *fault {
-        Fault::Clock { ref nodes, skew_micros, drift_ppm, drift_limit_micros, jitter_micros } => {
-            let clock = ClockFaults { skew_micros, drift_ppm, drift_limit_micros, jitter_micros };
+        Fault::Clock { ref nodes, errors } => {
+            let clock = errors.into();
+            Faults { clock, ..Faults::default() }.validate()?;
             amend(cluster, named(nodes)?, |_, faults| faults.clock = clock)
         }
         Fault::Network { ref nodes, ref quality } => {

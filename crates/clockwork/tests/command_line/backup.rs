@@ -14,7 +14,7 @@ use local::{Keeper, Layout, LocalCluster};
 use net::Link;
 use node::{PEER_TERMS, PeerCall, PeerReply};
 use protocol::LoanRequest;
-use wire::{AccountId, Grid, Kind, NodeId, Request, RequestId};
+use wire::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::support::{BINARY, Background, Fixture, PAIR, R0S0, R1S0, clockwork, decide, eventually};
@@ -265,17 +265,21 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
 }
 
 #[test]
-fn ledger_time_goes_on_from_the_backups_even_where_the_clocks_are_behind() {
+fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
     let old = Fixture::serving();
     old.run("backup --to saved").exits(0);
     let path = old.path().join("saved/manifest");
     let manifest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
-    let time = manifest.time + Duration::from_secs(3_600);
+    let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
+    let time = now() + Duration::from_secs(20);
     fs::write(&path, backup::Manifest { time, ..manifest }.encode()).unwrap();
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
-    let _restored = start_restored(&old.path().join("new"));
-    decide(&old.path().join("new"), "hold place --account 1 --amount 1 --seconds 1800")
-        .says("already_expired");
+    let restored = start_restored(&old.path().join("new"));
+    assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");
+    let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
+    let record = arbiter::connect(restored.cluster(), credentials).report().unwrap().record.unwrap();
+    assert!(record.first_time > time, "ledger time ran backward");
+    decide(&old.path().join("new"), "authorize --account 1 --amount 1");
 }
 
 #[test]

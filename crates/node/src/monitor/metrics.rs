@@ -135,6 +135,8 @@ impl Subject<'_> {
         page.histogram("lateness_seconds", help, &timings.lateness, Resolution::Coarse);
         page.histogram("turn_seconds", "One turn of the core thread", &timings.turn, Resolution::Coarse);
         page.gauge("ledger_time_seconds", "The slot clock, as Unix time", status.ledger_time.0 as f64 / 1e9);
+        let help = "How far ledger time is ahead of this node's wall clock";
+        page.gauge("ledger_time_lead_seconds", help, status.lead_nanos as f64 / 1e9);
         let (skew, bound) =
             (status.skew_nanos as f64 / 1e9, self.cluster.tuning.skew_bound_micros as f64 / 1e6);
         page.gauge("skew_seconds", "How far the farthest member's slot clock is ahead", skew);

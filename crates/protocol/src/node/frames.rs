@@ -34,12 +34,8 @@ impl Node {
         let is_newest = self.peers.handle_header(&mut self.cx, &header);
         if let Some(head) = header.head.as_ref().filter(|_| is_newest) {
             self.paths.handle_receipt(from, head.newest_head);
-            let (epoch, is_member) = (self.epoch(), self.report.standing.is_member());
-            if let Some(theirs) =
-                self.peers.handle_clocks(&self.cx, now, &self.clock, epoch, (from, &head.clocks))
-            {
-                self.clock.follow(now, self.cx.awake, theirs, is_member);
-            }
+            let (epoch, own) = (self.epoch(), self.clock_reading(now));
+            self.peers.handle_clocks(&self.cx, now, own, epoch, (from, &head.clocks));
             if header.epoch == epoch {
                 self.heed_alarms(from, &head.report, earlier);
             }
@@ -125,8 +121,8 @@ impl Node {
         let clocks = Clocks {
             monotonic: now.monotonic,
             wall: now.wall,
-            steered: self.clock.steered(now),
-            reading: self.clock.reading(now),
+            steered: self.clock.time(now.monotonic),
+            reading: self.clock_reading(now),
             lag: self.peers.lag_of(to),
         };
         let (link, newest_head) = (self.link(to).map(Link::state), self.peers.newest_head_of(to));

@@ -22,7 +22,9 @@ impl Node {
         {
             return self.cx.stop(why);
         }
-        match self.liaison.handle_reply(&mut self.cx, now, self.record.as_ref(), reply) {
+        let record = self.liaison.handle_reply(&mut self.cx, now, self.record.as_ref(), reply);
+        self.hear_wall_clocks(now);
+        match record {
             Some(record) if self.record.as_ref().is_none_or(|known| record.epoch > known.epoch) => {
                 self.adopt(now, record)
             }
@@ -85,9 +87,10 @@ impl Node {
             return self.cx.stop(Fatal::OtherHashKey { epoch: record.epoch });
         }
         let is_named = record.names(self.cx.me(), self.cx.incarnation);
-        // The record may have been on its way for a whole outage, and the slots since its first are then past.
-        let time = if is_named { self.agreed_time(now).max(record.first_time) } else { record.first_time };
-        self.clock.set(now, time);
+        // The slots before the cuts may have been closed by a clock that was ahead, and requests need not wait for that.
+        if is_named && self.clock.time(now.monotonic) < record.first_time {
+            self.clock.set(now.monotonic, record.first_time);
+        }
         if record.epoch > self.epoch() {
             self.note_new_epoch(&record);
         }
@@ -111,7 +114,7 @@ impl Node {
     fn note_new_epoch(&mut self, record: &Record) {
         let (cx, members) = (&mut self.cx, record.member_set());
         if let Some(old) = &self.record {
-            let scene = Scene { record: old, peers: &self.peers, own: &self.report, time_is_behind: false };
+            let scene = Scene { record: old, peers: &self.peers, own: &self.report, has_closed_ahead: false };
             self.watch.handle_new_epoch(cx, scene, self.succession.cause.map(|cause| cause.reason), members);
             self.succession = Succession::default();
             if record.members.iter().any(|(&node, &incarnation)| !old.names(node, incarnation)) {
@@ -178,10 +181,10 @@ impl Node {
         if self.report.standing != Standing::Open || !self.diverged.is_empty() {
             return None;
         }
-        let time_is_behind = self.time_is_behind(now);
+        let has_closed_ahead = self.has_closed_ahead(now);
         let scene =
-            Scene { record: self.record.as_ref()?, peers: &self.peers, own: &self.report, time_is_behind };
-        if scene.failure(&self.cx).is_none() {
+            Scene { record: self.record.as_ref()?, peers: &self.peers, own: &self.report, has_closed_ahead };
+        if scene.failure(&self.cx).is_none() && self.is_within_limit(self.schedule_time(now)) {
             self.whole_at = self.cx.awake;
         }
         let drained = self.has_handed_over().then(|| Reason::Drained(self.cx.name(self.cx.me())));
@@ -196,7 +199,7 @@ impl Node {
         if self.peers.alive().iter().any(is_ahead) {
             return self.liaison.read(&mut self.cx, limits.slot / 2);
         }
-        let scene = Scene { record, peers: &self.peers, own: &self.report, time_is_behind: false };
+        let scene = Scene { record, peers: &self.peers, own: &self.report, has_closed_ahead: false };
         match self.report.standing {
             Standing::Open => {
                 if let Some(sealers) = scene.sealers(&self.cx).filter(|_| self.diverged.is_empty()) {

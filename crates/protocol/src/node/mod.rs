@@ -12,8 +12,6 @@ mod tests;
 mod time;
 mod transfers;
 
-use std::time::Duration;
-
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use wire::planted::Bug;
@@ -23,7 +21,7 @@ use wire::{
 };
 
 use crate::checkpoints::SCRUB_READER;
-use crate::clock::SlotClock;
+use crate::clock::{SlotClock, WallClocks};
 use crate::context::Context;
 use crate::copy::ShardCopy;
 use crate::datagram::{Report, Standing};
@@ -37,6 +35,7 @@ use crate::peers::Peers;
 use crate::watch::Watch;
 use crate::{Action, CallId, Config, Drain, Event, Now};
 use succession::Succession;
+use time::Machine;
 
 /// What a node has of its shard.
 enum Holding {
@@ -69,6 +68,7 @@ pub struct Node {
     peers: Peers,
     paths: Paths,
     clock: SlotClock,
+    wall_clocks: WallClocks<Machine>,
     /// Since when its own wall clock has said that ledger time is far behind.
     time_doubted_at: Option<Moment>,
     watch: Watch,
@@ -82,7 +82,7 @@ pub struct Node {
     served_shards: ShardSet,
     /// The shards whose copies disagree. Only a restart clears it.
     diverged: ShardSet,
-    /// When it was last a member of an open epoch that missed nobody.
+    /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
     whole_at: Moment,
     /// When an epoch last brought a new member.
     last_admission: Moment,
@@ -90,7 +90,6 @@ pub struct Node {
     drain: Option<(Drain, Moment)>,
     /// What its grid is to have. Fewer than now may have to wait.
     wanted_replicas: u8,
-    last_seen: Moment,
     next_tick: Moment,
     /// Whether the last `advance` let its output leave instead of working.
     has_put_off_work: bool,
@@ -103,7 +102,7 @@ impl Node {
         let is_usable = |&bytes: &usize| bytes >= Config::MIN_DATAGRAM_BYTES;
         assert_eq!(config.datagram_bytes.len(), nodes, "every node has a datagram size");
         assert!(config.datagram_bytes.iter().all(is_usable), "a head must fit a datagram");
-        let mut cx = Context::new(config);
+        let mut cx = Context::new(config, now);
         cx.run(Job::Recover);
         Self {
             record: None,
@@ -112,6 +111,7 @@ impl Node {
             peers: Peers::new(),
             paths: Paths::new(),
             clock: SlotClock::default(),
+            wall_clocks: WallClocks::new(),
             time_doubted_at: None,
             watch: Watch::new(),
             liaison: Liaison::default(),
@@ -125,7 +125,6 @@ impl Node {
             last_admission: cx.awake,
             drain: None,
             wanted_replicas: cx.grid().replicas,
-            last_seen: now.monotonic,
             next_tick: now.monotonic,
             has_put_off_work: false,
             cx,
@@ -223,6 +222,7 @@ impl Node {
     /// gets one step, and the replies of `has_time` change no answer.
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.observe(now);
+        self.hear_wall_clocks(now);
         let has_more_to_log = self.move_entries(&mut has_time);
         let is_tick = now.monotonic >= self.next_tick;
         if is_tick {
@@ -274,9 +274,8 @@ impl Node {
 
     /// Counts the time since the last call, leaving out what the process slept through.
     fn observe(&mut self, now: Now) {
-        let (gap, limits) = (now.monotonic - self.last_seen, self.cx.limits);
-        self.last_seen = self.last_seen.max(now.monotonic);
-        self.cx.wall = now.wall;
+        let (gap, limits) = (now.monotonic - self.cx.now.monotonic, self.cx.limits);
+        self.cx.now = now;
         self.cx.awake = self.cx.awake + gap.min(limits.slot * 2);
         if gap > (limits.crash / 2).max(limits.slot * 4) {
             self.peers.listen_afresh(self.cx.awake);
@@ -286,8 +285,9 @@ impl Node {
     /// Takes entries as far along as they can go: from the links or a source, into the log, to their commit.
     /// Returns whether time ran out before all were in the log.
     fn move_entries(&mut self, has_time: impl FnMut() -> bool) -> bool {
-        let sources = self.sources();
-        let (cx, Some(record)) = (&mut self.cx, &self.record) else { return false };
+        let Some(record) = &self.record else { return false };
+        let (sources, allowed) = (self.sources(), self.last_allowed_slot(record));
+        let cx = &mut self.cx;
         let mut found: Vec<Divergence> = Vec::new();
         let mut is_cut_short = false;
         match &mut self.holding {
@@ -306,7 +306,7 @@ impl Node {
             Holding::Copy(copy, Role::Open(open)) => {
                 found = open.deliver(cx, &mut self.lane);
                 if found.is_empty() && !self.diverged.contains(cx.shard()) {
-                    is_cut_short = open.hold(cx, record, copy, has_time);
+                    is_cut_short = open.hold(cx, record, copy, allowed, has_time);
                     found.extend(open.deliver(cx, &mut self.lane));
                     found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));
                 }
@@ -318,16 +318,11 @@ impl Node {
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        let slot = self.cx.limits.slot;
-        self.peers.tick(&self.cx, now, &self.clock, self.watch.silence_limit(&self.cx));
-        self.slew_clock(now);
+        self.peers.tick(&self.cx, now, self.clock_reading(now), self.watch.silence_limit(&self.cx));
         self.paths.due = self.cx.others();
-        let time = self.clock.schedule_time(now);
-        let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
-        let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
-        self.next_tick = now.monotonic + rest.max(slot / 16);
+        let time = self.keep_time(now);
         self.tend_feed();
-        let may_close = self.report.standing == Standing::Open && self.vouch_for_time(now);
+        let may_close = self.report.standing == Standing::Open && self.may_close_by(now, time);
 
         let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else { return };
         if may_close && let Role::Open(open) = role {

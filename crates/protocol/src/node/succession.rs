@@ -66,10 +66,13 @@ impl Node {
             record,
             heard: &heard,
             loss_accepted: &self.succession.loss_accepted,
-            time: self.agreed_time(now),
+            time: self.proposed_time(now),
         };
 
-        let planned = self.plan_with_back_off(view);
+        let planned = self.plan_with_back_off(view).and_then(|plan| {
+            let is_allowed = self.is_within_limit(plan.record.first_time) || Bug::TrustOneClock.is_planted();
+            if is_allowed { Ok(plan) } else { Err(Stuck::TimeAhead) }
+        });
         let (cx, succession) = (&mut self.cx, &mut self.succession);
         let since = succession.stuck.map_or(cx.awake, |(_, since)| since);
         succession.stuck = planned.as_ref().err().map(|&stuck| (stuck, since));

@@ -1,88 +1,194 @@
-//! Keeping ledger time near the wall clocks (Rule 5).
+//! Connecting [the clocks](crate::clock) to a node: whose readings count, and when the arbiter is asked for its own.
 //!
-//! A slot that is far behind gives wrong answers: holds that have expired still count, and new IDs look like the
-//! future's. A pause alone does not cause that, as the monotonic clock runs on. But an epoch may be learned of long
-//! after it was proposed, and a suspended machine's monotonic clock stands still.
+//! The nodes of a replica may share a machine, so a replica counts as one, and its first live node speaks for it. All
+//! nodes then go by the same clocks. The arbiter is one more machine, asked only while the replicas' clocks are too few
+//! or disagree.
 //!
-//! So it takes most clocks to move ledger time forward, but one is enough to raise a doubt. A lane in doubt closes no
-//! slot until the arbiter's clock has settled it. If the arbiter cannot be reached the lane goes on, as one wrong
-//! clock would otherwise stop the cluster.
+//! A slot that is far *behind* gives wrong answers too: holds that have expired still count, and new IDs look like the
+//! future's. A suspended machine wakes like that, with readings that are as old as its slot clock. So it takes most
+//! clocks to move ledger time forward, but the node's own is enough to raise a doubt, and it then closes no slot until
+//! the others have been heard again.
 
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{Moment, UnixTime};
+use wire::{Moment, NodeId, Record, Slot, UnixTime};
 
-use super::Node;
+use super::{Holding, Node, Role};
 use crate::Now;
-use crate::clock::Walls;
+use crate::clock::{Estimate, Reading, TOLERANCE, difference, shifted};
 
-/// Ledger time that is further behind than this jumps instead of slewing.
+/// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
 const MAX_LAG: Duration = Duration::from_secs(5);
-/// The arbiter's clock overrules this node's only if it was asked for this recently. With a clock that is a second
-/// old when it comes, that is still well within [`MAX_LAG`].
-const OVERRULES_FOR: Duration = Duration::from_secs(3);
-/// How often a node with a wrong clock asks again, so that it has the next word before the last runs out.
+/// How long a reading of the arbiter's clock counts as recent. If it was a second old when it came, that is still
+/// well within [`MAX_LAG`].
+const RECENT_FOR: Duration = Duration::from_secs(3);
+/// How often a node that needs the arbiter's clock asks, so that it has the next reading before the last runs out.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// However wrong the clock layer makes the slot clock, the schedule stays this close to it. Steering cannot see that
+/// error, so a larger one would stop a lone survivor for good.
+const MAX_ERROR_NANOS: i64 = 1_000_000_000;
+
+/// Whose wall clock a reading is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Machine {
+    Replica(u8),
+    Arbiter,
+}
 
 impl Node {
-    /// The time nearest to the slot clock's that most wall clocks do not contradict. An epoch is proposed with it,
-    /// and begun with it.
-    pub(super) fn agreed_time(&self, now: Now) -> UnixTime {
-        if Bug::TrustOneClock.is_planted() {
-            now.wall
-        } else {
-            self.walls(now).nearest(self.clock.steered(now))
+    /// Brings the evidence up to date with what has been heard, before anything is decided by it.
+    pub(super) fn hear_wall_clocks(&mut self, now: Now) {
+        let mut heard = 0_u64;
+        for replica in 0..self.cx.grid().replicas {
+            if let Some(reading) = self.wall_of(replica, now) {
+                self.wall_clocks.hear(Machine::Replica(replica), reading);
+                heard |= 1 << replica;
+            }
+        }
+        let arbiters = self.liaison.wall_within(&self.cx, RECENT_FOR);
+        arbiters.into_iter().for_each(|reading| self.wall_clocks.hear(Machine::Arbiter, reading));
+        self.wall_clocks.forget_silent(|machine| match machine {
+            Machine::Replica(replica) => heard & (1 << replica) == 0,
+            Machine::Arbiter => arbiters.is_none(),
+        });
+        // With no member to follow, the slot clock is about to begin an epoch, and must not do so on its own word.
+        if (0..self.cx.grid().replicas).all(|replica| self.slot_clock_of(replica, now).is_none()) {
+            self.clock.set(now.monotonic, self.walls(now).earliest);
         }
     }
 
-    /// Whether most wall clocks call for a jump.
-    pub(super) fn time_is_behind(&self, now: Now) -> bool {
-        self.is_far_behind(now, self.walls(now).earliest)
+    fn wall_of(&self, replica: u8, now: Now) -> Option<Reading> {
+        let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
+        self.first_of(replica, |node| if node == self.cx.me() { Some(own) } else { self.peers.wall_of(node) })
+    }
+
+    fn slot_clock_of(&self, replica: u8, now: Now) -> Option<Estimate> {
+        let time = self.clock.time(now.monotonic);
+        let own = self.report.standing.is_member().then_some(Estimate { earliest: time, latest: time });
+        let of_peer = |node| Some(self.peers.slot_clock_of(node, self.epoch())?.estimate(now.monotonic));
+        self.first_of(replica, |node| if node == self.cx.me() { own } else { of_peer(node) })
+    }
+
+    fn first_of<T>(&self, replica: u8, reading_of: impl Fn(NodeId) -> Option<T>) -> Option<T> {
+        let grid = self.cx.grid();
+        grid.shard_ids().find_map(|shard| reading_of(grid.node(replica, shard)))
+    }
+
+    fn walls(&self, now: Now) -> Estimate {
+        self.wall_clocks.estimate(now.monotonic).expect("a node always hears its own machine")
+    }
+
+    /// Whether a slot of this time may be proposed, closed or confirmed (Rule 5).
+    pub(super) fn is_within_limit(&self, time: UnixTime) -> bool {
+        self.wall_clocks.limit().is_some_and(|limit| time <= limit)
+    }
+
+    /// The last slot of `record`'s epoch that may be confirmed.
+    pub(super) fn last_allowed_slot(&self, record: &Record) -> Slot {
+        let limit = self.wall_clocks.limit().filter(|&limit| limit >= record.first_time);
+        limit.map_or(Slot(0), |limit| record.slot_at(limit))
+    }
+
+    /// The time to propose for the next epoch's first slot.
+    pub(super) fn proposed_time(&self, now: Now) -> UnixTime {
+        if Bug::TrustOneClock.is_planted() {
+            return now.wall;
+        }
+        // The monotonic clock may have jumped since the slot clock was last steered.
+        self.clock.time(now.monotonic).min(self.walls(now).latest + TOLERANCE)
+    }
+
+    /// What the slot clock shows behind the clock layer.
+    pub(super) fn clock_reading(&self, now: Now) -> UnixTime {
+        shifted(self.clock.time(now.monotonic), now.slot_clock_error)
+    }
+
+    /// The time by which slots are closed.
+    pub(super) fn schedule_time(&self, now: Now) -> UnixTime {
+        shifted(self.clock.time(now.monotonic), now.slot_clock_error.clamp(-MAX_ERROR_NANOS, MAX_ERROR_NANOS))
+    }
+
+    /// At a slot boundary: steers the slot clock and plans the next boundary. Returns the time to close slots by.
+    pub(super) fn keep_time(&mut self, now: Now) -> UnixTime {
+        let (slot, before) = (self.cx.limits.slot, self.schedule_time(now));
+        self.steer_clock(now);
+        let after = self.schedule_time(now);
+        // A small step back must not put off the slot for whose end the node has just woken.
+        let time = if before - after < slot / 2 { before.max(after) } else { after };
+        let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
+        let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
+        self.next_tick = now.monotonic + (rest + (time - after)).max(slot / 16);
+        time
+    }
+
+    fn steer_clock(&mut self, now: Now) {
+        let (replicas, walls) = (0..self.cx.grid().replicas, self.walls(now));
+        let members: Vec<_> = replicas.filter_map(|replica| self.slot_clock_of(replica, now)).collect();
+        self.clock.steer(now.monotonic, self.cx.limits.slot, &members, walls);
+    }
+
+    /// Once a slot, for an open member: whether it may close the slots before `time`.
+    pub(super) fn may_close_by(&mut self, now: Now, time: UnixTime) -> bool {
+        let is_doubted = self.is_far_behind(now, now.wall);
+        self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
+        let is_allowed = self.is_within_limit(time);
+        let needs_arbiter = is_doubted || !is_allowed || !self.replicas_agree_on_time(now);
+        if needs_arbiter && !self.liaison.has_told_time_within(now, ASK_EVERY) {
+            self.liaison.read(&mut self.cx, Duration::ZERO);
+        }
+        is_allowed && self.time_doubted_at.is_none_or(|since| self.is_overruled(now, since))
+    }
+
+    /// Whether at least two replicas are heard, and all their wall clocks agree with the slot clock.
+    fn replicas_agree_on_time(&self, now: Now) -> bool {
+        let mut walls = (0..self.cx.grid().replicas).filter_map(|replica| self.wall_of(replica, now));
+        let time = self.clock.time(now.monotonic);
+        walls.clone().count() >= 2 && walls.all(|wall| wall.estimate(now.monotonic).agrees_with(time))
     }
 
     fn is_far_behind(&self, now: Now, wall: UnixTime) -> bool {
-        wall - self.clock.steered(now) > MAX_LAG
+        wall - self.clock.time(now.monotonic) > MAX_LAG
     }
 
-    /// Once a slot, for an open member: whether the slot clock is good enough to close slots by. Asks the arbiter's
-    /// clock if this node's own says that it is not.
-    pub(super) fn vouch_for_time(&mut self, now: Now) -> bool {
-        let is_doubted = self.is_far_behind(now, now.wall);
-        self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
-        let is_unsettled = self.time_doubted_at.is_some_and(|since| !self.is_overruled(now, since));
-        if is_doubted {
-            let gap = if is_unsettled { Duration::ZERO } else { ASK_EVERY };
-            self.liaison.read(&mut self.cx, gap);
-        }
-        let can_jump = self.liaison.is_in_touch() && self.diverged.is_empty();
-        !(can_jump && (is_unsettled || self.time_is_behind(now)))
-    }
-
-    /// Whether the other clocks have had their say on a doubt that arose at `since`. If the arbiter shares it, the
-    /// peers' readings may be from before the outage, until each has either spoken again or been given up.
+    /// Whether the other clocks have had their say on a doubt that arose at `since`. A recent reading of the arbiter's
+    /// can dismiss it at once. Otherwise it stands until each peer has either spoken again or been given up.
     fn is_overruled(&self, now: Now, since: Moment) -> bool {
-        let is_shared = self.liaison.wall(&self.cx, now).is_some_and(|wall| self.is_far_behind(now, wall));
-        self.liaison.has_told_time_within(now, OVERRULES_FOR)
-            && (!is_shared || self.cx.since(since) > self.watch.silence_limit(&self.cx) * 2)
+        let peers_have_spoken = self.cx.since(since) > self.watch.silence_limit(&self.cx) * 2;
+        let arbiters = self.liaison.wall_within(&self.cx, RECENT_FOR);
+        match arbiters.filter(|_| self.liaison.has_told_time_within(now, RECENT_FOR)) {
+            Some(wall) => {
+                peers_have_spoken || !self.is_far_behind(now, wall.estimate(now.monotonic).earliest)
+            }
+            None => peers_have_spoken && !self.liaison.is_in_touch(),
+        }
     }
 
-    /// Once a slot.
-    pub(super) fn slew_clock(&mut self, now: Now) {
-        let mut walls = self.walls(now);
-        // Otherwise a node behind a queue would slew back alone, just when it cannot follow the others.
-        walls.latest = walls.latest + self.peers.longest_queue();
-        self.clock.slew(now, self.cx.limits.slot, walls, self.report.standing.is_member());
+    /// The last slot that this node has closed, if its epoch is open and it has closed any.
+    pub fn last_closed_slot(&self) -> Option<Slot> {
+        let (Holding::Copy(_, Role::Open(open)), Some(record)) = (&self.holding, &self.record) else {
+            return None;
+        };
+        Some(open.closed()).filter(|&slot| slot >= record.first_slot)
     }
 
-    /// What the wall clocks say: one for each replica, as a replica's nodes may share a machine, and the arbiter's.
-    fn walls(&self, now: Now) -> Walls {
-        let (grid, own) = (self.cx.grid(), self.cx.grid().replica_of(self.cx.me()));
-        let of_replica =
-            |replica| grid.shard_ids().find_map(|shard| self.peers.wall_of(grid.node(replica, shard), now));
-        let others = (0..grid.replicas).filter(|&replica| replica != own).filter_map(of_replica);
-        let mut readings: Vec<UnixTime> =
-            others.chain(self.liaison.wall(&self.cx, now)).chain([now.wall]).collect();
-        Walls::of(&mut readings)
+    /// The same for the entries that it has confirmed.
+    pub fn last_confirmed_slot(&self) -> Option<Slot> {
+        if let Holding::Copy(_, Role::Open(open)) = &self.holding { open.last_confirmed() } else { None }
+    }
+
+    /// Whether the slot clock has been set back so far, behind slots already closed, that a change of epoch is quicker
+    /// than waiting. That change gives up the slots past the cuts.
+    pub(super) fn has_closed_ahead(&self, now: Now) -> bool {
+        let (limits, closed) = (self.cx.limits, self.record.as_ref().zip(self.last_closed_slot()));
+        let wait = closed.map(|(record, slot)| record.time_of(slot) - self.schedule_time(now));
+        wait.is_some_and(|wait| wait > limits.settle * 2 + limits.skew * 2)
+    }
+
+    /// How many nanoseconds ledger time is ahead of this node's own wall clock. It has come at least as far as the log.
+    pub(super) fn lead_over_wall_clock(&self, now: Now) -> i64 {
+        let logged = self.record.as_ref().zip(self.holding.copy());
+        let logged = logged.map_or(UnixTime(0), |(record, copy)| record.time_of(copy.end().slot));
+        difference(self.clock.time(now.monotonic).max(logged).0, now.wall.0)
     }
 }

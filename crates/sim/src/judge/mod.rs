@@ -14,6 +14,7 @@ use wire::{Class, Epoch, Grid, NodeId, NodeSet, Outcome, Point, Record};
 use self::copies::Copies;
 pub use self::copies::DiskUse;
 pub use self::history::{Attempt, History};
+pub use self::time::HeardClocks;
 use self::time::LedgerTime;
 use crate::failure::{Step, demand};
 use crate::scenario::Scenario;
@@ -84,7 +85,7 @@ impl Judge {
     /// The arbiter has put `new` in place of `old`.
     pub fn note_record(&mut self, now: Duration, old: &Record, new: &Record) -> Step {
         self.epochs.push((now, new.member_set()));
-        self.time.note_record(now, old, new)?;
+        self.time.note_record(old, new)?;
         for shard in self.grid.shard_ids() {
             if let Some(copies) = self.copies(self.grid.node(0, shard)) {
                 copies.note_cut(old.epoch, new.last_cut(shard))?;
@@ -133,7 +134,7 @@ impl Judge {
         }
         let terms = check::Terms {
             ledger_time_error: self.time.error(),
-            ledger_time_lag: self.time.lag(self.slot),
+            ledger_time_lag: LedgerTime::lag(self.slot),
             ..self.terms
         };
         self.at_nodes.check("at the nodes", &terms)?;

@@ -89,6 +89,8 @@ pub enum ProcessEvent {
         millis: i64,
         nodes: Vec<String>,
     },
+    /// The machine's monotonic clock jumps forward, and its wall clock with it.
+    JumpClocks { node: String, span: Duration },
 }
 
 /// Each acts on one direction of a link. `*` in place of a node stands for all.

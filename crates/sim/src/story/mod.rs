@@ -1,9 +1,10 @@
 //! What happens in a run of each profile, from the first start to the last comparison.
 //!
-//! The stories of faults that a campaign draws are here, and the operator's is in `changes`. Those in `races` and
-//! `stalls` each hold one fix in place, and run only when they are named.
+//! The stories of faults that a campaign draws are here, and the operator's is in `changes`. Those in `clocks`,
+//! `races` and `stalls` each hold one fix in place, and run only when they are named.
 
 mod changes;
+mod clocks;
 mod races;
 mod recovery;
 mod stalls;
@@ -40,6 +41,8 @@ pub fn tell(world: &mut World) -> Step {
         Profile::LaterCheckpoint => races::later_checkpoint(world)?,
         Profile::LongOutage => stalls::long_outage(world)?,
         Profile::Starvation => stalls::starvation(world)?,
+        Profile::BadClock => clocks::bad_clock(world)?,
+        Profile::SecondClock => clocks::second_clock(world)?,
     }
     recovery::recover(world)
 }
@@ -80,7 +83,8 @@ fn calm(world: &mut World) -> Step {
             network.duplicate_percent = duplicates;
         });
     }
-    if world.dice.one_in(5) {
+    // A single replica needs the arbiter's clock (Rule 5).
+    if world.dice.one_in(5) && world.grid().replicas > 1 {
         world.strike_for_good(Fault::ArbiterDown, NodeId(0))?;
     }
     let end = world.now() + world.scenario.weather.length;

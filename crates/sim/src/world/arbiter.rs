@@ -1,35 +1,23 @@
 //! The arbiter: its shipped rule, at the end of a path that may lose or delay anything.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::Now;
-use wire::{ArbiterReply, ArbiterRequest, NodeId, Record, UnixTime};
+use wire::{ArbiterReply, ArbiterRequest, Record, UnixTime};
 
 use super::host::{Input, Pid};
 use super::{CLUSTER, HASH_KEY, Happening, Observation, World};
 use crate::Trace;
-use crate::clock::{Clock, lead};
+use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::failure::Step;
 use crate::fault::Fault;
 use crate::probe::Probe;
 use crate::scenario::Scenario;
 
-/// How long a process may go by one reading of the arbiter's clock.
-const READING_COUNTS_FOR: Duration = Duration::from_secs(60);
-
-/// The arbiter's clock, as one process was told it.
-struct Reading {
-    told_to: Pid,
-    at: Duration,
-    lead: i64,
-}
-
 pub struct Arbiter {
     pub record: Record,
     pub clock: Clock,
-    last_readings: BTreeMap<NodeId, Reading>,
     pub fault: Option<Fault>,
 }
 
@@ -38,7 +26,6 @@ impl Arbiter {
         Self {
             record: Record::genesis(CLUSTER, scenario.settings, HASH_KEY),
             clock: Clock::draw(dice),
-            last_readings: BTreeMap::new(),
             fault: None,
         }
     }
@@ -71,12 +58,7 @@ impl World {
     pub(super) fn arbitrate(&mut self, asker: Option<(Pid, Duration)>, request: &ArbiterRequest) -> Step {
         let swapped = arbiter::decide(&self.arbiter.record, request);
         match swapped {
-            Some(new) => {
-                if let Some((proposer, _)) = asker {
-                    self.count_last_reading(proposer, new);
-                }
-                self.store_record(new.clone())?
-            }
+            Some(new) => self.store_record(new.clone())?,
             None if *request != ArbiterRequest::Read => self.tally.reach(Probe::SwapLost),
             None => {}
         }
@@ -89,25 +71,12 @@ impl World {
         let Some((pid, deadline)) = asker else { return Ok(()) };
         let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
         let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
-        if is_heard {
-            let reading = Reading { told_to: pid, at: self.now, lead: lead(clock, self.now) };
-            self.arbiter.last_readings.insert(pid.node, reading);
-        }
         let (wait, reply) = match is_heard {
             true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
             false => (deadline - self.now, ArbiterReply::Unreachable),
         };
         self.deliver(pid, wait, Input::Arbiter(Box::new(reply)));
         Ok(())
-    }
-
-    /// A proposer goes by what it was last told, even if the arbiter's clock has been stepped since. That reading
-    /// vouches for no more than the record takes from it, or it would excuse the rest of the run too.
-    fn count_last_reading(&mut self, proposer: Pid, new: &Record) {
-        let Some(reading) = self.arbiter.last_readings.get(&proposer.node) else { return };
-        if reading.told_to == proposer && self.now - reading.at < READING_COUNTS_FOR {
-            self.note_wall_clocks_with(reading.lead.min(lead(new.first_time, self.now)));
-        }
     }
 
     fn way_to_arbiter(&mut self) -> Duration {
@@ -135,10 +104,6 @@ impl World {
         }
         if grid.replicas > 1 && members.iter().any(|member| self.member_copies(member).len() == 1) {
             self.tally.reach(Probe::LoneSurvivor);
-        }
-        // No run's outage is this long, so only the wall clocks can have done it.
-        if !old.members.is_empty() && new.first_time - old.first_time > self.now + Duration::from_secs(60) {
-            self.tally.reach(Probe::LedgerTimeJumped);
         }
         // The assumption held until now, so this record has no excuse, even if it is the one that ends it.
         self.judge.note_record(self.now, &old, new)?;

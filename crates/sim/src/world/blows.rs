@@ -88,7 +88,7 @@ impl World {
             Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
                 self.arbiter.fault = Some(fault);
             }
-            Fault::Skew | Fault::Drift | Fault::Jitter => {
+            Fault::Skew | Fault::Drift | Fault::Jitter | Fault::MonotonicJump | Fault::MonotonicDrift => {
                 let clock = self.draw_clock_fault(fault);
                 self.change_layers(node, |faults| faults.clock = clock);
             }
@@ -159,6 +159,15 @@ impl World {
         match fault {
             Fault::Skew => ClockFaults { skew_micros: self.dice.signed(bound / 4..=bound * 100), ..none },
             Fault::Drift => ClockFaults { drift_ppm: self.dice.signed(500..=200_000) as i32, ..none },
+            Fault::MonotonicJump => {
+                let (monotonic_jump_millis, wall_follows) =
+                    (self.dice.spread(1..=1 << 30), self.dice.one_in(2));
+                ClockFaults { monotonic_jump_millis, wall_follows, ..none }
+            }
+            Fault::MonotonicDrift => {
+                let (ppm, wall_follows) = (self.dice.signed(500..=200_000), self.dice.one_in(2));
+                ClockFaults { monotonic_drift_ppm: ppm as i32, wall_follows, ..none }
+            }
             _ => ClockFaults { jitter_micros: self.dice.spread(bound / 8..=bound * 8) as u32, ..none },
         }
     }
@@ -169,6 +178,11 @@ impl World {
         let step = self.dice.signed(least..=10 * HOUR_NANOS);
         let nodes =
             self.dice.weighted(&[(3, NodeSet::only(node)), (1, NodeSet::EMPTY), (2, self.grid().nodes())]);
+        self.step_wall_clocks(nodes, step);
+    }
+
+    /// Makes the wall clocks of `nodes`, or the arbiter's if there are none, lead by `step` nanoseconds.
+    pub fn step_wall_clocks(&mut self, nodes: NodeSet, step: i64) {
         nodes.iter().for_each(|node| self.hosts[node.index()].clock.wall_step = step);
         if nodes.is_empty() {
             self.arbiter.clock.wall_step = step;
@@ -177,7 +191,6 @@ impl World {
             Trace::Events,
             format_args!("the wall clocks of {nodes:?}, or else the arbiter's, lead by {step} ns"),
         );
-        self.note_wall_clocks();
     }
 
     fn trap_disk(&mut self, fault: Fault, node: NodeId) {

@@ -74,6 +74,5 @@ impl World {
     /// Steps the node's wall clock to `nanos` ahead of where it would be.
     pub fn set_wall_clock(&mut self, node: NodeId, nanos: i64) {
         self.hosts[node.index()].clock.wall_step = nanos;
-        self.note_wall_clocks();
     }
 }

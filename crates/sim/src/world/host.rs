@@ -7,7 +7,7 @@ use layers::{ClockLayer, Faults, NetworkLayer};
 use protocol::{CallId, Config, Node, Now, TransferReply, TransferRequest};
 use rand::Rng;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
-use wire::{ArbiterReply, Epoch, Grid, NodeId, Point, Settings, ShardId};
+use wire::{ArbiterReply, Epoch, Grid, NodeId, Point, Settings, ShardId, Slot};
 
 use super::controls::LinkFaults;
 use super::damage::Wear;
@@ -20,6 +20,7 @@ use crate::agenda::Agenda;
 use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::failure::Step;
+use crate::judge::HeardClocks;
 use crate::scenario::Scenario;
 
 /// One life of a node. What was meant for an earlier life never reaches a later one, except for datagrams.
@@ -100,6 +101,10 @@ pub struct Process {
     /// Whether it has begun an epoch and has not been told of its eviction since.
     pub is_member: bool,
     pub applied: Point,
+    /// The last slots that it was seen to have closed and confirmed.
+    pub closed: Option<Slot>,
+    pub confirmed: Option<Slot>,
+    pub heard: HeardClocks,
 }
 
 impl Host {
@@ -162,6 +167,9 @@ impl World {
             fuse: None,
             is_member: false,
             applied: Point::default(),
+            closed: None,
+            confirmed: None,
+            heard: HeardClocks::default(),
         });
         self.set_layers(node, |_| ());
         self.wake(pid, self.now);
@@ -241,13 +249,15 @@ impl World {
     pub(super) fn set_layers(&mut self, node: NodeId, change: impl FnOnce(&mut Faults)) {
         let host = &mut self.hosts[node.index()];
         change(&mut host.faults);
+        host.clock.set_faults(host.faults.clock, self.now);
         if let Some(process) = &mut host.process {
             let now = host.clock.monotonic(self.now);
             process.clock_layer.set(host.faults.clock, now);
             process.network_layer.set(host.faults.network, now);
         }
-        // A pause happens once, and must not start again with the next change.
-        host.faults.network.pause_millis = 0;
+        self.judge.time.note_clock_faults(host.faults.clock);
+        // A pause or a jump happens once, and must not be repeated with the next change.
+        (host.faults.network.pause_millis, host.faults.clock.monotonic_jump_millis) = (0, 0);
     }
 
     /// Has `input` arrive after `delay`, if the process still lives.

@@ -44,10 +44,11 @@ impl World {
     }
 
     pub(super) fn receive_datagram(&mut self, pid: Pid, clocks: Now, from: NodeId, datagram: &[u8]) -> Step {
-        let process = self.running(pid);
-        if process.network_layer.can_hear(clocks.monotonic, from)
-            && let Err(malformed) = process.core.handle_datagram(clocks, from, datagram)
-        {
+        if !self.running(pid).network_layer.can_hear(clocks.monotonic, from) {
+            return Ok(());
+        }
+        self.note_clock_in(pid, datagram);
+        if let Err(malformed) = self.running(pid).core.handle_datagram(clocks, from, datagram) {
             fail!(Messages, "{:?} cannot read a datagram of {from:?}: {malformed}", pid.node);
         }
         Ok(())

@@ -5,6 +5,7 @@
 
 mod arbiter;
 mod blows;
+mod clocks;
 mod controls;
 mod damage;
 mod disk;
@@ -33,7 +34,6 @@ use self::host::{Host, Input, Pid, Process};
 use self::nemesis::{Move, Nemesis};
 use crate::Trace;
 use crate::agenda::Agenda;
-use crate::clock::lead;
 use crate::dice::Dice;
 use crate::failure::{Step, demand};
 use crate::fault::Fault;
@@ -113,7 +113,6 @@ impl World {
             dice,
             trace,
         };
-        world.note_wall_clocks();
         world.after(Duration::ZERO, Happening::Patrol);
         world.after(Duration::ZERO, Happening::NewRequest);
         world
@@ -236,21 +235,11 @@ impl World {
         }
         for node in self.serving().iter() {
             let status = self.status(node).expect("it serves");
-            self.judge.time.note_reading(self.now, &self.scenario.grid.name(node), status.ledger_time)?;
             if status.throttle > 0 {
                 self.reach(Probe::Throttled, node);
             }
         }
         self.read_feed()
-    }
-
-    fn note_wall_clocks(&mut self) {
-        self.note_wall_clocks_with(lead(self.arbiter.clock.wall(self.now), self.now));
-    }
-
-    fn note_wall_clocks_with(&mut self, arbiters_lead: i64) {
-        let leads = self.hosts.iter().map(|host| lead(host.clock.wall(self.now), self.now));
-        self.judge.time.note_wall_clocks(leads.chain([arbiters_lead]).collect());
     }
 
     /// Where everything stands, for a failure's message.

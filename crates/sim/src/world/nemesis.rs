@@ -198,9 +198,12 @@ impl World {
         }
     }
 
+    /// If two wrong clocks have carried ledger time ahead, Rule 5 stops the cluster until the clocks have got there. So
+    /// they are all set to it, as an operator who cannot wait would do.
     fn set_wall_clocks_right(&mut self) {
+        let step = self.judge.time.lead_beyond_limit();
         let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain([&mut self.arbiter.clock]);
-        clocks.for_each(|clock| clock.wall_step = 0);
+        clocks.for_each(|clock| clock.wall_step = step);
     }
 
     fn mend(&mut self, fault: Fault, node: NodeId) {
@@ -222,7 +225,9 @@ impl World {
                 Fault::Delay => (network.delay_micros, network.jitter_micros) = (0, 0),
                 Fault::Duplication => network.duplicate_percent = 0.0,
                 Fault::Reordering => network.reorder_percent = 0.0,
-                Fault::Skew | Fault::Drift | Fault::Jitter => *clock = ClockFaults::default(),
+                Fault::Skew | Fault::Drift | Fault::Jitter | Fault::MonotonicJump | Fault::MonotonicDrift => {
+                    *clock = ClockFaults::default()
+                }
                 _ => {
                     (network.cut_to, network.cut_from, network.cut_arbiter) =
                         (NodeSet::EMPTY, NodeSet::EMPTY, false)

@@ -34,6 +34,7 @@ impl World {
         self.take_inputs(pid, clocks)?;
         let (deadline, applying) = self.advance_core(pid, clocks);
         self.note_applied(pid)?;
+        self.judge_slots(pid, clocks)?;
         if self.loses_its_core(pid, clocks) {
             return Ok(());
         }
@@ -84,7 +85,7 @@ impl World {
     fn read_clocks(&mut self, pid: Pid) -> Now {
         let steady = self.hosts[pid.node.index()].steady_now(self.now);
         let slot_clock_error = self.running(pid).clock_layer.error(steady.monotonic);
-        self.judge.time.note_injected_error(slot_clock_error);
+        self.note_own_clock(pid, steady.wall);
         Now { slot_clock_error, ..steady }
     }
 
@@ -105,7 +106,10 @@ impl World {
                     None => self.tally.reach(Probe::ReceiveBufferOverflowed),
                 },
                 Input::Disk(done) => core.handle_disk(clocks, *done),
-                Input::Arbiter(reply) => core.handle_arbiter(clocks, *reply),
+                Input::Arbiter(reply) => {
+                    self.note_arbiters_clock(pid, &reply);
+                    self.running(pid).core.handle_arbiter(clocks, *reply)
+                }
                 Input::Reply(call, reply) => core.handle_reply(clocks, call, reply.map(|reply| *reply)),
                 Input::Call(caller, call, request) => self.receive_call(pid, clocks, (caller, call), request),
                 Input::FromGateway(line, bytes) => self.receive_from_gateway(pid, line, &bytes)?,
@@ -153,7 +157,10 @@ impl World {
     fn act(&mut self, pid: Pid, clocks: Now, action: Action) -> Step {
         match action {
             Action::Disk(job) => self.queue_job(pid, job),
-            Action::Arbiter(request) => self.ask_arbiter(pid, clocks, request),
+            Action::Arbiter(request) => {
+                self.judge_proposal(pid, &request)?;
+                self.ask_arbiter(pid, clocks, request)
+            }
             Action::Call { call, to, request } => self.send_call(pid, clocks, (to, call), request),
             Action::Reply { call, reply } => self.send_reply(pid, clocks, call, reply)?,
             Action::Discard(_) => {}
@@ -175,10 +182,6 @@ impl World {
                 self.hosts[pid.node.index()].wear.note_admitted(started);
                 if let Some(span) = self.hosts[pid.node.index()].stall_at_epochs {
                     self.pause(pid.node, span);
-                }
-                // A node may begin an epoch behind the time and seal it again before any patrol has seen that.
-                if let Some(status) = self.status(pid.node).filter(|_| self.serving().contains(pid.node)) {
-                    self.judge.time.note_beginning(self.now, status.ledger_time);
                 }
             }
             Event::Evicted { .. } | Event::Drained { .. } => process.is_member = false,

@@ -51,6 +51,16 @@ fn no_request_is_decided_at_the_time_before_an_outage() {
 }
 
 #[test]
+fn a_monotonic_clock_that_jumps_or_drifts_neither_moves_ledger_time_nor_stops_the_cluster() {
+    demand_story_passes(Profile::BadClock, 0..80);
+}
+
+#[test]
+fn a_lone_survivor_serves_only_while_a_second_clock_agrees() {
+    demand_story_passes(Profile::SecondClock, 0..12);
+}
+
+#[test]
 fn a_starved_node_does_not_make_its_sibling_look_skewed() {
     // About one run in twenty shows it.
     demand_story_passes(Profile::Starvation, 0..60);

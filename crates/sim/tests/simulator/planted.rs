@@ -59,6 +59,11 @@ fn rule_5_trusting_one_clock_is_caught() {
 }
 
 #[test]
+fn rule_5_carrying_readings_forward_by_the_local_clock_is_caught() {
+    demand_caught(Bug::CarryReadingsForward, Profile::Storm, &[Check::LedgerTime]);
+}
+
+#[test]
 fn rule_6_an_epoch_of_joiners_alone_is_caught() {
     demand_caught(Bug::JoinersAlone, Profile::Storm, LOSS);
 }

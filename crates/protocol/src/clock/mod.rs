@@ -1,0 +1,78 @@
+//! What time it is, on the word of several machines (Rule 5).
+//!
+//! Ledger time never comes back, and any one machine's clocks may be wrong by any amount, its monotonic clock
+//! included. So two questions are kept apart:
+//!
+//! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
+//!   else. Safety rests on this alone.
+//! - *How late is it?* [`SlotClock`] answers from the same readings, carried forward by the local monotonic clock.
+//!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
+//!
+//! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
+
+mod slot_clock;
+mod wall_clocks;
+
+use std::time::Duration;
+
+pub use slot_clock::SlotClock;
+pub use wall_clocks::WallClocks;
+use wire::{Moment, UnixTime};
+
+/// No slot may be further than this ahead of what most wall clocks were heard to say.
+pub const MAX_LEAD: Duration = Duration::from_secs(5);
+/// Clocks that are this close agree about the time of day.
+pub const TOLERANCE: Duration = Duration::from_millis(250);
+
+/// What a clock was heard to say.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub time: UnixTime,
+    /// By the local monotonic clock.
+    pub heard_at: Moment,
+    /// How much later the clock may have been by then, as the reading was rounded or spent time on its way.
+    pub uncertainty: Duration,
+}
+
+impl Reading {
+    /// What the clock shows at `now`, if the local monotonic clock has been right since.
+    pub fn estimate(&self, now: Moment) -> Estimate {
+        let earliest = self.time + (now - self.heard_at);
+        Estimate { earliest, latest: earliest + self.uncertainty }
+    }
+}
+
+/// The range in which a clock is thought to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    pub earliest: UnixTime,
+    pub latest: UnixTime,
+}
+
+impl Estimate {
+    /// The time in the range that is nearest to `time`.
+    pub fn nearest(self, time: UnixTime) -> UnixTime {
+        time.clamp(self.earliest, self.latest)
+    }
+
+    /// Whether `time` is in the range, give or take [`TOLERANCE`].
+    pub fn agrees_with(self, time: UnixTime) -> bool {
+        (time - self.latest).max(self.earliest - time) <= TOLERANCE
+    }
+}
+
+/// The latest time that more than half of `times` have reached. That is their median, or the earlier of the middle two.
+fn reached_by_most(times: impl Iterator<Item = UnixTime> + Clone) -> Option<UnixTime> {
+    let half = times.clone().count() / 2;
+    times.clone().filter(|&time| times.clone().filter(|&other| other >= time).count() > half).max()
+}
+
+/// `later - earlier` in nanoseconds, for readings that may come from anyone.
+pub fn difference(later: u64, earlier: u64) -> i64 {
+    // A quarter of the range leaves room to add a few of these up.
+    (i128::from(later) - i128::from(earlier)).clamp((i64::MIN / 4).into(), (i64::MAX / 4).into()) as i64
+}
+
+pub fn shifted(time: UnixTime, nanos: i64) -> UnixTime {
+    UnixTime(time.0.saturating_add_signed(nanos))
+}
