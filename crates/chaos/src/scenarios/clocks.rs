@@ -15,22 +15,19 @@ const MAX_LEAD: Duration = Duration::from_secs(5);
 stories! {
     /// A machine's clocks jump eight days ahead: just after a rejoin, and again when it is the lone survivor.
     monotonic_clock_jumps(trial: grid(2, 1).with_cards()) {
-        trial.kill("r1s0");
-        trial.wait_until_left_out("r1s0")?;
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.start("r1s0")?;
         trial.wait_until_all_serve()?;
         trial.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
         expect_service_on_time(trial, "r1s0")?;
-        trial.kill("r1s0");
-        trial.wait_until_left_out("r1s0")?;
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
         expect_service_on_time(trial, "r0s0")
     }
 
     /// A lone survivor's clocks run half as fast again as they should, and it has only etcd's whole seconds to go by.
     etcd_keeps_a_drifting_survivor_on_time(trial: grid(2, 1).with_etcd().with_cards()) {
-        trial.kill("r1s0");
-        trial.wait_until_left_out("r1s0")?;
+        trial.kill_and_fail_over(&["r1s0"])?;
         trial.break_clock_source("r0s0", Duration::ZERO, 500_000)?;
         trial.let_run(12_000)?;
         expect_service_on_time(trial, "r0s0")
