@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{Moment, UnixTime};
 
 use crate::Now;
@@ -48,6 +49,9 @@ impl Delay {
 
     /// The smallest skew that fits the last reading, which `leads` this node's clock as it comes.
     fn skew_of(&self, leads: i64) -> i64 {
+        if Bug::QueueIsSkew.is_planted() {
+            return leads + self.least + self.queue / 2;
+        }
         0.clamp(leads + self.least, leads + self.least + self.queue)
     }
 }
@@ -120,7 +124,7 @@ impl PeerClock {
         let has_measured = self.slot_clock.is_some() && self.lags[0].is_some();
         self.windows_measured = self.windows_measured.saturating_add(has_measured.into());
         self.lags = [None, self.lags[0]];
-        self.skews = [None, self.skews[0].filter(|_| is_witness)];
+        self.skews = [None, self.skews[0].filter(|_| is_witness || Bug::TrustStarvedNode.is_planted())];
         self.delay.least += DELAY_CREEP_NANOS;
     }
 

@@ -103,6 +103,18 @@ pub enum Bug {
     PathVerdictNeverLapses,
     /// A sequencer queues more than it can frame in a second.
     QueueBeyondASecond,
+    /// A slot clock follows the one that seems furthest ahead, whatever the wall clocks say.
+    FollowFastestClock,
+    /// A joiner's slot clock never comes down to the members'.
+    JoinerClockNeverStepsBack,
+    /// A reading that waited in a queue counts as if it had taken half its round trip.
+    QueueIsSkew,
+    /// A node that hardly ever runs counts as a witness of another's skew.
+    TrustStarvedNode,
+    /// A member begins an epoch at the record's time and goes on from there, however long the record took to come.
+    BeginAtRecordsTime,
+    /// A member closes slots although its own wall clock says that its slot clock is far behind.
+    CloseSlotsInDoubt,
     /// An entry is applied to its end, however long that takes.
     ApplyWholeEntries,
 }

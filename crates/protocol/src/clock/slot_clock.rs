@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use wire::planted::Bug;
 use wire::{Moment, UnixTime};
 
 use super::{Estimate, TOLERANCE, difference, reached_by_most, shifted};
@@ -41,6 +42,9 @@ impl SlotClock {
             |time: UnixTime| walls.earliest - time <= WRONG_BEHIND && time - walls.latest <= WRONG_AHEAD;
         // A reading that may have been delayed pulls only as far as the delay cannot explain.
         let votes = others.iter().map(|other| other.nearest(own)).filter(|&time| is_plausible(time));
+        if Bug::FollowFastestClock.is_planted() && is_plausible(own) {
+            return self.set(now, votes.fold(own, UnixTime::max));
+        }
         let Some(median) = median(votes, walls).or(is_plausible(own).then_some(own)) else {
             return self.set(now, walls.earliest);
         };

@@ -88,7 +88,9 @@ impl Node {
         }
         let is_named = record.names(self.cx.me(), self.cx.incarnation);
         // The slots before the cuts may have been closed by a clock that was ahead, and requests need not wait for that.
-        if is_named && self.clock.time(now.monotonic) < record.first_time {
+        if is_named
+            && (self.clock.time(now.monotonic) < record.first_time || Bug::BeginAtRecordsTime.is_planted())
+        {
             self.clock.set(now.monotonic, record.first_time);
         }
         if record.epoch > self.epoch() {

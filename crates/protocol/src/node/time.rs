@@ -125,12 +125,22 @@ impl Node {
     fn steer_clock(&mut self, now: Now) {
         let (replicas, walls) = (0..self.cx.grid().replicas, self.walls(now));
         let members: Vec<_> = replicas.filter_map(|replica| self.slot_clock_of(replica, now)).collect();
+        if self.report.standing.is_member() && Bug::BeginAtRecordsTime.is_planted() {
+            return;
+        }
+        let is_joiner = !self.report.standing.is_member() && !members.is_empty();
+        if is_joiner && Bug::JoinerClockNeverStepsBack.is_planted() {
+            let own = self.clock.time(now.monotonic);
+            return self.clock.set(now.monotonic, own.max(members[0].earliest));
+        }
         self.clock.steer(now.monotonic, self.cx.limits.slot, &members, walls);
     }
 
     /// Once a slot, for an open member: whether it may close the slots before `time`.
     pub(super) fn may_close_by(&mut self, now: Now, time: UnixTime) -> bool {
-        let is_doubted = self.is_far_behind(now, now.wall);
+        let is_doubted = self.is_far_behind(now, now.wall)
+            && !Bug::CloseSlotsInDoubt.is_planted()
+            && !Bug::BeginAtRecordsTime.is_planted();
         self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
         let is_allowed = self.is_within_limit(time);
         let needs_arbiter = is_doubted || !is_allowed || !self.replicas_agree_on_time(now);

@@ -83,6 +83,8 @@ pub enum ProcessEvent {
     Starve { node: String, longest: Duration },
     /// The node stands still for this long whenever it begins an epoch, as if busy with the backlog.
     StallAtEpochs { node: String, span: Duration },
+    /// Puts the node's slot clock ahead, by an error that steering cannot see.
+    SkewClock { node: String, span: Duration },
     /// Sets these machines' wall clocks so many milliseconds ahead of the true time, or behind it.
     StepWallClock {
         #[arg(allow_negative_numbers = true)]

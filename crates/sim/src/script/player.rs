@@ -112,7 +112,10 @@ impl<'a> Player<'a> {
         let nodes = match event {
             Start { nodes } | Crash { nodes } | Drain { nodes } | Resume { nodes } => self.nodes(nodes),
             Pause { nodes, .. } | StepWallClock { nodes, .. } => self.nodes(nodes),
-            Starve { node, .. } | StallAtEpochs { node, .. } | JumpClocks { node, .. } => self.named(node),
+            SkewClock { node, .. }
+            | Starve { node, .. }
+            | StallAtEpochs { node, .. }
+            | JumpClocks { node, .. } => self.named(node),
         };
         for node in nodes.iter() {
             match event {
@@ -124,6 +127,9 @@ impl<'a> Player<'a> {
                 Resume { .. } => self.world.pause(node, Duration::ZERO),
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),
                 StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),
+                SkewClock { span, .. } => self
+                    .world
+                    .change_layers(node, |faults| faults.clock.skew_micros = span.as_micros() as i64),
                 StepWallClock { millis, .. } => self.world.set_wall_clock(node, millis * 1_000_000),
                 JumpClocks { span, .. } => self.world.change_layers(node, |faults| {
                     faults.clock.monotonic_jump_millis = span.as_millis() as u64;
