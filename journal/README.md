@@ -87,6 +87,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
 | [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
+| [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
 | [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
 | [checker](checker.md) | Judging a history with none of the ledger's code. |
 | [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |
