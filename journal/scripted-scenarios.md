@@ -25,7 +25,7 @@ protocol, and needs tests that say what must still hold, in terms that outlast t
 - A fix is reverted by a planted bug, which release builds do not contain. So the test also fails on the day that a script stops reaching its bug.
   The price is one more condition in the protocol's code for each fix.
 - Four seeds must give the same transcript, and all must catch the planted bug. Each script was also tried once with 25 seeds.
-- All have one shard but four. Three need a node that no epoch can do without, and one needs many joiners.
+- Of these scripts, all but four have one shard. Three need a node that no epoch can do without, and one needs many joiners.
 
 ## What failed, and our wrong guesses
 
