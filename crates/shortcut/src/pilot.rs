@@ -67,7 +67,7 @@ impl Pilot {
             }
             self.asked = None;
             let relief = u32::from(way == Way::Datagram && heard.parcel.is_some());
-            self.strain = (self.strain + heard.losses * STRAIN_OF_A_LOSS).saturating_sub(relief);
+            self.strain = self.strain.saturating_add(heard.losses * STRAIN_OF_A_LOSS).saturating_sub(relief);
             if self.strain >= BREAKING_STRAIN {
                 self.courier.switch();
             }
