@@ -14,6 +14,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [main-job](main-job.md) | What is measured, and what each word of it rules out. |
 | [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
 | [arbiter](arbiter.md) | Why two replicas need a third process. |
+| [recover](recover.md) | The operator's two dangerous steps, under the model and without a sleep. |
 | [etcd](etcd.md) | Keeping the record where it outlives a machine. |
 | [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
 | [masking-losses](masking-losses.md) | Repair on request, against repeats ahead of need. |
@@ -89,5 +90,6 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
 | [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
 | [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
+| [assertions](assertions.md) | Invariants and overflow checks in release builds, and their cost. |
 | [checker](checker.md) | Judging a history with none of the ledger's code. |
 | [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |

@@ -617,3 +617,19 @@ Found by the same audit. Admission shared out a count of requests, while the seq
 Found by an outside audit. Rule 5 checked wall clocks only as an epoch began, and trusted the monotonic clock from then on. A jump of that clock was
 followed by a lone survivor, and by everybody in an epoch's first second. Fresh holds then expired, and the held money was spent. The simulator never made a
 monotonic clock jump. Every slot now needs the word of two wall clocks ([ledger-time.md](ledger-time.md)), and the scenario is `lone-survivors-clocks-jump`.
+
+## `rebuild-record` rested on a sleep, and believed a damaged folder
+
+Found by reading, and confirmed by [the model](recover.md). The command slept for a second so that the old arbiter's last replies would have arrived, but a
+paused node could take one later. It also accepted the record that a node had salvaged from a damaged folder, although a newer one could have been in the
+damaged part. Either way two records could claim one epoch. A node now discards the reply that it awaits when it testifies, and a damaged folder vouches for nothing.
+
+## `accept-loss` could lose more than it announced
+
+Found by reading, and confirmed by [the model](recover.md). The command named the end of the longest log as the bound of the loss, but a node that did not hear
+that replica went on from its own shorter log. The consent now carries the bound.
+
+## A joiner could take entries that an accepted loss had given up
+
+Found by the model. A joiner keeps fetched entries across a change of epoch if their source called them committed, and an accepted loss makes that untrue.
+A member that later fetched from that joiner stopped as forked. Such entries must now lie within the record's cuts.

@@ -18,6 +18,16 @@ pub struct Bounds {
     pub bad_disks: u8,
     /// Stands in for [`Record::ENDED_KEPT`], which no search could reach.
     pub cuts_kept: u8,
+    /// The step that an operator may take, once.
+    pub recover: Option<Recovery>,
+}
+
+/// A command of `clockwork recover`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    AcceptLoss,
+    /// The arbiter may lose its record.
+    RebuildRecord,
 }
 
 impl FromStr for Bounds {
@@ -30,7 +40,8 @@ impl FromStr for Bounds {
         let (replicas, shards) = grid.ok_or("begin with the grid, such as 2x1")?;
         let grid = Grid { replicas: number(replicas)?, shards: number(shards)? };
         let cuts_kept = Record::ENDED_KEPT as u8;
-        let mut bounds = Self { grid, entries: 2, epochs: 2, restarts: 0, bad_disks: 0, cuts_kept };
+        let mut bounds =
+            Self { grid, entries: 2, epochs: 2, restarts: 0, bad_disks: 0, cuts_kept, recover: None };
         for field in fields {
             match field.split_once('=') {
                 Some(("entries", value)) => bounds.entries = number(value)?,
@@ -38,6 +49,8 @@ impl FromStr for Bounds {
                 Some(("restarts", value)) => bounds.restarts = number(value)?,
                 Some(("bad_disks", value)) => bounds.bad_disks = number(value)?,
                 Some(("cuts_kept", value)) => bounds.cuts_kept = number(value)?,
+                Some(("recover", "accept-loss")) => bounds.recover = Some(Recovery::AcceptLoss),
+                Some(("recover", "rebuild-record")) => bounds.recover = Some(Recovery::RebuildRecord),
                 _ => return Err(format!("`{field}` is no bound; --help lists them")),
             }
         }
@@ -50,8 +63,14 @@ impl FromStr for Bounds {
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { grid: Grid { replicas, shards }, entries, epochs, restarts, bad_disks, cuts_kept } = self;
+        let Self { grid: Grid { replicas, shards }, entries, epochs, restarts, bad_disks, cuts_kept, .. } =
+            self;
         write!(f, "{replicas}x{shards},entries={entries},epochs={epochs},restarts={restarts},")?;
-        write!(f, "bad_disks={bad_disks},cuts_kept={cuts_kept}")
+        write!(f, "bad_disks={bad_disks},cuts_kept={cuts_kept}")?;
+        f.write_str(match self.recover {
+            None => "",
+            Some(Recovery::AcceptLoss) => ",recover=accept-loss",
+            Some(Recovery::RebuildRecord) => ",recover=rebuild-record",
+        })
     }
 }

@@ -4,8 +4,8 @@
 //! events could lose an answer. There are no clocks: a member may seal, a process may restart and an old report
 //! may be believed at any moment, and a node that takes no more steps has crashed or is cut off.
 //!
-//! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`] and
-//! [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
+//! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`], [`protocol::recover`]
+//! and [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
 //! fetches from or how it takes up a record must be made here too**.
 //!
 //! Within an epoch, Rules 1 and 2 are taken as given: all copies of a shard merge the same entries. Every
@@ -14,6 +14,7 @@
 
 mod bounds;
 mod model;
+mod operator;
 mod promises;
 mod proposals;
 mod steps;
@@ -36,7 +37,8 @@ use crate::model::Protocol;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask model")]
 struct Args {
-    /// Such as 2x1,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1. By default, the full suite.
+    /// Such as 2x1,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1. Add recover=accept-loss or
+    /// recover=rebuild-record for an operator who runs that command. By default, the full suite.
     bounds: Vec<Bounds>,
     /// By default, one for each core.
     #[arg(long)]
@@ -44,7 +46,7 @@ struct Args {
 }
 
 /// Each spends its states on something else.
-const SUITE: [&str; 10] = [
+const SUITE: [&str; 16] = [
     "2x1,entries=2,epochs=3,restarts=2,bad_disks=2",
     "2x1,entries=2,epochs=3,restarts=3,bad_disks=2,cuts_kept=1",
     "2x1,entries=3,epochs=3,restarts=1,bad_disks=1",
@@ -55,6 +57,12 @@ const SUITE: [&str; 10] = [
     "3x1,entries=1,epochs=2,restarts=3,bad_disks=2",
     "2x2,entries=2,epochs=3",
     "2x2,entries=1,epochs=2,restarts=2,bad_disks=1",
+    "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss",
+    "3x1,entries=1,epochs=2,restarts=3,bad_disks=1,recover=accept-loss",
+    "2x2,entries=1,epochs=2,restarts=2,recover=accept-loss",
+    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-record",
+    "2x1,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-record",
+    "3x1,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-record",
 ];
 
 fn main() -> ExitCode {

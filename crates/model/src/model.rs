@@ -1,16 +1,17 @@
 //! The protocol as stateright sees it: where it begins, and which steps are possible when.
 
 use protocol::datagram::Standing;
+use protocol::trim::{Mark, still_counts};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use wire::planted::Bug;
 use wire::{ClusterId, Epoch, Incarnation, NodeId, NodeSet, Point, Record, Settings, Slot};
 
-use crate::bounds::Bounds;
+use crate::bounds::{Bounds, Recovery};
 use crate::promises;
 use crate::proposals::Proposals;
 use crate::steps::{Deed, Step};
 use crate::tree::{Log, Tree};
-use crate::world::{Contents, Node, Role, Word, World};
+use crate::world::{Arbiter, Contents, Node, Role, Word, World};
 
 /// An entry goes in one of its epoch's first slots. Two are enough to have idle slots, and to use one twice.
 const SLOTS: u64 = 2;
@@ -99,7 +100,7 @@ impl Protocol {
         let (node, grid) = (&world.nodes[me.index()], self.bounds.grid);
         for from in grid.copies_of(grid.shard_of(me)).without(me).iter() {
             let source = &world.nodes[from.index()];
-            if source.role == Role::Bare {
+            if source.role == Role::Bare || world.forked.contains(from) || node.is_blind() {
                 continue;
             }
             if node.role == Role::Bare {
@@ -107,7 +108,11 @@ impl Protocol {
                     world.tree.epoch(log) <= node.memory.record.epoch
                         || self.has(Flaw::CheckpointFromAnyEpoch)
                 };
-                let checkpoints = world.tree.beginnings(source.memory.committed).filter(is_known);
+                // A checkpoint is published together with its record, which matters if the arbiter can forget that.
+                let may_forget = self.bounds.recover == Some(Recovery::RebuildRecord);
+                let is_unsynced = may_forget && source.disk.record != source.memory.record;
+                let newest = if is_unsynced { source.disk.committed } else { source.memory.committed };
+                let checkpoints = world.tree.beginnings(newest).filter(is_known);
                 checkpoints.for_each(|log| offer(Deed::Install(log)));
             } else if source.memory.record.epoch == node.memory.record.epoch
                 && !self.may_be_too_old(world, me)
@@ -124,7 +129,10 @@ impl Protocol {
             let Contents { record, log, .. } = node.memory;
             let committed = world.tree.iter().filter(|(_, it)| it.was_applied && it.epoch < record.epoch);
             let next = committed.filter(|(_, it)| (it.shard, it.follows) == (shard, log));
-            next.for_each(|(longer, _)| offer(Deed::FetchLate(longer)));
+            let mark = |log| Mark { epoch: world.tree.epoch(log), point: world.tree.point(log) };
+            let counting =
+                next.map(|(longer, _)| longer).filter(|&it| still_counts(&record, shard, mark(it)));
+            counting.for_each(|longer| offer(Deed::FetchLate(longer)));
         }
     }
 
@@ -160,6 +168,10 @@ impl Protocol {
         if node.role == Role::Joiner && node.has_yet_to_see.is_none() {
             offer(Deed::GiveUp);
         }
+        // The assumption: no disk hides its loss in a run in which the arbiter loses its record.
+        if self.bounds.recover == Some(Recovery::RebuildRecord) {
+            return;
+        }
         let logs = world.tree.iter().filter(|(_, entry)| entry.shard == shard).map(|(log, _)| log);
         let logs = logs.chain([Log::EMPTY]).filter(|&log| may_hide || self.is_plainly_old(world, me, log));
         logs.for_each(|log| offer(Deed::RollBack(log)));
@@ -191,7 +203,7 @@ impl Model for Protocol {
         let standing = Standing::Joining { held: Point::default(), ready: true, believable: true };
         let words = grid.nodes().iter().map(|from| Word { from, incarnation, epoch: Epoch(0), standing });
         let first =
-            self.proposals(genesis, words.collect()).iter().find(|it| it.member_set() == grid.nodes());
+            self.proposals(genesis, words.collect(), None).iter().find(|it| it.member_set() == grid.nodes());
         let memory = Contents::empty(*first.expect("a new cluster can begin with all its nodes"));
         let node = Node {
             incarnation,
@@ -210,7 +222,10 @@ impl Model for Protocol {
             bad_disks: 0,
             damaged: NodeSet::EMPTY,
             rolled_back: NodeSet::EMPTY,
-            has_forked: false,
+            forked: NodeSet::EMPTY,
+            consent: None,
+            arbiter: Arbiter::Intact,
+            awaiting_old_arbiter: NodeSet::EMPTY,
         }]
     }
 
@@ -220,16 +235,22 @@ impl Model for Protocol {
         if self.can_end_epoch(world) {
             let behind = self.bounds.grid.nodes().iter().filter_map(|node| self.word_of(world, node));
             let words = behind.filter(|word| word.epoch != world.record().epoch).chain(world.words.clone());
-            proposals = self.proposals(world.record(), words.collect());
+            proposals = self.proposals(world.record(), words.collect(), world.consent);
         }
         // A swap of long ago may be delivered again, or only now.
-        steps.extend(proposals.iter().chain(&world.records).map(|&record| Step::Swap(record)));
+        if !world.is_record_lost() {
+            steps.extend(proposals.iter().chain(&world.records).map(|&record| Step::Swap(record)));
+        }
+        self.operator_steps(world, &mut |step| steps.push(Step::Operator(step)));
 
         for (me, node) in self.bounds.grid.nodes().iter().zip(&world.nodes) {
+            if world.forked.contains(me) {
+                continue;
+            }
             let mut offer = |deed| steps.push(Step::By(me, deed));
             let lost_swaps = if Bug::AssumeSwapWon.is_planted() { proposals } else { &[] };
             let oldest = node.has_yet_to_see.unwrap_or(node.memory.record.epoch.next());
-            let newer = world.records.iter().chain(lost_swaps).filter(|it| it.epoch >= oldest);
+            let newer = world.records_on_their_way(me).chain(lost_swaps).filter(|it| it.epoch >= oldest);
             newer.for_each(|&record| offer(Deed::Learn(record)));
             match node.role {
                 Role::Open | Role::Sealed => self.member_deeds(world, me, &mut offer),

@@ -6,7 +6,7 @@ use wire::{Epoch, NodeSet, Record};
 use crate::model::Protocol;
 use crate::steps::{Deed, Step};
 use crate::tree::{Entry, Log};
-use crate::world::{Node, Role, World};
+use crate::world::{Arbiter, Node, Role, World};
 
 pub fn all() -> Vec<Property<Protocol>> {
     vec![
@@ -18,7 +18,13 @@ pub fn all() -> Vec<Property<Protocol>> {
         Property::always("a ledger is at a beginning of its copy's log", |_, world: &World| {
             world.nodes.iter().all(|node| world.tree.begins_with(node.memory.log, node.ledger))
         }),
-        Property::always("no node stops as forked", |_, world: &World| !world.has_forked),
+        Property::always(
+            "a node stops as forked only if it has what the operator gave up",
+            forks_are_accepted,
+        ),
+        Property::always("nodes never have two records of one epoch", |_, world: &World| {
+            world.nodes.iter().all(|node| world.records.contains(&node.memory.record))
+        }),
         Property::always("nodes that lost no disk can always agree on another epoch", has_a_way_on),
         Property::sometimes("failover", |_, world| {
             serves_on(world, |copies, old, _| !(old.member_set() - copies).is_empty() && copies.len() == 1)
@@ -40,17 +46,30 @@ pub fn all() -> Vec<Property<Protocol>> {
                 .any(|it| it.role == Role::Open && it.born_in > Epoch(0) && it.disk.log != Log::EMPTY)
         }),
         Property::sometimes("trim", |_, world| trimmed(world).any(|entry| !entry.is_answered())),
-        Property::sometimes("forgotten cut", |_, world| trimmed(world).any(Entry::is_answered)),
+        Property::sometimes("forgotten cut", |_, world| {
+            trimmed(world).any(|it| it.is_answered() && !it.is_given_up)
+        }),
+        Property::sometimes("accepted loss", |_, world: &World| {
+            let is_lost = |(_, entry): (_, &Entry)| entry.is_given_up && entry.is_answered();
+            let is_later = |entry: &Entry| world.consent.is_some_and(|consent| entry.epoch > consent.epoch);
+            world.tree.iter().any(is_lost) && answered(world).any(|(_, entry)| is_later(entry))
+        }),
+        Property::sometimes("forgotten record", |_, world: &World| {
+            let Arbiter::Rebuilt(forgotten) = &world.arbiter else { return false };
+            forgotten
+                .first()
+                .is_some_and(|first| answered(world).any(|(_, entry)| entry.epoch >= first.epoch))
+        }),
     ]
 }
 
 fn answered(world: &World) -> impl Iterator<Item = (Log, &Entry)> {
-    world.tree.iter().filter(|(_, entry)| entry.is_answered())
+    world.tree.iter().filter(|(_, entry)| entry.is_answered() && !entry.is_given_up)
 }
 
 /// All that was ever applied or answered for a shard lies in one log.
 fn copies_agree(_: &Protocol, world: &World) -> bool {
-    let decided = world.tree.iter().filter(|(_, entry)| entry.was_applied || entry.is_answered());
+    let decided = world.tree.iter().filter(|(_, it)| (it.was_applied || it.is_answered()) && !it.is_given_up);
     decided.clone().all(|(log, entry)| {
         let mut older = decided.clone().filter(|(other, it)| *other < log && it.shard == entry.shard);
         older.all(|(other, _)| world.tree.begins_with(log, other))
@@ -71,14 +90,22 @@ fn answers_last(protocol: &Protocol, world: &World) -> bool {
     })
 }
 
+fn forks_are_accepted(_: &Protocol, world: &World) -> bool {
+    world.forked.iter().all(|node| {
+        let log = world.tree.beginnings(world.nodes[node.index()].memory.log);
+        log.filter_map(|log| world.tree.last_of(log)).any(|entry| entry.is_given_up)
+    })
+}
+
 /// A protocol that refused to go on would keep every other promise.
 fn has_a_way_on(protocol: &Protocol, world: &World) -> bool {
     let (record, nodes) = (world.record(), protocol.bounds.grid.nodes());
     let has_stopped = |node: &Node| node.memory.record == record && node.role != Role::Open;
     let words = nodes.iter().filter_map(|node| protocol.word_of(world, node));
     world.bad_disks > 0
+        || !world.forked.is_empty()
         || !world.nodes.iter().all(has_stopped)
-        || !protocol.proposals(record, words.collect()).is_empty()
+        || !protocol.proposals(record, words.collect(), None).is_empty()
 }
 
 /// Whether a command is answered behind an earlier one, by copies that pass a test of their record and the last.
@@ -123,6 +150,7 @@ pub fn broken(checker: &impl Checker<Protocol>) -> Option<(&'static str, String)
         Step::By(node, Deed::Learn(record)) => {
             format!("  {} learns of {}\n", grid.name(node), describe(&record))
         }
+        Step::Operator(step) => format!("  {step:?}\n"),
         Step::By(node, deed) => format!("  {} {deed:?}\n", grid.name(node)),
     });
     Some((name, lines.collect()))

@@ -3,16 +3,20 @@
 use dashmap::DashMap;
 use protocol::datagram::Report;
 use protocol::plan::{Plan, View, plan};
+use protocol::recover::Consent;
 use protocol::{Heard, Unfit};
 use wire::{Grid, Record, UnixTime};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
 
+/// All that a proposal can rest on.
+type Grounds = (Shared, Vec<Word>, Option<Consent>);
+
 /// What has been worked out already. Few states differ in what has been said.
 #[derive(Default)]
 pub struct Proposals {
-    by_words: DashMap<(Shared, Vec<Word>), &'static [Shared]>,
+    by_words: DashMap<Grounds, &'static [Shared]>,
     records: DashMap<Record, Shared>,
 }
 
@@ -23,18 +27,22 @@ impl Proposals {
 }
 
 impl Protocol {
-    /// The records that could follow `record`, once `words` have been said.
-    pub fn proposals(&self, record: Shared, words: Vec<Word>) -> &'static [Shared] {
-        let key = (record, words);
+    /// The records that could follow `record`, once `words` have been said. A proposer may or may not have the
+    /// operator's `consent`.
+    pub fn proposals(&self, record: Shared, words: Vec<Word>, consent: Option<Consent>) -> &'static [Shared] {
+        let key = (record, words, consent);
         if let Some(known) = self.proposals.by_words.get(&key) {
             return *known;
         }
-        let mut found = Vec::new();
+        let without_consent = consent.map_or(&[][..], |_| self.proposals(record, key.1.clone(), None));
+        let mut found: Vec<Record> = without_consent.iter().map(|next| next.0.clone()).collect();
         let views = self.views(&key.1);
         for (grid, heard) in views.iter().flat_map(|heard| self.grids(heard).map(move |grid| (grid, heard))) {
             // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
             let time = UnixTime(0);
-            let Ok(plan) = plan(View { grid, record: &record, heard, loss_accepted: &[], time }) else {
+            let Ok(plan) =
+                plan(View { grid, record: &record, heard, loss_accepted: consent.as_slice(), time })
+            else {
                 continue;
             };
             let next = self.record_of(plan, heard);

@@ -6,6 +6,7 @@ use wire::planted::Bug;
 use wire::{ArbiterRequest, Epoch, Incarnation, NodeId, NodeSet, Slot};
 
 use crate::model::{Flaw, Protocol};
+use crate::operator::OperatorStep;
 use crate::tree::{Entry, Log};
 use crate::world::{Contents, Node, Role, Shared, Word, World};
 
@@ -14,6 +15,7 @@ pub enum Step {
     /// A proposal reaches the arbiter, whether or not its proposer still lives.
     Swap(Shared),
     By(NodeId, Deed),
+    Operator(OperatorStep),
 }
 
 /// What one node does, or suffers.
@@ -51,8 +53,13 @@ impl Protocol {
                 arbiter::decide(&world.record(), &ArbiterRequest::Swap(record.0.clone()))?;
                 let records = [&world.records[..], &[record]].concat();
                 let (words, damaged, rolled_back) = (Vec::new(), NodeSet::EMPTY, NodeSet::EMPTY);
-                Some(World { records, words, damaged, rolled_back, ..world.clone() })
+                let mut next = World { records, words, damaged, rolled_back, ..world.clone() };
+                for (log, entry) in next.tree.iter_mut() {
+                    entry.is_given_up &= !world.tree.begins_with(Log::at(record.last_cut(entry.shard)), log);
+                }
+                Some(next)
             }
+            Step::Operator(step) => Some(self.operate(world, step)),
             Step::By(me, deed) => {
                 let mut next = world.clone();
                 let mut turn = Turn { protocol: self, me, node: world.nodes[me.index()], world: &mut next };
@@ -70,6 +77,9 @@ impl Protocol {
 
     /// `Node::refresh_report`. An open member's word changes no plan, so it is left out.
     pub fn word_of(&self, world: &World, from: NodeId) -> Option<Word> {
+        if world.forked.contains(from) {
+            return None;
+        }
         let Node { incarnation, role, memory, born_in, .. } = world.nodes[from.index()];
         let (epoch, held) = (memory.record.epoch, world.tree.point(memory.log));
         let believable = born_in < epoch || self.has(Flaw::NewDiskIsBelievable);
@@ -82,7 +92,7 @@ impl Protocol {
         Some(Word { from, incarnation, epoch, standing })
     }
 
-    fn speak(&self, world: &mut World, me: NodeId) {
+    pub fn speak(&self, world: &mut World, me: NodeId) {
         let matters = |word: &Word| word.epoch == world.record().epoch && !world.words.contains(word);
         if let Some(word) = self.word_of(world, me).filter(matters).filter(|_| self.can_end_epoch(world)) {
             world.words.insert(world.words.partition_point(|earlier| earlier.from <= me), word);
@@ -101,6 +111,10 @@ struct Turn<'a> {
 impl Turn<'_> {
     fn act(&mut self, deed: Deed) {
         let memory = self.node.memory;
+        if matches!(deed, Deed::Restart { .. } | Deed::Wipe | Deed::RollBack(_)) {
+            // A process's calls end with it.
+            self.world.awaiting_old_arbiter = self.world.awaiting_old_arbiter.without(self.me);
+        }
         match deed {
             Deed::Merge(slot) => self.merge(slot),
             Deed::Hold(log) => self.hold(log),
@@ -130,10 +144,10 @@ impl Turn<'_> {
                 self.lose_disk(memory.record);
             }
             Deed::Restart { has_written } => self.restart(if has_written { memory } else { self.node.disk }),
-            // A process with no usable disk does nothing until it has read the arbiter's record.
             Deed::Wipe => {
                 self.reincarnate();
                 self.lose_disk(self.world.record());
+                self.start_bare();
             }
             Deed::RollBack(log) => {
                 let then = self.world.records.iter().find(|it| it.epoch >= self.world.tree.epoch(log));
@@ -153,7 +167,8 @@ impl Turn<'_> {
     fn merge(&mut self, slot: Slot) {
         let (grid, Contents { record, log, .. }) = (self.protocol.bounds.grid, self.node.memory);
         let shard = grid.shard_of(self.me);
-        let is_later = |it: &Entry| it.is_answered() && it.epoch != record.epoch && it.slot >= slot;
+        let is_later =
+            |it: &Entry| it.is_answered() && !it.is_given_up && it.epoch != record.epoch && it.slot >= slot;
         let entry = Entry {
             follows: log,
             shard,
@@ -163,6 +178,7 @@ impl Turn<'_> {
             confirmed: NodeSet::EMPTY,
             was_applied: false,
             is_out_of_order: self.world.tree.iter().any(|(_, entry)| is_later(entry)),
+            is_given_up: false,
         };
         let longer = self.world.tree.push(entry);
         self.hold(longer);
@@ -205,7 +221,7 @@ impl Turn<'_> {
         match tree.first_after(source.log, tree.slot(own)) {
             Some(next) if tree.last_of(next).is_some_and(|entry| entry.follows == own) => self.append(next),
             None if tree.slot(source.log) < tree.slot(own) || source.log == own => {}
-            _ => return self.world.has_forked = true,
+            _ => return self.stop_as_forked(),
         }
         self.commit(committed);
     }
@@ -222,7 +238,9 @@ impl Turn<'_> {
             self.trim();
         }
         let cut = record.last_cut(self.protocol.bounds.grid.shard_of(self.me));
-        self.world.has_forked |= is_named && self.node.memory.log != Log::at(cut);
+        if is_named && self.node.memory.log != Log::at(cut) {
+            self.stop_as_forked();
+        }
         self.node.role = if is_named { Role::Open } else { Role::Joiner };
     }
 
@@ -241,14 +259,14 @@ impl Turn<'_> {
                 }
                 self.commit(trimmed.committed);
             }
-            Err(_) => self.world.has_forked = true,
+            Err(_) => self.stop_as_forked(),
         }
     }
 
     fn restart(&mut self, disk: Contents) {
         self.reincarnate();
         if self.node.role == Role::Bare {
-            return self.adopt(self.world.record());
+            return self.start_bare();
         }
         if let Some(&old) =
             disk.record.members.get(&self.me).filter(|_| Bug::RestartKeepsMembership.is_planted())
@@ -257,6 +275,18 @@ impl Turn<'_> {
         }
         self.node.has_yet_to_see = Some(self.world.record().epoch).filter(|&now| now > disk.record.epoch);
         self.resume(disk);
+    }
+
+    /// A process with no usable disk does nothing until it has read the arbiter's record. While there is none, it
+    /// has at best an old one that it salvaged.
+    fn start_bare(&mut self) {
+        let is_lost = self.world.is_record_lost();
+        self.node.has_yet_to_see = is_lost.then(|| self.world.record().epoch);
+        self.adopt(if is_lost { self.world.records[0] } else { self.world.record() });
+    }
+
+    fn stop_as_forked(&mut self) {
+        self.world.forked = self.world.forked.with(self.me);
     }
 
     /// `Node::resume`.

@@ -7,6 +7,8 @@ use crate::promises;
 
 const PAIR: &str = "2x1,entries=2,epochs=3,restarts=2,bad_disks=2";
 const TRIO: &str = "3x1,entries=2,epochs=2,restarts=1,bad_disks=1";
+const LOSS: &str = "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss";
+const LOST_RECORD: &str = "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-record";
 
 fn protocol(bounds: &str) -> Protocol {
     Protocol::new(bounds.parse().unwrap())
@@ -52,6 +54,22 @@ fn a_record_that_forgets_cuts_costs_no_answer() {
     );
 }
 
+#[test]
+fn an_accepted_loss_costs_only_what_the_operator_was_told() {
+    assert_holds(
+        "2x1,entries=2,epochs=2,restarts=2,bad_disks=1,recover=accept-loss",
+        &["failover", "cold start", "rebuild", "trim", "accepted loss"],
+    );
+}
+
+#[test]
+fn a_rebuilt_record_costs_no_answer() {
+    assert_holds(
+        "2x1,entries=1,epochs=2,restarts=2,bad_disks=1,recover=rebuild-record",
+        &["rebuild", "trim", "forgotten record"],
+    );
+}
+
 /// The full suite shows that these bounds hold without the mistake.
 /// With `--nocapture`, each test shows the shortest run that fails.
 macro_rules! caught {
@@ -85,4 +103,11 @@ caught! {
     giving_up_a_disk_in_the_same_incarnation_is_caught: flaw = Flaw::GivingUpKeepsIncarnation, PAIR;
     answers_can_be_lost_if_no_member_keeps_a_good_disk: flaw = Flaw::NoGoodDisk, PAIR;
     an_old_disk_catching_up_is_caught: flaw = Flaw::OldDiskCatchesUp, PAIR;
+    giving_up_a_replica_that_runs_is_caught: bug = Bug::GiveUpRunningReplica, LOSS;
+    losing_more_than_was_accepted_is_caught: bug = Bug::LoseMoreThanAccepted, LOSS;
+    a_consent_that_outlives_its_epoch_is_caught: bug = Bug::ConsentOutlivesEpoch, LOSS;
+    fetching_what_was_given_up_is_caught: bug = Bug::FetchWhatWasGivenUp, LOSS;
+    rebuilding_a_record_without_every_node_is_caught: bug = Bug::RebuildWithoutEveryNode, LOST_RECORD;
+    rebuilding_a_record_from_a_damaged_disk_is_caught: bug = Bug::RebuildFromDamagedDisk, LOST_RECORD;
+    heeding_the_old_arbiter_is_caught: bug = Bug::HeedOldArbiter, LOST_RECORD;
 }

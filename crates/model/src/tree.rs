@@ -28,6 +28,8 @@ pub struct Entry {
     pub was_applied: bool,
     /// Whether its command was sent after one with a later position had been answered.
     pub is_out_of_order: bool,
+    /// Whether the operator was told that it may be lost, and no cut has since kept it.
+    pub is_given_up: bool,
 }
 
 impl Entry {
@@ -53,6 +55,10 @@ impl Tree {
     /// Each entry, and the log that it ends.
     pub fn iter(&self) -> impl Iterator<Item = (Log, &Entry)> + Clone {
         (1..).map(Log).zip(&self.0)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Log, &mut Entry)> {
+        (1..).map(Log).zip(&mut self.0)
     }
 
     pub fn last_of(&self, log: Log) -> Option<&Entry> {

@@ -5,6 +5,7 @@ use std::ops::Deref;
 
 use protocol::Heard;
 use protocol::datagram::{Report, Standing};
+use protocol::recover::Consent;
 use wire::{Epoch, Incarnation, NodeId, NodeSet, Record};
 
 use crate::tree::{Log, Tree};
@@ -72,6 +73,13 @@ pub struct Node {
     pub has_yet_to_see: Option<Epoch>,
 }
 
+impl Node {
+    /// Whether it has no usable disk, and has not read the arbiter's record since it started.
+    pub fn is_blind(&self) -> bool {
+        self.role == Role::Bare && self.has_yet_to_see.is_some()
+    }
+}
+
 /// What a node has said of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Word {
@@ -88,6 +96,23 @@ impl Word {
     }
 }
 
+/// What a node has told the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Statement {
+    pub record: Shared,
+    pub is_bare: bool,
+    pub has_read_arbiter: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Arbiter {
+    Intact,
+    /// It has no record, and the operator has so far been told this, by node.
+    Lost(Vec<Option<Statement>>),
+    /// It was given a record again, and these later ones were forgotten.
+    Rebuilt(Vec<Shared>),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     /// Every record that the arbiter has held, from epoch 1 on.
@@ -101,14 +126,34 @@ pub struct World {
     pub damaged: NodeSet,
     /// Those of them whose disks show no sign of it.
     pub rolled_back: NodeSet,
-    /// Whether a node has stopped with `Fatal::Forked`.
-    pub has_forked: bool,
+    /// The nodes that have stopped with `Fatal::Forked`.
+    pub forked: NodeSet,
+    /// The loss that the operator has accepted. It may reach any proposer at any later time.
+    pub consent: Option<Consent>,
+    pub arbiter: Arbiter,
+    /// The nodes that may be waiting for a reply from an arbiter that has since lost its record.
+    pub awaiting_old_arbiter: NodeSet,
 }
 
 impl World {
-    /// The arbiter's record.
+    /// The arbiter's record, or the one that it has lost.
     pub fn record(&self) -> Shared {
         *self.records.last().expect("the search begins with a record")
+    }
+
+    pub fn is_record_lost(&self) -> bool {
+        matches!(self.arbiter, Arbiter::Lost(_))
+    }
+
+    /// The records that a reply from the arbiter could still bring to `node`.
+    pub fn records_on_their_way(&self, node: NodeId) -> impl Iterator<Item = &Shared> {
+        let hears_old = self.awaiting_old_arbiter.contains(node);
+        let (stored, forgotten): (&[_], &[_]) = match &self.arbiter {
+            Arbiter::Lost(_) if !hears_old => (&[], &[]),
+            Arbiter::Rebuilt(forgotten) if hears_old => (&self.records, forgotten),
+            _ => (&self.records, &[]),
+        };
+        stored.iter().chain(forgotten)
     }
 
     pub fn restarts(&self) -> u64 {

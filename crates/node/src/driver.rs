@@ -238,6 +238,7 @@ impl Driver {
         match order {
             Order::Report(responder) => responder.respond(self.report(now)),
             Order::Record(responder) => responder.respond(self.node.record().cloned()),
+            Order::Testify(responder) => responder.respond(self.node.testify()),
             Order::SetFaults(faults, responder) => {
                 self.set_faults(faults);
                 responder.respond(());
@@ -249,8 +250,8 @@ impl Driver {
                 }
                 responder.respond(need);
             }
-            Order::AcceptLoss(epoch, shard, responder) => {
-                self.node.accept_loss(epoch, shard);
+            Order::AcceptLoss(consent, responder) => {
+                self.node.accept_loss(consent);
                 responder.respond(());
             }
         }

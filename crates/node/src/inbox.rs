@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use layers::Faults;
+use protocol::recover::{Consent, Testimony};
 use protocol::{CallId, Hindrance, LoanRequest, TransferReply, TransferRequest};
 use storage::Done;
 use trust::{Opener, Sealer};
 use wire::feed::Frontier;
-use wire::{ArbiterReply, Epoch, NodeId, Record, ShardId, Slot};
+use wire::{ArbiterReply, NodeId, Record, Slot};
 
 use crate::NodeError;
 use crate::addresses::Route;
@@ -53,10 +54,11 @@ pub(crate) enum Input {
 pub(crate) enum Order {
     Report(Responder<NodeReport>),
     Record(Responder<Option<Record>>),
+    Testify(Responder<Testimony>),
     SetFaults(Faults, Responder<()>),
     /// It is answered with the reason, if the node refuses.
     Drain(Afterward, Responder<Option<Hindrance>>),
-    AcceptLoss(Epoch, ShardId, Responder<()>),
+    AcceptLoss(Consent, Responder<()>),
 }
 
 /// Takes the core thread's answer back to the thread that asked.

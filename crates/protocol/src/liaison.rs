@@ -34,6 +34,8 @@ struct ArbiterClock {
 pub struct Liaison {
     /// With this node's monotonic and wall clocks when it was made.
     in_flight: Option<(ArbiterRequest, Moment, UnixTime)>,
+    /// Whether the reply to that request counts for nothing.
+    discards_reply: bool,
     replied_at: Option<Moment>,
     health: Health,
     has_seen_record: bool,
@@ -73,6 +75,11 @@ impl Liaison {
         self.in_flight.is_none()
     }
 
+    /// Makes the reply to the request in flight, if there is one, count as lost.
+    pub fn discard_next_reply(&mut self) {
+        self.discards_reply = !self.is_free() && !Bug::HeedOldArbiter.is_planted();
+    }
+
     pub fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
         let earlier = self.in_flight.replace((request.clone(), cx.now.monotonic, cx.now.wall));
         assert!(earlier.is_none(), "one request at a time");
@@ -91,6 +98,9 @@ impl Liaison {
     ) -> Option<Record> {
         let (request, began, asked_at) = self.in_flight.take().expect("a reply follows a request");
         self.replied_at = Some(cx.awake);
+        if std::mem::take(&mut self.discards_reply) {
+            return None;
+        }
         if let ArbiterReply::Current { clock: time, .. } | ArbiterReply::Missing { clock: time } = reply {
             let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING;
             let reading = Reading { time, heard_at: now.monotonic, uncertainty };

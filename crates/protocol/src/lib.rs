@@ -16,6 +16,7 @@
 //! | The feed | `feed` |
 //! | Time | `clock`, `peer_clock`, `node/time` |
 //! | Copies that disagree | `node/alarms` |
+//! | An operator's steps after a disaster | [`recover`] |
 
 mod checkpoints;
 mod clock;
@@ -38,6 +39,7 @@ mod paths;
 mod peer_clock;
 mod peers;
 pub mod plan;
+pub mod recover;
 mod status;
 pub mod trim;
 mod watch;

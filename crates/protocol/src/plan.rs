@@ -13,6 +13,7 @@ use wire::{Ended, Epoch, Grid, NodeId, NodeSet, Point, Record, ShardId, UnixTime
 
 use crate::datagram::{Report, Standing};
 use crate::peers::Heard;
+use crate::recover::Consent;
 use crate::{Names, Stuck, Unfit};
 
 /// What a proposer knows.
@@ -24,8 +25,8 @@ pub struct View<'a> {
     pub record: &'a Record,
     /// By node, the latest word of each that is alive, the proposer included.
     pub heard: &'a [Option<Heard>],
-    /// The shards that the operator lets go on without their missing copies.
-    pub loss_accepted: &'a [ShardId],
+    /// The operator's leave for shards to go on without their missing copies.
+    pub loss_accepted: &'a [Consent],
     /// The best guess of the time.
     pub time: UnixTime,
 }
@@ -141,7 +142,11 @@ impl View<'_> {
         let missing =
             last - with_log - self.nodes(|report| report.standing == Standing::Bare && !awaits_bare);
 
-        let candidates = if self.loss_accepted.contains(&shard) && !with_log.is_empty() {
+        let is_allowed = |node| {
+            let slot = self.held(node).slot;
+            self.loss_accepted.iter().any(|consent| consent.allows(shard, self.record.epoch, slot))
+        };
+        let candidates = if with_log.iter().any(is_allowed) {
             with_log
         } else if Bug::JoinersAlone.is_planted() && !(with_log & ready).is_empty() {
             with_log & ready

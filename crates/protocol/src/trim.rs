@@ -23,6 +23,14 @@ pub struct Trimmed {
     pub committed: Slot,
 }
 
+/// Whether an entry that a source once called committed still counts. Only an accepted loss makes that untrue.
+pub fn still_counts(record: &Record, shard: ShardId, entry: Mark) -> bool {
+    // The cut of an epoch that the record has forgotten is no later than the oldest that it lists.
+    let ended = record.ended.iter().find(|it| it.epoch >= entry.epoch);
+    ended.is_none_or(|it| entry.point.slot <= it.cuts[shard.index()].slot)
+        || Bug::FetchWhatWasGivenUp.is_planted()
+}
+
 /// Judges the `tail` that follows the last `applied` entry, and is known to be `committed` up to some slot.
 pub fn trim(
     record: &Record,

@@ -24,6 +24,12 @@ pub enum Bug {
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.
     AssumeSwapWon,
+    /// Rule 7: a lost record is rebuilt without the word of every node.
+    RebuildWithoutEveryNode,
+    /// Rule 7: a lost record is rebuilt on the word of a node whose disk is damaged.
+    RebuildFromDamagedDisk,
+    /// Rule 7: a node that has told the operator its newest record still takes a late reply of the old arbiter.
+    HeedOldArbiter,
     /// Rule 8: a restarted process takes up its old membership.
     RestartKeepsMembership,
     /// Rule 9: a joiner does not trim its log by the cuts.
@@ -34,6 +40,14 @@ pub enum Bug {
     ColdStartFromAnyDisk,
     /// Rule 10: a cold start does not wait for copies outside the proposer's own grid.
     OverlookRemovedCopies,
+    /// Rule 10: the loss of a replica is accepted although it answers the operator.
+    GiveUpRunningReplica,
+    /// Rule 10: a shard goes on from a shorter log than the operator was shown.
+    LoseMoreThanAccepted,
+    /// Rule 10: the consent to a loss also counts in later epochs.
+    ConsentOutlivesEpoch,
+    /// Rule 10: a joiner takes entries that were fetched before an accepted loss gave them up.
+    FetchWhatWasGivenUp,
     /// Rule 11: corruption in the log is taken for a torn tail.
     TruncateCorruption,
     /// Rule 12: IDs are forgotten without moving the horizon.

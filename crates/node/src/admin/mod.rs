@@ -11,10 +11,11 @@ use layers::Faults;
 use meter::Histogram;
 use net::{Link, NetError, Service, Terms};
 use protocol::Status;
+use protocol::recover::{Consent, Testimony};
 use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use trust::{Role, TrustError};
-use wire::{Epoch, NodeId, Record, ShardId};
+use wire::{NodeId, Record};
 
 pub use crate::datagrams::DatagramStats;
 
@@ -112,8 +113,9 @@ enum Request {
     Record,
     SetFaults(Faults),
     SetDiskFault(DiskFault),
-    AcceptLoss(Epoch, ShardId),
+    AcceptLoss(Consent),
     Drain(Afterward),
+    Testify,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ enum Reply {
     Record(Option<Record>),
     Done,
     Refused(String),
+    Testimony(Testimony),
 }
 
 /// What the node is doing.
@@ -129,10 +132,18 @@ pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError>
     Line::to(cluster, node)?.status()
 }
 
-/// The newest record that the node has seen, from which a lost one can be rebuilt.
+/// The newest record that the node has seen.
 pub fn record(cluster: &Cluster, node: NodeId) -> Result<Option<Record>, AdminError> {
     Line::to(cluster, node)?.call(&Request::Record, |reply| match reply {
         Reply::Record(record) => Some(record),
+        _ => None,
+    })
+}
+
+/// What the node knows that decides how to recover from a disaster. See [`protocol::Node::testify`].
+pub fn testify(cluster: &Cluster, node: NodeId) -> Result<Testimony, AdminError> {
+    Line::to(cluster, node)?.call(&Request::Testify, |reply| match reply {
+        Reply::Testimony(testimony) => Some(testimony),
         _ => None,
     })
 }
@@ -147,9 +158,9 @@ pub fn set_disk_fault(cluster: &Cluster, node: NodeId, fault: DiskFault) -> Resu
     order(cluster, node, &Request::SetDiskFault(fault))
 }
 
-/// Lets `epoch` end without the missing copies of `shard` (Rule 10). Tell every node that can be reached.
-pub fn accept_loss(cluster: &Cluster, node: NodeId, epoch: Epoch, shard: ShardId) -> Result<(), AdminError> {
-    order(cluster, node, &Request::AcceptLoss(epoch, shard))
+/// Lets an epoch end without the missing copies of a shard (Rule 10). Tell every node that can be reached.
+pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<(), AdminError> {
+    order(cluster, node, &Request::AcceptLoss(consent))
 }
 
 /// Has the node begin to drain, unless its shard needs it.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use config::Cluster;
 use host::Priority;
 use net::Server;
+use protocol::recover::Consent;
 use storage::{DiskFaults, FileDisk, Store};
 use trust::{Credentials, Identity};
 
@@ -49,6 +50,7 @@ impl Desk {
         match request {
             Request::Status => self.ask(Order::Report).map(|report| Reply::Status(Box::new(report))),
             Request::Record => self.ask(Order::Record).map(Reply::Record),
+            Request::Testify => self.ask(Order::Testify).map(Reply::Testimony),
             Request::SetFaults(faults) => {
                 tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
                 self.ask(|done| Order::SetFaults(faults, done)).map(|()| Reply::Done)
@@ -67,9 +69,9 @@ impl Desk {
                 let need = self.ask(|done| Order::Drain(afterward, done))?;
                 Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
             }
-            Request::AcceptLoss(epoch, shard) => {
+            Request::AcceptLoss(consent @ Consent { shard, .. }) => {
                 tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
-                self.ask(|done| Order::AcceptLoss(epoch, shard, done)).map(|()| Reply::Done)
+                self.ask(|done| Order::AcceptLoss(consent, done)).map(|()| Reply::Done)
             }
         }
     }
@@ -83,10 +85,9 @@ impl Desk {
             Request::Drain(Afterward::Restart) => {
                 self.check_files().map_err(|error| format!("it would not start again: {error}"))
             }
-            Request::AcceptLoss(_, shard) if shard.0 >= self.cluster.grid.shards => Err(format!(
-                "there is no shard {}; give a number below {}",
-                shard.0, self.cluster.grid.shards
-            )),
+            Request::AcceptLoss(Consent { shard, .. }) if shard.0 >= self.cluster.grid.shards => Err(
+                format!("there is no shard {}; give a number below {}", shard.0, self.cluster.grid.shards),
+            ),
             _ => Ok(()),
         }
     }

@@ -8,12 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{Entry, Epoch, Moment, NodeId, NodeSet, Point, Slot};
+use wire::{Entry, Moment, NodeId, NodeSet, Point, Record, Slot};
 
 use super::pipeline::{Arrival, Pipeline};
 use super::{choose_source, time_left};
 use crate::context::Context;
 use crate::copy::{MAX_THROTTLE, ShardCopy};
+use crate::trim::{Mark, still_counts};
 use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply};
 
 /// How often the joiner checks that it is gaining on its source.
@@ -117,17 +118,18 @@ impl CatchUp {
         &mut self,
         cx: &mut Context,
         copy: &mut ShardCopy,
-        epoch: Epoch,
+        record: &Record,
         sources: NodeSet,
     ) -> Result<(), Setback> {
-        self.append_fetched(cx, copy);
+        let epoch = record.epoch;
+        self.append_fetched(cx, copy, record);
         // One stretch is applied while the next goes into the log. The others wait in the pipeline.
         let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
         if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
             && let Some(arrival) = self.pipeline.take(cx, epoch, copy.end().slot)
         {
             self.handle_arrival(cx, copy, source, arrival)?;
-            self.append_fetched(cx, copy);
+            self.append_fetched(cx, copy, record);
         }
         if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy) {
             self.applied_level_at = self.level_at;
@@ -151,7 +153,12 @@ impl CatchUp {
         Ok(())
     }
 
-    fn append_fetched(&mut self, cx: &mut Context, copy: &mut ShardCopy) {
+    fn append_fetched(&mut self, cx: &mut Context, copy: &mut ShardCopy, record: &Record) {
+        let counts =
+            |entry: &Entry| still_counts(record, cx.shard(), Mark { epoch: entry.epoch, point: entry.point });
+        if !self.fetched.entries.iter().all(counts) {
+            self.fetched = Fetched::default();
+        }
         while let Some(entry) = self.fetched.entries.pop_front_if(|entry| copy.admits(entry.body.len())) {
             copy.append(cx, entry);
         }

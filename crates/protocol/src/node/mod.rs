@@ -297,7 +297,7 @@ impl Node {
             }
             Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
             Holding::Copy(copy, Role::Joiner(catch_up)) => {
-                match catch_up.advance(cx, copy, record.epoch, sources) {
+                match catch_up.advance(cx, copy, record, sources) {
                     Ok(()) => {}
                     Err(Setback::Fatal(why)) => cx.stop(why),
                     Err(Setback::TooFarBehind(source)) => self.give_up_copy(source),

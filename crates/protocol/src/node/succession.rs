@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use wire::planted::Bug;
-use wire::{ArbiterRequest, Epoch, Moment, NodeSet, Record, ShardId};
+use wire::{ArbiterRequest, Epoch, Moment, NodeSet, Record};
 
 use super::Node;
 use crate::context::Context;
 use crate::datagram::Standing;
 use crate::peers::Heard;
 use crate::plan::{Plan, View, plan};
+use crate::recover::{Consent, Testimony};
 use crate::watch::Watch;
 use crate::{Cause, Event, Now, Stuck};
 
@@ -27,7 +28,7 @@ pub struct Succession {
     /// What stands in the way, and since when.
     stuck: Option<(Stuck, Moment)>,
     has_told: bool,
-    loss_accepted: Vec<ShardId>,
+    loss_accepted: Vec<Consent>,
 }
 
 impl Succession {
@@ -47,11 +48,28 @@ impl Succession {
 }
 
 impl Node {
-    /// The operator's word that `shard` may leave `epoch` without its missing copies (Rule 10).
-    pub fn accept_loss(&mut self, epoch: Epoch, shard: ShardId) {
-        if epoch == self.epoch() && !self.succession.loss_accepted.contains(&shard) {
-            self.succession.loss_accepted.push(shard);
-            self.cx.tell(Event::LossAccepted { shard });
+    /// What the node knows, for an operator who is about to [`recover`](crate::recover) from a disaster.
+    ///
+    /// The node discards the arbiter's reply to the request that is in flight. That could otherwise bring it a
+    /// record which the arbiter has since lost, after the operator has been told that no node has it.
+    pub fn testify(&mut self) -> Testimony {
+        self.liaison.discard_next_reply();
+        self.refresh_report();
+        Testimony {
+            record: self.record.clone(),
+            has_read_arbiter: self.liaison.has_seen_record(),
+            standing: self.report.standing,
+            stuck: self.succession.stuck(),
+        }
+    }
+
+    /// Takes the operator's leave for a shard to go on without its missing copies, in place of any earlier one.
+    pub fn accept_loss(&mut self, consent: Consent) {
+        let accepted = &mut self.succession.loss_accepted;
+        if self.record.as_ref().is_some_and(|it| it.epoch == consent.epoch) && !accepted.contains(&consent) {
+            accepted.retain(|earlier| earlier.shard != consent.shard);
+            accepted.push(consent);
+            self.cx.tell(Event::LossAccepted { shard: consent.shard });
         }
     }
 

@@ -28,7 +28,7 @@ struct Scene {
     grid: Grid,
     record: Record,
     heard: Vec<Option<Heard>>,
-    loss_accepted: Vec<ShardId>,
+    loss_accepted: Vec<Consent>,
 }
 
 impl Scene {
@@ -120,10 +120,17 @@ fn an_empty_disk_or_one_short_of_the_last_cut_is_never_the_truth() {
 #[test]
 fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
     let mut scene = Scene::new(1, &[0], &[None, restarted(60)]);
-    scene.loss_accepted.push(ShardId(0));
+    scene.loss_accepted.push(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
     let record = scene.plan().unwrap().record;
     assert!(record.ended.iter().all(|ended| ended.cuts == [at(60)]));
     assert!(record.first_slot > scene.record.first_slot);
+}
+
+#[test]
+fn a_node_that_does_not_hear_the_log_which_the_operator_was_shown_goes_on_waiting() {
+    let mut scene = Scene::new(1, &[0, 1, 2], &[None, None, restarted(105)]);
+    scene.loss_accepted.push(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
+    assert!(matches!(scene.plan(), Err(Stuck::Missing { .. })));
 }
 
 #[test]

@@ -182,7 +182,14 @@ fn accept_loss(world: &mut World) -> Step {
         world.judge.check_histories()?;
         world.judge.expect = Expect::LostAnswers;
     }
-    world.accept_loss(epoch, shard);
+    // Until the other shards have sealed, a node may name one of those as the one that waits.
+    let is_waiting = |world: &World, copy| {
+        let status = world.status(copy).map(|it| (it.epoch, it.stuck));
+        protocol::recover::why_waiting(shard, status.into_iter()).is_ok_and(|(theirs, _)| theirs == epoch)
+    };
+    let left = grid.copies_of(shard) - gone;
+    world.demand("every copy that is left waits", |world| left.iter().all(|copy| is_waiting(world, copy)))?;
+    demand!(world.accept_loss(shard), Progress, "the operator may not accept the loss");
     world.demand("the epoch changes", |world| world.record().epoch > epoch)?;
     pass_some_time(world)
 }

@@ -7,7 +7,7 @@ use layers::{ClockLayer, Faults, NetworkLayer};
 use protocol::{CallId, Config, Node, Now, TransferReply, TransferRequest};
 use rand::Rng;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
-use wire::{ArbiterReply, Epoch, Grid, NodeId, Point, Settings, ShardId, Slot};
+use wire::{ArbiterReply, Grid, NodeId, Point, Settings, ShardId, Slot};
 
 use super::controls::LinkFaults;
 use super::damage::Wear;
@@ -198,15 +198,21 @@ impl World {
         self.hosts[node.index()].ledger_settings.account_memory = 100;
     }
 
-    /// The operator's command, to every node that runs.
-    pub fn accept_loss(&mut self, epoch: Epoch, shard: ShardId) {
-        self.say(
-            Trace::Events,
-            format_args!("== the operator accepts the loss of {shard:?} in epoch {epoch}"),
-        );
+    /// The operator's command, to every node that runs. Returns whether the nodes' testimony allowed it.
+    pub fn accept_loss(&mut self, shard: ShardId) -> bool {
+        let grid = self.grid();
+        let running = (0..)
+            .map(NodeId)
+            .zip(&mut self.hosts)
+            .filter_map(|(node, host)| Some((node, host.process.as_mut()?)));
+        let testimonies = running.map(|(node, process)| (node, process.core.testify())).collect();
+        let decision = protocol::recover::accept_loss(shard, grid.copies_of(shard), &testimonies);
+        self.say(Trace::Events, format_args!("== the operator accepts the loss of {shard:?}: {decision:?}"));
+        let Ok((consent, _)) = decision else { return false };
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
-            process.core.accept_loss(epoch, shard);
+            process.core.accept_loss(consent);
         }
+        true
     }
 
     /// Asks the node to leave, if it runs.

@@ -1,13 +1,14 @@
-//! `clockwork recover accept-loss` (Rule 10).
+//! `clockwork recover accept-loss` (Rule 10). [`protocol::recover::accept_loss`] decides.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use config::Cluster;
 use node::admin;
-use protocol::{Stage, Status, Stuck};
-use wire::{Epoch, NodeId, NodeSet, ShardId, Slot};
+use protocol::Stuck;
+use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting};
+use wire::{ShardId, Slot};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
@@ -31,23 +32,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let (shard, shards) = (ShardId(args.shard), cluster.grid.shards);
     ensure!(shard.0 < shards, "there is no shard {}; give one from 0 to {}", shard.0, shards - 1);
-    let statuses = gather(cluster);
-    let (epoch, stuck) = why_stuck(shard, &statuses)?;
-    expect_out_of_reach(cluster, stuck, &statuses)?;
-    say!("In epoch {epoch}, {stuck}.");
-    explain_loss(cluster, shard, stuck, &statuses)?;
+    let answers = survey(cluster.grid.nodes(), |node| admin::testify(cluster, node));
+    let testimonies: Testimonies =
+        answers.into_iter().filter_map(|(node, it)| Some((node, it.ok()?))).collect();
+    let (consent, stuck) = accept_loss(shard, cluster.grid.copies_of(shard), &testimonies)
+        .map_err(|why| explain_refusal(cluster, shard, why))?;
+    explain_loss(cluster, consent, stuck, &testimonies);
     ensure!(
         args.lose_acknowledged_answers,
         "nothing was changed; if no better copy can be brought back, add --lose-acknowledged-answers"
     );
 
-    // The consent names the epoch, so it does nothing if the cluster has gone on by itself in the meantime.
-    let running = statuses.iter().map(|&(node, _)| node).collect();
-    for (_, outcome) in survey(running, |node| admin::accept_loss(cluster, node, epoch, shard)) {
+    let running = testimonies.keys().copied().collect();
+    for (_, outcome) in survey(running, |node| admin::accept_loss(cluster, node, consent)) {
         outcome.context("not every node was told, so run this again if the shard still waits")?;
     }
     let deadline = Instant::now() + PATIENCE;
-    while let Ok((_, stuck)) = why_stuck(shard, &gather(cluster)) {
+    while let Some(stuck) = still_waiting(cluster, shard) {
         ensure!(Instant::now() < deadline, "the nodes were told, but still {stuck}; see their logs");
         thread::sleep(Duration::from_millis(50));
     }
@@ -55,79 +56,56 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The status of each node that answers.
-fn gather(cluster: &Cluster) -> Vec<(NodeId, Status)> {
+/// It asks for no testimony, as each would cost the node a reply from the arbiter.
+fn still_waiting(cluster: &Cluster, shard: ShardId) -> Option<Stuck> {
     let reports = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
-    reports.into_iter().filter_map(|(node, report)| Some((node, report.ok()?.status))).collect()
+    let statuses = reports.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.status));
+    why_waiting(shard, statuses.map(|status| (status.epoch, status.stuck))).ok().map(|(_, stuck)| stuck)
 }
 
-/// Only the newest epoch counts: a node that knows an older one may be waiting for something long settled.
-fn why_stuck(shard: ShardId, statuses: &[(NodeId, Status)]) -> anyhow::Result<(Epoch, Stuck)> {
-    let epoch = statuses.iter().map(|(_, status)| status.epoch).max();
-    let epoch = epoch.context("no node answers; start every node that can be started, and try again")?;
-    let current = statuses.iter().filter(|(_, status)| status.epoch == epoch);
-    let reasons: Vec<_> = current.filter_map(|(_, status)| status.stuck).collect();
-    let is_this_shard = |stuck: &&Stuck| match **stuck {
-        Stuck::Missing { shard: theirs, .. } | Stuck::NoGoodDisk { shard: theirs } => theirs == shard,
-        _ => false,
-    };
-    match (reasons.iter().find(is_this_shard), reasons.first()) {
-        (Some(&stuck), _) => Ok((epoch, stuck)),
-        (None, Some(other)) => {
-            bail!("the cluster is not waiting for shard {}; deal with this first: {other}", shard.0)
+fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> anyhow::Error {
+    let number = shard.0;
+    match refusal {
+        LossRefusal::NoAnswer => {
+            anyhow!("no node answers; start every node that can be started, and try again")
         }
-        (None, None) => {
-            bail!("shard {} is not waiting for a lost copy, so there is no loss to accept", shard.0)
+        LossRefusal::NotWaiting => {
+            anyhow!("shard {number} is not waiting for a lost copy, so there is no loss to accept")
         }
+        LossRefusal::WaitingForOther(other) => {
+            anyhow!("the cluster is not waiting for shard {number}; deal with this first: {other}")
+        }
+        LossRefusal::NotReady(nodes) => anyhow!(
+            "{} is still reading its disk or the arbiter's record, and may have everything; wait for it",
+            names(cluster, nodes)
+        ),
+        LossRefusal::NotLost(nodes) => anyhow!(
+            "{} is not lost: it runs, but another node does not hear it; nothing was changed, so mend the network \
+             between them, at the `frames` and `transfer` ports",
+            names(cluster, nodes)
+        ),
+        LossRefusal::NoLog => anyhow!(
+            "shard {number} has nothing to go on from; start one of {} with an intact data folder, however old",
+            names(cluster, cluster.grid.copies_of(shard))
+        ),
     }
 }
 
-/// A node that is cut off waits for a copy that may well be serving. Going on would fork the shard, and lose all
-/// that this copy has answered.
-fn expect_out_of_reach(cluster: &Cluster, stuck: Stuck, statuses: &[(NodeId, Status)]) -> anyhow::Result<()> {
-    let Stuck::Missing { missing, .. } = stuck else { return Ok(()) };
-    let running = missing.nodes & statuses.iter().map(|&(node, _)| node).collect::<NodeSet>();
-    ensure!(
-        running.is_empty(),
-        "{} is not lost: it runs, but another node does not hear it; nothing was changed, so mend the network \
-         between them, at the `frames` and `transfer` ports",
-        names(cluster, running)
-    );
-    Ok(())
-}
-
-fn explain_loss(
-    cluster: &Cluster,
-    shard: ShardId,
-    stuck: Stuck,
-    statuses: &[(NodeId, Status)],
-) -> anyhow::Result<()> {
-    let all_copies = cluster.grid.copies_of(shard);
-    let mut best = None;
-    for (node, status) in statuses.iter().filter(|&&(node, _)| all_copies.contains(node)) {
-        let name = cluster.grid.name(*node);
-        let is_reading = status.progress.is_some_and(|progress| progress.stage == Stage::Recovering);
-        ensure!(!is_reading, "{name} is still reading its disk, which may have everything; wait for it");
-        if status.ledger.is_some() {
-            say!("  {name} has the log up to slot {}.", status.held.slot);
-            best = best.max(Some(status.held.slot));
-        } else {
-            say!("  {name} has an empty or damaged folder.");
+fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: &Testimonies) {
+    let Consent { shard, epoch, keep_through } = consent;
+    say!("In epoch {epoch}, {stuck}.");
+    for (&node, testimony) in testimonies.iter().filter(|(node, _)| cluster.grid.shard_of(**node) == shard) {
+        let name = cluster.grid.name(node);
+        match testimony.standing.held() {
+            Some(end) => say!("  {name} has the log up to slot {}.", end.slot),
+            None => say!("  {name} has an empty or damaged folder."),
         }
     }
-    let Some(best) = best else {
-        bail!(
-            "shard {} has nothing to go on from; start one of {} with an intact data folder, however old",
-            shard.0,
-            names(cluster, all_copies)
-        );
-    };
-
-    if best == Slot(0) {
+    if keep_through == Slot(0) {
         say!("Going on LOSES THE WHOLE SHARD: every one of its accounts, and every answer given about them.");
     } else {
         say!(
-            "Going on MAY LOSE every answer for this shard's accounts with a position after slot {best}, \
+            "Going on MAY LOSE every answer for this shard's accounts with a position after slot {keep_through}, \
              acknowledged or not.\nTheir debits and credits are then undone, and a retry of one is applied afresh."
         );
     }
@@ -137,5 +115,4 @@ fn explain_loss(
              Make sure that {missing} is off, and not only out of reach."
         );
     }
-    Ok(())
 }

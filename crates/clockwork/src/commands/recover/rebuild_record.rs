@@ -1,19 +1,10 @@
-//! `clockwork recover rebuild-record`.
-//!
-//! An epoch has one record. If the arbiter were given one that is older than some node has acted on, a second
-//! record could be stored for that node's epoch, and two sets of members could each answer. So every node is
-//! asked, and one that cannot say what it has seen stops the command. A record that the old arbiter stored but
-//! no node learned of had no effect, and is safely forgotten. One may still be on its way to a node, though,
-//! so the nodes are asked again once every call to the old arbiter must have ended.
+//! `clockwork recover rebuild-record`. [`protocol::recover::rebuild_record`] decides, and says why that is safe.
 
-use std::thread;
-
-use anyhow::{Context, bail, ensure};
+use anyhow::{anyhow, bail};
 use config::{Backend, Cluster};
 use node::admin;
-use protocol::Stage;
+use protocol::recover::{RebuildRefusal, Testimonies, rebuild_record};
 use trust::Role;
-use wire::{NodeId, NodeSet, Record};
 
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::say;
@@ -43,52 +34,45 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
     }
 
-    let ask_all = || survey(cluster.grid.nodes(), |node| newest_record(cluster, node));
-    let first = ask_all();
-    thread::sleep(2 * arbiter::CALL_TIMEOUT);
-    let second = ask_all();
-    for (node, answer) in &second {
-        match answer {
-            Ok(record) => say!("{} has seen epoch {}.", cluster.grid.name(*node), record.epoch),
-            Err(error) => say!("{} cannot say what it has seen: {error}", cluster.grid.name(*node)),
-        }
-    }
-
-    let silent: NodeSet =
-        second.iter().filter(|(_, answer)| answer.is_err()).map(|&(node, _)| node).collect();
-    let records: Vec<_> = first.into_iter().chain(second).filter_map(|(_, answer)| answer.ok()).collect();
-    let newest = choose(&records)?;
-    ensure!(
-        (silent - excused).is_empty(),
-        "nothing was changed, as {silent} may have answered in a later epoch than {}; start them with their \
-         data, or make sure that they stay stopped and add --risk-lost-answers-without {silent}",
-        newest.epoch,
-        silent = names(cluster, silent)
-    );
+    // Only now that the old record is known to be gone can no node come by a later one than it testifies to.
+    let testimonies = ask_every_node(cluster);
+    let newest =
+        rebuild_record(cluster.grid.nodes(), excused, &testimonies).map_err(|why| explain(cluster, why))?;
     arbiter.create(newest)?;
     say!("The arbiter has the record of epoch {} again.", newest.epoch);
     Ok(())
 }
 
-/// A node with an empty folder has no word to give, since it may have had a later record before it lost its disk.
-fn newest_record(cluster: &Cluster, node: NodeId) -> anyhow::Result<Record> {
-    let progress = admin::status(cluster, node)?.status.progress;
-    let record = admin::record(cluster, node)?;
-    let is_reading = progress.is_some_and(|progress| progress.stage == Stage::Recovering);
-    ensure!(!is_reading, "it is still reading its disk");
-    record.context("its folder is empty or damaged")
+fn ask_every_node(cluster: &Cluster) -> Testimonies {
+    let answers = survey(cluster.grid.nodes(), |node| admin::testify(cluster, node));
+    for (node, answer) in &answers {
+        let name = cluster.grid.name(*node);
+        match answer.as_ref().map(|testimony| testimony.vouched_record()) {
+            Ok(Ok(record)) => say!("{name} has seen epoch {}.", record.epoch),
+            Ok(Err(why)) => say!("{name} cannot say what it has seen: {why}"),
+            Err(error) => say!("{name} cannot say what it has seen: {error}"),
+        }
+    }
+    answers.into_iter().filter_map(|(node, answer)| Some((node, answer.ok()?))).collect()
 }
 
-fn choose(records: &[Record]) -> anyhow::Result<&Record> {
-    let newest = records.iter().max_by_key(|record| record.epoch);
-    let newest = newest.context(
-        "no node has a record; start the nodes, or for a new cluster run `clockwork init --record`",
-    )?;
-    ensure!(
-        records.iter().all(|record| record.epoch < newest.epoch || record == newest),
-        "the nodes have different records of epoch {}; compare their folders with `clockwork inspect`, and \
-         stop the nodes whose history is to be given up",
-        newest.epoch
-    );
-    Ok(newest)
+fn explain(cluster: &Cluster, refusal: RebuildRefusal) -> anyhow::Error {
+    match refusal {
+        RebuildRefusal::NoRecord => anyhow!(
+            "no node has a record; start the nodes, or for a new cluster run `clockwork init --record`"
+        ),
+        RebuildRefusal::Forked(epoch) => anyhow!(
+            "the nodes have different records of epoch {epoch}; compare their folders with `clockwork inspect`, \
+             and stop the nodes whose history is to be given up"
+        ),
+        RebuildRefusal::Unheard { nodes, newest } if !(nodes - cluster.grid.nodes()).is_empty() => anyhow!(
+            "nothing was changed, as epoch {newest} has members that this cluster file lacks; use the file that \
+             the nodes have"
+        ),
+        RebuildRefusal::Unheard { nodes, newest } => anyhow!(
+            "nothing was changed, as {silent} may have answered in a later epoch than {newest}; start them with \
+             their data, or make sure that they stay stopped and add --risk-lost-answers-without {silent}",
+            silent = names(cluster, nodes)
+        ),
+    }
 }

@@ -1,0 +1,196 @@
+//! What an operator may do after a disaster: give the arbiter its record again, or let a shard go on without
+//! replicas that are gone.
+//!
+//! Either step forks a shard if it is taken at the wrong moment. So both are pure functions of what the nodes
+//! testify, which the model checks, and the command line only asks and reports. Neither depends on how long
+//! anything takes.
+//!
+//! [`accept_loss`] decides for one shard. [`rebuild_record`] decides for one record and the nodes that share it,
+//! and knows nothing of the grid.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::planted::Bug;
+use wire::{Epoch, NodeId, NodeSet, Record, ShardId, Slot};
+
+use crate::Stuck;
+use crate::datagram::Standing;
+
+/// What one node tells the operator, all as of one instant. See [`Node::testify`](crate::Node::testify).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The newest record that it has.
+    pub record: Option<Record>,
+    /// Whether the arbiter has shown this process a record. If not, `record` is from its disk.
+    pub has_read_arbiter: bool,
+    /// Its part in that record's epoch.
+    pub standing: Standing,
+    /// What keeps it from proposing the next epoch.
+    pub stuck: Option<Stuck>,
+}
+
+/// The testimony of each node that answered.
+pub type Testimonies = BTreeMap<NodeId, Testimony>;
+
+/// Why a node cannot vouch that it has acted on no later record than the one that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsure {
+    /// It does not know yet.
+    #[error("it is still reading its disk")]
+    Reading,
+    /// A later record may have been in the part of its disk that is lost.
+    #[error("its folder is empty or damaged")]
+    LostDisk,
+}
+
+impl Testimony {
+    /// The newest epoch that the node knows.
+    pub fn epoch(&self) -> Epoch {
+        self.record.as_ref().map_or(Epoch(0), |record| record.epoch)
+    }
+
+    /// A record that is no older than any in whose epoch the node has confirmed an entry.
+    ///
+    /// An intact disk has it, because a record is logged no later than the first entry of its epoch. A node
+    /// without one can still vouch for a record that the arbiter has shown it since.
+    pub fn vouched_record(&self) -> Result<&Record, Unsure> {
+        match self.standing {
+            Standing::Recovering => Err(Unsure::Reading),
+            Standing::Bare if !self.has_read_arbiter && !Bug::RebuildFromDamagedDisk.is_planted() => {
+                Err(Unsure::LostDisk)
+            }
+            _ => self.record.as_ref().ok_or(Unsure::LostDisk),
+        }
+    }
+}
+
+/// Why a lost record cannot be rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RebuildRefusal {
+    /// No node vouches for any record.
+    NoRecord,
+    /// Nodes have different records of this epoch, the newest.
+    Forked(Epoch),
+    /// Some nodes vouch for nothing, and may have answered requests in a later epoch.
+    Unheard {
+        /// Those nodes.
+        nodes: NodeSet,
+        /// The newest epoch that the others have seen.
+        newest: Epoch,
+    },
+}
+
+/// The record to give an arbiter that has none. `nodes` are all that share the record, and the operator takes the
+/// risk of going on without those that are `excused`.
+///
+/// An epoch has one record. If the arbiter were given an older one than some node has acted on, a second record
+/// could be stored for that node's epoch, and two sets of members could each answer. So every node must vouch. A
+/// record that the old arbiter stored but no node has is safely forgotten, as it can reach none any more: the
+/// testimonies must be taken after the arbiter was seen to have no record, and a node that testifies discards the
+/// reply that it is waiting for.
+pub fn rebuild_record(
+    nodes: NodeSet,
+    excused: NodeSet,
+    testimonies: &Testimonies,
+) -> Result<&Record, RebuildRefusal> {
+    let vouched_by = |node| testimonies.get(&node)?.vouched_record().ok();
+    let records: Vec<&Record> = nodes.iter().filter_map(vouched_by).collect();
+    let newest = *records.iter().max_by_key(|record| record.epoch).ok_or(RebuildRefusal::NoRecord)?;
+    if records.iter().any(|&record| record.epoch == newest.epoch && record != newest) {
+        return Err(RebuildRefusal::Forked(newest.epoch));
+    }
+    // The operator's cluster file may lack a replica that has since become a member.
+    let unheard = (nodes | newest.member_set()).filter(|node| vouched_by(node).is_none()) - excused;
+    if !unheard.is_empty() && !Bug::RebuildWithoutEveryNode.is_planted() {
+        return Err(RebuildRefusal::Unheard { nodes: unheard, newest: newest.epoch });
+    }
+    Ok(newest)
+}
+
+/// The operator's leave for one shard to go on without its missing replicas (Rule 10).
+///
+/// It names what the operator was shown, so that it allows nothing worse if things have changed since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Consent {
+    /// The shard.
+    pub shard: ShardId,
+    /// The epoch that may end so.
+    pub epoch: Epoch,
+    /// The log that the shard goes on from must reach this slot. Only later answers may be lost.
+    pub keep_through: Slot,
+}
+
+impl Consent {
+    /// Whether it lets `shard` leave `epoch` with a log that ends at `slot`.
+    pub fn allows(self, shard: ShardId, epoch: Epoch, slot: Slot) -> bool {
+        self.shard == shard
+            && (self.epoch == epoch || Bug::ConsentOutlivesEpoch.is_planted())
+            && (self.keep_through <= slot || Bug::LoseMoreThanAccepted.is_planted())
+    }
+}
+
+/// Why a loss cannot be accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossRefusal {
+    /// No node testified.
+    NoAnswer,
+    /// Nothing keeps the next epoch from being proposed.
+    NotWaiting,
+    /// Something else does.
+    WaitingForOther(Stuck),
+    /// These replicas are reading their disks, or have yet to learn of the epoch. They may have everything.
+    NotReady(NodeSet),
+    /// These replicas run, and are only cut off. They may well be serving, so going on would fork the shard.
+    NotLost(NodeSet),
+    /// No replica has a log.
+    NoLog,
+}
+
+/// The newest epoch among `nodes`, and why `shard` cannot leave it, if that is for want of replicas.
+///
+/// A node that knows only an older epoch may be waiting for something long settled.
+pub fn why_waiting(
+    shard: ShardId,
+    nodes: impl Iterator<Item = (Epoch, Option<Stuck>)> + Clone,
+) -> Result<(Epoch, Stuck), LossRefusal> {
+    let newest = nodes.clone().map(|(epoch, _)| epoch).max().ok_or(LossRefusal::NoAnswer)?;
+    let mut reasons = nodes.filter_map(|(epoch, stuck)| stuck.filter(|_| epoch == newest));
+    let is_this_shard = |stuck: &Stuck| match *stuck {
+        Stuck::Missing { shard: theirs, .. } | Stuck::NoGoodDisk { shard: theirs } => theirs == shard,
+        _ => false,
+    };
+    match reasons.clone().find(is_this_shard) {
+        Some(stuck) => Ok((newest, stuck)),
+        None => Err(reasons.next().map_or(LossRefusal::NotWaiting, LossRefusal::WaitingForOther)),
+    }
+}
+
+/// The consent that lets `shard` go on from the longest log among its `replicas` that testified, and what the
+/// shard is waiting for. The operator must make sure that those which did not testify are off.
+pub fn accept_loss(
+    shard: ShardId,
+    replicas: NodeSet,
+    testimonies: &Testimonies,
+) -> Result<(Consent, Stuck), LossRefusal> {
+    let (epoch, stuck) = why_waiting(shard, testimonies.values().map(|it| (it.epoch(), it.stuck)))?;
+    let such_that =
+        |test: &dyn Fn(&Testimony) -> bool| replicas.filter(|node| testimonies.get(&node).is_some_and(test));
+
+    // A log that the newest record has not trimmed may seem longer than it is.
+    let not_ready = such_that(&|it| it.standing == Standing::Recovering || it.epoch() < epoch);
+    if !not_ready.is_empty() {
+        return Err(LossRefusal::NotReady(not_ready));
+    }
+    let awaited = if let Stuck::Missing { missing, .. } = stuck { missing.nodes } else { NodeSet::EMPTY };
+    let running = (awaited & such_that(&|_| true)) | such_that(&|it| it.standing.is_member());
+    if !running.is_empty() && !Bug::GiveUpRunningReplica.is_planted() {
+        return Err(LossRefusal::NotLost(running));
+    }
+    let logs = replicas.iter().filter_map(|node| testimonies.get(&node)?.standing.held());
+    let keep_through = logs.map(|end| end.slot).max().ok_or(LossRefusal::NoLog)?;
+    Ok((Consent { shard, epoch, keep_through }, stuck))
+}
+
+#[cfg(test)]
+mod tests;

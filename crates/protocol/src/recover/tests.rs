@@ -1,0 +1,108 @@
+use wire::{ArbiterReply, ClusterId, Grid, Incarnation, Moment, Point, Settings, Tuning, UnixTime};
+
+use super::*;
+use crate::{Config, Names, Node, Now};
+
+const GRID: Grid = Grid { replicas: 3, shards: 1 };
+const SHARD: ShardId = ShardId(0);
+
+fn record(epoch: u64) -> Record {
+    Record {
+        epoch: Epoch(epoch),
+        ..Record::genesis(ClusterId(7), Settings::default(), wire::HashKey::new([1; 16]))
+    }
+}
+
+fn set(nodes: &[u8]) -> NodeSet {
+    nodes.iter().map(|&node| NodeId(node)).collect()
+}
+
+fn testimony(epoch: u64, standing: Standing) -> Testimony {
+    Testimony { record: Some(record(epoch)), has_read_arbiter: false, standing, stuck: None }
+}
+
+fn restarted(epoch: u64, slot: u64) -> Testimony {
+    let held = Point { slot: Slot(slot), ..Point::default() };
+    testimony(epoch, Standing::Joining { held, ready: false, believable: true })
+}
+
+fn waiting_for(nodes: &[u8], testimony: Testimony) -> Testimony {
+    Testimony {
+        stuck: Some(Stuck::Missing { shard: SHARD, missing: Names::all(GRID, set(nodes)) }),
+        ..testimony
+    }
+}
+
+fn from_the_first_nodes<const N: usize>(testimonies: [Testimony; N]) -> Testimonies {
+    (0..).map(NodeId).zip(testimonies).collect()
+}
+
+#[test]
+fn a_record_that_was_salvaged_from_a_damaged_folder_vouches_for_nothing() {
+    let salvaged = testimony(4, Standing::Bare);
+    let heard = from_the_first_nodes([restarted(4, 9), salvaged.clone()]);
+    let refusal = RebuildRefusal::Unheard { nodes: set(&[1]), newest: Epoch(4) };
+    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+    assert_eq!(rebuild_record(set(&[0, 1]), set(&[1]), &heard), Ok(&record(4)));
+    assert!(Testimony { has_read_arbiter: true, ..salvaged }.vouched_record().is_ok());
+}
+
+#[test]
+fn a_member_that_the_operator_does_not_know_of_must_vouch_too() {
+    let wider = Record { members: [(NodeId(2), Incarnation(1))].into(), ..record(5) };
+    let heard = from_the_first_nodes([restarted(4, 9), Testimony { record: Some(wider), ..restarted(5, 9) }]);
+    let refusal = RebuildRefusal::Unheard { nodes: set(&[2]), newest: Epoch(5) };
+    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+}
+
+#[test]
+fn nobody_chooses_between_two_records_of_one_epoch() {
+    let other = Record { first_slot: Slot(3), ..record(4) };
+    let heard = from_the_first_nodes([restarted(4, 9), Testimony { record: Some(other), ..restarted(4, 9) }]);
+    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(RebuildRefusal::Forked(Epoch(4))));
+}
+
+#[test]
+fn a_loss_is_accepted_only_behind_the_longest_log_of_the_newest_epoch() {
+    let decide = |second| {
+        let heard = from_the_first_nodes([waiting_for(&[2], restarted(4, 9)), second]);
+        accept_loss(SHARD, GRID.nodes(), &heard).map(|(consent, _)| consent.keep_through)
+    };
+    assert_eq!(decide(restarted(4, 12)), Ok(Slot(12)));
+    assert_eq!(decide(restarted(3, 12)), Err(LossRefusal::NotReady(set(&[1]))));
+    assert_eq!(decide(testimony(4, Standing::Recovering)), Err(LossRefusal::NotReady(set(&[1]))));
+    assert_eq!(decide(testimony(4, Standing::Open)), Err(LossRefusal::NotLost(set(&[1]))));
+}
+
+#[test]
+fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
+    let config = Config {
+        cluster: ClusterId(7),
+        grid: GRID,
+        me: NodeId(0),
+        settings: Settings::default(),
+        tuning: Tuning::default(),
+        datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; GRID.size()],
+        receive_buffer_bytes: 64 << 10,
+        seed: 1,
+    };
+    let mut now = Now { monotonic: Moment(0), wall: UnixTime(0), slot_clock_error: 0 };
+    let mut node = Node::new(config, now);
+    let mut run_until_it_asks = |node: &mut Node| {
+        while !std::iter::from_fn(|| node.poll_action()).any(|it| matches!(it, crate::Action::Arbiter(_))) {
+            now.monotonic = now.monotonic + Settings::default().slot();
+            node.advance(now, || true);
+        }
+        now
+    };
+    let reply = |epoch| ArbiterReply::Current { record: record(epoch), clock: UnixTime(0) };
+
+    let now = run_until_it_asks(&mut node);
+    assert_eq!(node.testify().record, None);
+    node.handle_arbiter(now, reply(5));
+    assert_eq!(node.record(), None, "that reply may be the old arbiter's");
+
+    let now = run_until_it_asks(&mut node);
+    node.handle_arbiter(now, reply(4));
+    assert_eq!(node.record(), Some(&record(4)));
+}
