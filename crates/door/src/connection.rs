@@ -279,10 +279,12 @@ impl Connection {
     fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
         let (grid, mut wanted, mut granted) = (lane.config.grid, ByShard::default(), ByShard::default());
         let mut dearest = 0;
-        for (_, request) in requests.filter(|(_, it)| self.role.may_request(it.kind) && it.is_valid()) {
-            let cost = request.cost();
-            wanted[lane.shard_for(request.account)] += cost as u32;
-            dearest = dearest.max(cost);
+        for (_, request) in requests {
+            if self.role.may_request(request.kind) && request.is_valid() {
+                let cost = request.cost();
+                wanted[lane.shard_for(request.account)] += cost as u32;
+                dearest = dearest.max(cost);
+            }
         }
         for (shard, total) in wanted.among(grid) {
             granted[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, total, dearest) as u32;

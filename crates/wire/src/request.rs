@@ -119,8 +119,19 @@ impl<'a> Request<'a> {
 
     /// Whether its kind, amount and payload make sense. That takes no ledger to tell, so an invalid request can be
     /// refused wherever it is first seen.
-    #[inline]
+    #[inline(always)]
     pub fn is_valid(&self) -> bool {
+        self.is_plain_authorization() || self.is_valid_in_general()
+    }
+
+    /// Nearly all requests are, so admission and the sequencer settle them without a call.
+    #[inline(always)]
+    fn is_plain_authorization(&self) -> bool {
+        self.kind == Kind::AUTHORIZE && self.payload.is_empty() && self.amount.cast_signed() > 0
+    }
+
+    #[inline(never)]
+    fn is_valid_in_general(self) -> bool {
         let amount = self.amount.cast_signed();
         match self.kind {
             Kind::AUTHORIZE | Kind::CREDIT => self.payload.is_empty() && amount > 0,
@@ -129,7 +140,7 @@ impl<'a> Request<'a> {
                 self.payload.first_chunk().is_some_and(|&limit| amount >= i64::from_le_bytes(limit))
             }
             Kind::WRITE_PROFILE => (1..=Self::MAX_PROFILE_BYTES).contains(&self.payload.len()),
-            _ => Instruction::parse(self).is_some(),
+            _ => Instruction::parse(&self).is_some(),
         }
     }
 
@@ -139,10 +150,14 @@ impl<'a> Request<'a> {
     /// Every limit on requests is in this one unit: what a connection may have in flight, what a sequencer queues, and
     /// what goes into a frame. Were one to count requests and another bytes, a sender could stay within its share of
     /// the first while it used up the second for everybody.
-    #[inline]
+    #[inline(always)]
     pub fn cost(&self) -> usize {
+        if self.is_plain_authorization() { 1 } else { self.cost_in_general() }
+    }
+
+    #[inline(never)]
+    fn cost_in_general(self) -> usize {
         let answer_bytes = match self.kind {
-            Kind::AUTHORIZE if self.payload.is_empty() => return 1,
             Kind::READ_PROFILE => Self::MAX_PROFILE_BYTES,
             Kind::READ_STATEMENT => Statement::MAX_BYTES,
             Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
