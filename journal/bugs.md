@@ -19,6 +19,7 @@ These tables cover the bugs up to `54921b7` that lost data, gave a wrong answer 
 | A node wiped a good disk on the word of a rotten one | [good-disk-wiped-for-a-corrupt-one](../crates/sim/scenarios/good-disk-wiped-for-a-corrupt-one.txt) | The shard never decides again. |
 | A checkpoint from a later epoch | [checkpoint-from-a-later-epoch](../crates/sim/scenarios/checkpoint-from-a-later-epoch.txt) | The joiner installs it. |
 | A new cluster began with whichever node was first | [new-cluster-on-one-disk](../crates/sim/scenarios/new-cluster-on-one-disk.txt) | The first epoch has one replica. |
+| One machine's clock could carry ledger time days ahead | [lone-survivors-clocks-jump](../crates/sim/scenarios/lone-survivors-clocks-jump.txt) | A slot is closed days ahead of what two machines have said. |
 | An epoch could begin a whole outage behind † | [epoch-begins-an-outage-behind](../crates/sim/scenarios/epoch-begins-an-outage-behind.txt), [machine-wakes-an-outage-behind](../crates/sim/scenarios/machine-wakes-an-outage-behind.txt) | New IDs are refused as invalid. |
 | Three slot clocks could leapfrog for ever † | [slot-clocks-leapfrog](../crates/sim/scenarios/slot-clocks-leapfrog.txt) | Ledger time runs ahead of the wall clocks. |
 | A joiner's clock could stay skewed for good † | [joiner-clock-stays-ahead](../crates/sim/scenarios/joiner-clock-stays-ahead.txt) | The joiner is not admitted. |

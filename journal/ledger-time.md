@@ -31,6 +31,17 @@ The rule is about time, which the model checker leaves out, so the simulator hol
 checks every proposal, closed slot and confirmation against them. It checks the two machines but not the majority, which depends on whom a node counts as
 alive; unit tests hold that. `CarryReadingsForward` plants the old mistake.
 
+With the audit's library on real processes, one run each on a busy machine, ledger time led the true time by:
+
+| Fault | Before (`54921b7`) | Now |
+| --- | --- | --- |
+| A lone survivor's clocks jump eight days. | 691,200 s | 0.00 s |
+| The same just after a rejoin, or in a settled epoch. | Not run again | 0.00 s |
+| A single replica's clocks run 8.3% fast for a minute. | 5.0 s, and growing | 0.31 to 0.35 s throughout |
+| One of two replicas' clocks do. | At most 0.00 s, in epoch 6 | At most 0.02 s, in epoch 1 and in epoch 3 |
+
+10,000 seeds of the simulator passed, 6,000 of them on the final code, as did 300 of `bad-clock`.
+
 ## What failed
 
 The first version let a node that had just restarted propose an epoch by its own wall clock, if the arbiter's reply came between two slots. The judge
@@ -39,8 +50,12 @@ found it in one of 1,000 seeds, as a lead of 311 ms. A node that hears no member
 It also trusted the first round trip to a peer. In a seed of `long-outage` that spanned the pause, so three nodes each took the others' readings to be 100 ms
 old, and stepped past each other by 256 ms. Nothing is now added for a reading's way until round trips have been measured for a quarter of a second.
 
-What is left: a lone survivor knows the arbiter's clock only to a second, as etcd tells no more, so a fast clock leads by that second and by four times its
-gain per second. Two clocks that are ahead together still move ledger time. Service then stops when they are set right, where it used to go on at the wrong time.
+Every reading of the arbiter's was at first taken to be up to a second old, as etcd's are. A single replica that ran 8.3% fast then led by 1.35 s. Now only
+a whole second is taken to be rounded.
+
+What is left: a lone survivor's fast clock leads by four times its gain per second, and under etcd by up to a second more. One that gains over about 60% would
+keep being set back, and serve only in between. Two clocks that are ahead together still move ledger time. Service then stops when they are set right, where it
+used to go on at the wrong time.
 
 Prior work: NTP also treats a reading as an interval as wide as its round trip, and follows a majority (Marzullo). CockroachDB stops a node whose clock is far
 from most others.

@@ -102,7 +102,8 @@ impl Liaison {
             return None;
         }
         if let ArbiterReply::Current { clock: time, .. } | ArbiterReply::Missing { clock: time } = reply {
-            let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING;
+            let may_be_rounded = u128::from(time.0).is_multiple_of(CLOCK_ROUNDING.as_nanos());
+            let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING * u32::from(may_be_rounded);
             let reading = Reading { time, heard_at: now.monotonic, uncertainty };
             self.clock = Some(ArbiterClock { reading, came_at: cx.awake, asked_at });
         }

@@ -20,6 +20,10 @@ pub enum Bug {
     TrustOneClock,
     /// Rule 5: the local monotonic clock carries other machines' readings forward.
     CarryReadingsForward,
+    /// Rule 5: a slot that was within the limit when it was closed is confirmed whatever has been heard since.
+    ConfirmBeyondLimit,
+    /// Rule 5: a member whose slot clock was set back waits for the slots that it has closed.
+    WaitForClosedSlots,
     /// Rule 6: joiners alone may make up a shard's new copies.
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.

@@ -121,7 +121,7 @@ pub enum ArbiterReply {
     Current {
         /// The record.
         record: Record,
-        /// A time that the wall clock of the arbiter's machine had reached. It may be up to a second old.
+        /// A time that the wall clock of the arbiter's machine had reached. It may be rounded down to a whole second.
         clock: UnixTime,
     },
     /// The arbiter has no record: `init` was never run, or the record was lost.

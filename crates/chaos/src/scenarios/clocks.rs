@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use protocol::State;
 use wire::UnixTime;
 
 use crate::setup::grid;
@@ -31,6 +32,21 @@ stories! {
         trial.break_clock_source("r0s0", Duration::ZERO, 500_000)?;
         trial.let_run(12_000)?;
         expect_service_on_time(trial, "r0s0")
+    }
+
+    /// A lone survivor stops without the arbiter's clock. An arbiter that has lost its record still tells the time.
+    lone_survivor_needs_a_second_clock(trial: grid(2, 1)) {
+        trial.allow_alarm("has no record");
+        trial.kill_and_fail_over(&["r1s0"])?;
+        trial.expect_service()?;
+        trial.wipe("arbiter")?;
+        trial.wait_until("r0s0", "stops", |status| status.state == State::Stalled)?;
+        trial.expect_no_service("r0s0")?;
+        trial.start("arbiter")?;
+        trial.expect_service()?;
+        trial.start("r1s0")?;
+        trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
+        trial.operate(&["recover", "rebuild-record"])
     }
 }
 

@@ -86,6 +86,9 @@ impl Node {
 
     /// The last slot of `record`'s epoch that may be confirmed.
     pub(super) fn last_allowed_slot(&self, record: &Record) -> Slot {
+        if Bug::ConfirmBeyondLimit.is_planted() {
+            return Slot::NEVER;
+        }
         let limit = self.wall_clocks.limit().filter(|&limit| limit >= record.first_time);
         limit.map_or(Slot(0), |limit| record.slot_at(limit))
     }
@@ -193,6 +196,7 @@ impl Node {
         let (limits, closed) = (self.cx.limits, self.record.as_ref().zip(self.last_closed_slot()));
         let wait = closed.map(|(record, slot)| record.time_of(slot) - self.schedule_time(now));
         wait.is_some_and(|wait| wait > limits.settle * 2 + limits.skew * 2)
+            && !Bug::WaitForClosedSlots.is_planted()
     }
 
     /// How many nanoseconds ledger time is ahead of this node's own wall clock. It has come at least as far as the log.
