@@ -63,6 +63,16 @@ The audit's scripts ran with production timing, on a machine of 32 cores whose l
 
 In a model where an epoch lasts a tenth of the time that its backlog takes, 1,000 of 10,000 requests were ever answered without the resend window, and all with it.
 
+The ordinary path was timed on a quiet machine of 32 cores: 3 million authorizations a second for 8 s, with 2,000 gateways and 4 million accounts.
+`602bb29` ran in turn with the same code plus this change. Its first run met a cold machine (p99 659 ms), and is left out of the table.
+
+| | Before | After |
+| --- | --- | --- |
+| p99 latency, ms | 12.98, 12.39, 11.21 | 12.91, 11.14, 11.60, 11.80 |
+| Cores of all nodes | 10.58, 10.42, 10.17 | 10.68, 10.59, 10.46, 10.54 |
+
+Latency is the same. The nodes may take 1 to 2% more processor time, most of it in admission, but the ranges overlap.
+
 ## Wrong guesses, and what is left
 
 A change to a hold first cost 2, by its bytes. In eight bursts of 250,000 holds another gateway then waited 76 to 437 ms. At a cost of 8 it waited 52 to 102 ms.
