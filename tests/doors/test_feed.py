@@ -48,13 +48,17 @@ def test_a_killed_parquet_writer_resumes_and_all_three_forms_agree(tmp_path, mon
 
     columns = ", ".join(NUMBERS).replace("time_micros", "epoch_us(time)")
     rows = duckdb.sql(f"SELECT {columns}, id, hold, kind, outcome FROM 'out/*.parquet'").fetchall()
-    assert [(*row[:8], row[8].hex, row[9] and row[9].hex) for row in rows] == expected
-    assert [row[10:] for row in rows] == [(line["kind"], line["outcome"]) for line in lines]
+    # Each `--until-now` puts a read through the log, where holds may expire. So a later reader may have more, but only that.
+    assert [(*row[:8], row[8].hex, row[9] and row[9].hex) for row in rows] == expected[: len(rows)]
+    assert [row[10:] for row in rows] == [(line["kind"], line["outcome"]) for line in lines[: len(rows)]]
+    assert all(line["kind"] == "expire_hold" and line["slot"] > rows[-1][0] for line in lines[len(rows) :])
     sums = dict(duckdb.sql(re.search(r"(?ms)^```sql\n(.*?)^```", GUIDE)[1]).fetchall())
     assert (sums[2], sums[2**64 - 1]) == (statement["posted"], 5)
 
     records = struct.iter_unpack(re.search(r'`"(<\w+)"`', GUIDE)[1], binary)
-    assert [
+    unpacked = [
         (slot, place, nanos // 1000, account, *money, id[::-1].hex(), hold[::-1].hex() if has_hold else None)
         for slot, place, nanos, account, id, hold, *money, _, _, has_hold in records
-    ] == expected
+    ]
+    assert unpacked[: len(expected)] == expected
+    assert all(slot > expected[-1][0] and place < 0 for slot, place, *_ in unpacked[len(expected) :])
