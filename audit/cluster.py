@@ -147,7 +147,11 @@ class Cluster:
         return wire.credentials(folder / "authorities.pem", holder)
 
     async def status(self):
-        return json.loads((await self.run("status --json", may_fail=True)).splitlines()[-1])
+        done = await self.try_to("status --json")
+        status = json.loads(done.stdout.splitlines()[-1])
+        if done.returncode != (0 if status["serving"] else 1):
+            raise Stuck(f"`status` exited with {done.returncode}, but `serving` is {status['serving']}")
+        return status
 
     def signal(self, number, names):
         for name in names:

@@ -12,8 +12,8 @@ from record import *
 WEEK = 7 * 86_400 * 1_000
 PATIENCE = 4 * SECOND
 # Each field's length. A negative one is the number of digits that give it.
-LENGTHS = {2: -2, 3: 6, 4: 12, 7: 10, 11: 6, 25: 2, 32: -2, 37: 12, 38: 6, 39: 2, 41: 8,
-           44: -2, 54: -3, 60: -3, 63: -3, 90: 42, 95: 42}
+LENGTHS = {2: -2, 3: 6, 4: 12, 5: 12, 6: 12, 7: 10, 10: 8, 11: 6, 25: 2, 28: 9, 32: -2, 35: -2, 37: 12, 38: 6, 39: 2,
+           41: 8, 44: -2, 48: -3, 49: 3, 51: 3, 54: -3, 60: -3, 63: -3, 90: 42, 95: 42}
 
 
 class _Hash(ctypes.Structure):

@@ -5,7 +5,7 @@ import json
 
 import door_http
 import door_iso
-from cluster import EDGES, HTTP_PORT, ISO_PORT, Stuck
+from cluster import EDGES, HTTP_PORT, ISO_PORT, Stuck, loopback, until
 from door_stories import DOORS
 from record import SECOND, now
 from stories import PATIENT, story
@@ -45,6 +45,7 @@ class Caller:
         writer.close()
         if fields[39] != code:
             raise Stuck(f"{why} should get {code}, but got {fields}")
+        return fields
 
     async def expect_balance(self, balance):
         if (answer := await self.http(200, "GET", PATH, {}))["balance"] != str(balance):
@@ -77,6 +78,67 @@ async def doors_refuse_bad_calls(trial):
     for log in trial.cluster.folder.glob("*.log"):
         if ACCOUNT in log.read_text():
             raise Stuck(f"{log.name} holds an account number")
+
+
+@story("2x1", **DOORS, **PATIENT)
+async def doors_decline_what_they_do_not_understand(trial):
+    caller = await with_an_account(trial)
+    payment, hold = caller.name(100), caller.name(100)
+    approval = await caller.iso("a payment", "00", payment, 100)
+    await caller.iso("a hold", "00", hold, 1_000, HOLD)
+    for why, type, more in [
+        ("a purchase that quotes a payment", 200, payment.quotation()),
+        ("a purchase that quotes a hold", 200, hold.quotation()),
+        ("a purchase that quotes an approval code", 200, {38: approval[38]}),
+        ("an advice of a purchase", 220, {}),
+        ("another billing amount", 200, {6: f"{130:012}"}),
+        ("another settlement amount", 200, {5: f"{130:012}"}),
+        ("another billing currency", 200, {49: "840", 51: "392"}),
+        ("a conversion rate", 200, {10: "61300000"}),
+        ("a fee", 200, {28: "D00000050"}),
+        ("a refund as a hold", 100, {3: "200000", **HOLD}),
+        ("a refund as a completion", 200, {3: "200000", **HOLD, **hold.quotation()}),
+        ("a purchase with cash back", 200, {3: "090000"}),
+        ("an additional amount", 200, {54: f"0040840D{50:012}"}),
+        ("another account type", 200, {3: "004000"}),
+        ("another card in track 2", 200, {35: "4111111111111111=3012101"}),
+        ("a private field", 200, {48: "TIP=50"}),
+        ("a replacement amount in a purchase", 200, {95: f"{50:012}{0:030}"}),
+        ("a reversal of a refund", 400, {3: "200000", **payment.quotation()}),
+    ]:
+        if not (await caller.iso(why, "12", caller.name(type), 100, more)).get(44):
+            raise Stuck(f"{why} was declined without a reason")
+    await caller.expect_balance(8_900)
+    await caller.iso("the completion of all that was held", "00", caller.name(200), 1_000, HOLD | hold.quotation())
+    await caller.expect_balance(8_900)
+
+
+@story("2x1", **DOORS, **PATIENT)
+async def doors_keep_connections_for_gateways(trial):
+    """Every other role takes all the connections that an edge with few files gives it."""
+    cluster, held = trial.cluster, []
+    await with_an_account(trial)
+    await cluster.run(f"certificate issue small-edge --role issuer --host {(host := loopback(210))}")
+    identity = cluster.folder / "certificates" / "holders" / "small-edge.pem"
+    cluster.spawn("small-edge", ["prlimit", "--nofile=300", cluster.binary, "edge", "--tls", "--number", len(EDGES),
+                                 "--http", f"{host}:{HTTP_PORT}", "--identity", identity])
+
+    async def connects(holder):
+        try:
+            reader, writer = await asyncio.open_connection(host, HTTP_PORT, ssl=cluster.credentials(holder))
+            held.append(writer)
+            writer.write(door_http.message("GET", PATH, "", {}))
+            return bool(await reader.read(4_096))
+        except OSError:
+            return False
+
+    await until("the small edge listens", lambda: connects("issuer"))
+    for holder in ("settlement", "operator", "r0s0", "issuer", "small-edge"):
+        while await connects(holder):
+            pass
+    # An eighth of its 100 connections.
+    if not all([await connects("gateway") for _ in range(12)]):
+        raise Stuck("other roles took the gateways' connections")
 
 
 @story("2x1", **DOORS, **PATIENT)

@@ -11,8 +11,8 @@ from upkeep_promises import UPKEEP_CHECKS
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
-# How late an expiry may be, by docs/load.md, and how early, which is this audit's own demand.
-LEDGER_LAG, LEDGER_LEAD = 5 * SECOND, 250 * MILLISECOND
+# How late an expiry may be, by docs/load.md.
+LEDGER_LAG = 5 * SECOND
 GATEWAY_KINDS = {AUTHORIZE, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"
 
@@ -100,7 +100,7 @@ def one_order_explains_every_answer(record):
         time = max(time, sent[identity(attempt)].sent - LEDGER_LAG)
         after = {}
         for account in before:
-            for successor in account.successors(attempt, time, attempt.answered + LEDGER_LEAD):
+            for successor in account.successors(attempt, time, attempt.answered + record.ledger_lead):
                 after.setdefault(successor.future(), successor)
         if after:
             before[0].remember(attempt)

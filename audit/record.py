@@ -29,6 +29,8 @@ DOORS = RUST, HTTP, ISO = "rust", "http", "iso8583"
 LARGEST, NO_CAP = 2**63 - 1, 2**64 - 1
 MILLISECOND = 10**6
 SECOND = 10**9
+# How far one machine's clocks may carry ledger time ahead, by docs/guarantees.md.
+MOST_LEAD = 5 * SECOND
 
 # The load tool opens accounts 1 to ACCOUNTS. The probe opens the sparse ones.
 ACCOUNTS, OPENING_BALANCE, LIMIT, PROFILE_BYTES = 20_000, 20_000, -5_000, 64
@@ -37,6 +39,8 @@ SPARSE_ACCOUNTS = [0, 2**32, 2**40 + 7, 2**63 - 1, 2**63, 2**64 - 1]
 # The probe uses these all the time. The cluster's secret key places them: they all miss one of two shards
 # in one cluster of 2,000.
 HOT_ACCOUNTS = range(1, 13)
+# So a demand for service reads these too. Together they miss one of two shards in one cluster of 2^63.
+WITNESSES = range(13, 65)
 
 # Ends the name of a node's process on a host that the cluster has given up.
 GHOST = "-ghost"
@@ -193,6 +197,8 @@ class Poll(NamedTuple):
 @dataclass
 class Record:
     retry_window: int
+    # How early a hold may expire. With sound clocks this is the audit's own demand.
+    ledger_lead: int = 250 * MILLISECOND
     attempts: list = field(default_factory=list)
     silences: list = field(default_factory=list)
     # Times in which new requests must be decided through each of `doors`.

@@ -11,6 +11,7 @@ import signal
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -18,9 +19,12 @@ from itertools import islice
 from pathlib import Path
 
 import card_stories  # noqa: F401 (it adds to STORIES)
-import door_rules  # noqa: F401 (so do these two)
+import clock_stories  # noqa: F401 (so do the other stories, and the rules)
+import door_rules  # noqa: F401
 import door_stories  # noqa: F401
 import door_tamper
+import feed_stories  # noqa: F401
+import flood_stories  # noqa: F401
 import tamper
 import upkeep_stories  # noqa: F401
 import upkeep_tamper
@@ -65,6 +69,9 @@ def audit(options, name):
         broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
     except (Stuck, TimedOut) as stuck:
         broken = [str(stuck)]
+    except Exception:
+        # A mistake of the audit's own fails the story too, and keeps its record.
+        broken = [traceback.format_exc()]
     signal.alarm(0)
     counts = Counter(map(Attempt.kind_of_answer, trial.record.attempts))
     if broken:

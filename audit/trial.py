@@ -9,7 +9,7 @@ from cards import CardProbe
 from cluster import PATIENCE, Cluster, Stuck, until
 from door_promises import doors_that_served
 from probe import Probe
-from record import DOORS, HOT_ACCOUNTS, MILLISECOND, Record, Window, now
+from record import DOORS, HOT_ACCOUNTS, MILLISECOND, READ, WITNESSES, Record, Request, Window, now
 from shoppers import Shoppers
 from upkeep import Upkeep
 
@@ -103,14 +103,19 @@ class Trial:
         self.wake(name)
 
     async def expect_service(self, *nodes):
-        """New requests for every hot account must be decided through some of these nodes."""
+        """New requests for every hot account and witness must be decided through some of these nodes."""
         window = Window("service", nodes or self.cluster.nodes, now(), now() + PATIENCE)
         first = len(self.record.attempts)
 
         async def is_served():
             self.cluster.check_running()
             fresh = filter(window.saw_decided, self.record.attempts[first:])
-            return {attempt.request.account for attempt in fresh} >= set(HOT_ACCOUNTS)
+            unserved = {*HOT_ACCOUNTS, *WITNESSES} - {attempt.request.account for attempt in fresh}
+            # The witnesses come last, so that a cluster that is down is not buried in their reads.
+            if unserved and unserved.isdisjoint(HOT_ACCOUNTS):
+                for node in self.probe.connections.keys() & window.nodes:
+                    self.probe.connections[node].send([Request(READ, account) for account in unserved])
+            return not unserved
 
         self.step(f"expect service from {window.nodes}")
         await until(f"{window.nodes} serve", is_served)
@@ -131,11 +136,14 @@ class Trial:
         """No node may decide anything, and so no door."""
         await self.expect_silence(why, *(node for node in self.cluster.nodes if node in self.cluster.running))
         self.record.outages.append(self.record.silences[-1])
+        if (await self.cluster.status())["serving"]:
+            raise Stuck(f"`status` succeeded although {why}")
 
     async def expect_everybody_in_status(self):
         async def all_serve():
             self.cluster.check_running()
-            return all(node["state"] == "serving" for node in (await self.cluster.status())["nodes"])
+            status = await self.cluster.status()
+            return status["serving"] and all(node["state"] == "serving" for node in status["nodes"])
 
         await until("every node is serving", all_serve)
 

@@ -44,6 +44,13 @@ def feed_equals_the_record(record):
             yield f"{reader} never got {firsts[position]}"
 
 
+def ledger_time_is_not_ahead(record):
+    firsts = changing(record) if record.readings else {}
+    for change in record.readings[0].changes if record.readings else []:
+        if (attempt := firsts.get(change.position)) and change.time > attempt.answered + MOST_LEAD:
+            yield f"{change} is {(change.time - attempt.answered) / SECOND:.3f} s ahead of its answer"
+
+
 def readers_agree(record):
     for reader, _, changes in record.readings[1:]:
         for change, other in zip(changes, record.readings[0].changes):
@@ -145,6 +152,7 @@ def only_nodes_that_serve_are_ready(record):
 
 UPKEEP_CHECKS = [
     feed_equals_the_record,
+    ledger_time_is_not_ahead,
     readers_agree,
     feed_adds_up,
     backups_have_all_that_was_answered,
