@@ -35,7 +35,7 @@ impl RoleQuotas {
             _ => (&self.counters[2], 1),
         };
         let open = Arc::strong_count(counter) - 1;
-        (open < (self.connections * sixteenths).div_ceil(16))
+        (open < (self.connections * sixteenths / 16).max(1))
             .then(|| RolePermit { _counted: Arc::clone(counter) })
     }
 }
@@ -48,15 +48,18 @@ mod tests {
 
     #[test]
     fn all_other_roles_together_leave_an_eighth_for_gateways_and_for_issuers() {
-        for rival in [Role::Issuer, Role::Gateway] {
-            let quotas = &RoleQuotas::new(4_096);
+        // Quotas that were rounded up would leave only 11 of 100.
+        for (rival, connections, left) in
+            [(Role::Issuer, 4_096, 512), (Role::Gateway, 4_096, 512), (Role::Issuer, 100, 13)]
+        {
+            let quotas = &RoleQuotas::new(connections);
             let hoard = || {
                 let roles =
                     [rival, Role::Operator, Role::Settlement, Role::Backup, Role::Node, Role::Arbiter];
                 Vec::from_iter(roles.into_iter().flat_map(|role| iter::from_fn(move || quotas.admit(role))))
             };
-            assert_eq!(hoard().len(), 4_096 - 512);
-            assert_eq!(hoard().len(), 4_096 - 512, "closed connections count no more");
+            assert_eq!(hoard().len(), connections - left);
+            assert_eq!(hoard().len(), connections - left, "closed connections count no more");
         }
     }
 }

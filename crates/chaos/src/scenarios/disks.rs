@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use storage::DiskFault;
 
 use super::rejoining::expect_no_copy;
-use crate::setup::{Setup, grid};
+use crate::setup::{Because, Setup, grid};
 use crate::trial::{DataFile, Trial};
 
 const DISK_BUDGET: u64 = 8 << 20;
@@ -47,6 +47,22 @@ stories! {
         trial.prove_alone("r1s0")
     }
 
+    /// A member is back with a damaged disk, and then with an empty one, before anybody has missed it.
+    bad_disk_returns_at_once(trial: grid(2, 1).relaxed(Because::NodeMustNotBeMissed)) {
+        for kind in [DataFile::Log, DataFile::Part, DataFile::Manifest] {
+            trial.wait_for_checkpoint("r1s0")?;
+            trial.wait_for_checkpoint("r1s0")?;
+            trial.kill("r1s0");
+            trial.flip_bit("r1s0", kind)?;
+            trial.start("r1s0")?;
+            trial.wait_until_all_serve()?;
+        }
+        trial.expect_log("r1s0", "damaged")?;
+        trial.wipe("r1s0")?;
+        trial.start("r1s0")?;
+        trial.prove_alone("r1s0")
+    }
+
     /// A full disk stops its node with a clear message.
     full_disk(trial: grid(2, 1)) {
         stop_for(trial, DiskFault::Full, "the disk is full")
@@ -58,8 +74,10 @@ stories! {
     }
 
     /// A node whose sync hangs still sends frames, and is left out all the same.
-    hung_sync(trial: grid(2, 1)) {
-        trial.fail_over(&["r0s0"], |trial| trial.break_disk("r0s0", DiskFault::HangSync))?;
+    hung_sync(trial: grid(2, 1).relaxed(Because::EvictionIsTheEvidence).set("hung_after", 2_000)) {
+        // This node can still evict its peer, which `fail_over` would take for a false eviction and try again.
+        trial.break_disk("r0s0", DiskFault::HangSync)?;
+        trial.wait_until_left_out("r0s0")?;
         trial.expect_service()?;
         trial.heal()?;
         trial.wait_until_all_serve()?;

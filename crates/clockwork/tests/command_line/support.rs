@@ -129,7 +129,11 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
 /// The first `status --json` for which `holds`.
 #[track_caller]
 pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
-    eventually(what, || Some(clockwork(folder, "status --json").json()).filter(&holds))
+    eventually(what, || {
+        let run = clockwork(folder, "status --json");
+        let code = i32::from(run.json()["serving"] != true);
+        Some(run.exits(code).json()).filter(&holds)
+    })
 }
 
 pub fn states(status: &Value) -> Vec<&str> {

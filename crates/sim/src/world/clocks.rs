@@ -7,7 +7,7 @@ use wire::{ArbiterReply, ArbiterRequest, Incarnation, UnixTime};
 use super::World;
 use super::host::Pid;
 use crate::clock::lead;
-use crate::failure::Step;
+use crate::failure::{Step, demand};
 use crate::probe::Probe;
 
 /// No run's outage is this long, so only the wall clocks can carry ledger time so far ahead.
@@ -25,6 +25,15 @@ impl World {
             let (now, source) = (self.now, (self.grid().replica_of(from), from, incarnation));
             self.running(pid).heard.note(now, Some(source), number, head.clocks.wall);
         }
+    }
+
+    /// The judge goes by the wall clocks in datagrams, so each must be its sender's true reading.
+    pub(super) fn demand_true_clock(pid: Pid, clocks: Now, datagram: &[u8]) -> Step {
+        if let Ok((Header { head: Some(head), .. }, _)) = Header::decode(datagram) {
+            let (said, read) = (head.clocks.wall, clocks.wall);
+            demand!(said == read, LedgerTime, "{:?} said {said:?} for a wall clock of {read:?}", pid.node);
+        }
+        Ok(())
     }
 
     pub(super) fn note_arbiters_clock(&mut self, pid: Pid, reply: &ArbiterReply) {

@@ -131,6 +131,7 @@ impl World {
         }
         let mut datagram = Vec::new();
         while let Some(to) = self.running(pid).core.poll_datagram(clocks, &mut datagram) {
+            Self::demand_true_clock(pid, clocks, &datagram)?;
             self.send_datagram(pid, clocks, to, &datagram)?;
             if !self.goes_on(pid, clocks)? {
                 return Ok(());
