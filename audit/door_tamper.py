@@ -9,10 +9,19 @@ from record import *
 LATE = (2**60, 0)
 
 
+def well_used_account(record, door):
+    """A hot account that had each kind of request that is forged approved through this door."""
+    approved = {(each.request.account, READ if each.request.is_read() else each.request.kind)
+                for each in record.attempts if each.door == door and each.outcome == OK}
+    kinds = AUTHORIZE, AUTHORIZE_UP_TO, CREDIT, READ
+    return next(account for account in HOT_ACCOUNTS if all((account, kind) in approved for kind in kinds))
+
+
 def ledger_forgeries(record, door):
     """Yields what was planted, the check that must object, and the attempts of the forged record."""
     # One account is enough for these checks, and much faster.
-    attempts = [each for each in record.attempts if each.request.account == 1]
+    account = well_used_account(record, door)
+    attempts = [each for each in record.attempts if each.request.account == account]
     approved = [each for each in attempts if each.door == door and each.outcome == OK]
     payment = next(each for each in approved if each.request.kind == AUTHORIZE)
     read = next(each for each in reversed(approved) if each.request.is_read())

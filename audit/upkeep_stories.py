@@ -112,11 +112,17 @@ async def upkeep_feed_is_off_for_a_while(trial):
     """On one copy and then on the other, so between them they have it all."""
     cluster = trial.cluster
     file = cluster.folder / "cluster.toml"
+
+    def rewrite(text):
+        """Readers start all the time, and must never find the file half written."""
+        (draft := file.with_suffix(".draft")).write_text(text)
+        draft.replace(file)
+
     for node in cluster.nodes:
         text = file.read_text()
-        file.write_text(re.sub(r"(?m)^feed_bytes = .*", "feed_bytes = 0", text))
+        rewrite(re.sub(r"(?m)^feed_bytes = .*", "feed_bytes = 0", text))
         await trial.upkeep.must(f"restart {node} --seconds 30")
-        file.write_text(text)
+        rewrite(text)
         await sleep(10)
         await trial.upkeep.must(f"restart {node} --seconds 30")
         await trial.upkeep.read_from(node)

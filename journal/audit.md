@@ -15,6 +15,8 @@ Two mistakes of an operator can still fork a shard, and guarantees.md names both
 a copy that runs but does not answer (finding 26). Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited
 on one machine only. The audit does not judge speed or scale; what else it leaves out is listed at the end of the next section.
 
+[The latest audit](#the-audit-before-release-01), at 269c785, found no wrong answer either, and has one open finding.
+
 ## The promises, and how each was checked
 
 Every check runs on the whole record of every story: the probe's raw attempts and the load tool's history together.
@@ -368,3 +370,53 @@ By a fifth auditor, who made none of these changes. The first forms of those in 
 | A slow backup that gives up is taken again at the usual rate | **Right, as backup.md lets it give up, but not as strict. Tightened.** The excuse held in every story, and the second backup may meet none of the faults. In both stories that demand a slow backup, one must now end without it. |
 | Changes wait for the load; `backup_after_forgetting` keeps a copy; smaller frames in a restore | **Right and as strict.** These stories could not run as they were. No demand changed. |
 | `feed_has_a_hole` removes files | **Stricter:** it could pass without a hole. |
+
+## The audit before release 0.1
+
+By a sixth auditor, who made none of the changes since 54921b7. **At 269c785, 130 of 135 stories passed, and none of 26,732,769 decided answers was lost, doubled or
+contradicted.** That was one run (seed 1502) of a development build, on one machine with 32 cores at a load average of 50 to 300. Findings 27 to 29 are the five
+failures. After bc90c03 and the repairs below, the six stories of clocks and the three stories of findings 28 and 29 were run once, and passed.
+
+| New promise | Checked by |
+| --- | --- |
+| One machine's clocks cannot carry ledger time over 5 s ahead. A lone survivor needs a second clock. | `clock_stories.py`, and `ledger_time_is_not_ahead` wherever the feed is read |
+| `--until-now` has all that was answered before it began. | `feed_end_is_asked_of_an_evicted_replica` |
+| The feed is scrubbed and repaired, and a damaged one is never called whole. | `feed_is_scrubbed`, `feed_is_corrupt_on_every_copy` |
+| An ISO 8583 message that is not fully understood is declined, with a reason and no effect. | `doors_decline_what_they_do_not_understand`, with 18 messages |
+| No burst gets a node evicted or another caller refused. | `costly_bursts`, with long timeouts and short profiles |
+| An eighth of an edge's connections is left for gateways. | `doors_keep_connections_for_gateways` |
+| `status` exits with 1 unless every shard serves. | Every call of it, and every demand for an outage or for all nodes |
+
+The stories of the feed, of declines, of bursts and of connections all fail at 54921b7. A demand for service now also reads 52 more accounts, since a secret key places
+them on the shards. Not audited: a position from another restored cluster, the quotas at a node's own ports, wall clocks that are set back, and separate machines.
+
+The scripts that first showed these defects were run in every mode, and none showed its defect. Ledger time stayed within 25 ms through jumps of 8 days and a drift of 50%.
+With default timing, no burst or flood changed the epoch or got another gateway refused, and the longest wait during a flood was 103 ms (289 ms before one, from the host).
+The clock script's last step mostly met `overloaded`, rightly, as it fills its 1 MiB for IDs; with 64 MiB it passes. A burst of 11 MB from a caller that reads no answers was hung up on.
+
+27. **Open: a slow spell now gets light traffic refused.** `upkeep_drains_at_once_2x1` and `upkeep_drains_keep_two_copies_3x1` failed with 7,346 and 1,421 requests refused as
+    `overloaded`, each 0.6 s into a stall of the busy host. The likely cause: admission's least queue (`LEAST_QUEUE`) is still 8,192, but since 07e21be counts cost and not requests,
+    and this traffic's 4% of statement reads cost about 120 each. With that traffic at 10,000 a second and 200 ms added to every link for 3 s, 54921b7 refused nothing, and 985ab0c refused 7,188.
+    Neither refused anything with 100 ms added, or in a full stop of up to 1.3 s. The two stories are unchanged, and were not run again.
+28. **Quotas of connections were rounded up,** so 11 of 100 were left for gateways, and not an eighth. They are now rounded down.
+29. **The audit's own, and changes to two older tests, not yet reviewed.** `upkeep_feed_is_off_for_a_while` let a reader find the cluster file half written; it now renames the file into place.
+    The doors' forgeries needed an approved read of account 1 through each door, and twice there was none; they now take any hot account that has one. The record that was kept passes with that.
+    Two new stories failed in their first form by their own mistakes: one asked for doors that it had not started, and one opened an account with a profile of the wrong size.
+
+### Fault tests changed from 54921b7 to 985ab0c
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's judge of Rule 5 | **Stricter** in judging every proposal and slot, **but it believed the wall clock that a datagram claims. Tightened:** that must be the sender's true reading. After a fault of a monotonic clock, which is new, only the 5 s limit is judged. |
+| The simulator's reader catches up to the last decided slot, and copies are scrubbed first | **Stricter.** The end now comes from the history, not from the nodes. Damage to the feed is new, and a separate demand shows that nodes find it unaided. |
+| The simulator's accept-loss story waits for the right shard | **Stricter:** the wait is a demand, and the real command must then consent. |
+| The simulator spares a single replica's arbiter, and heals wall clocks to a lead that two of them gave | Right for the new Rule 5, and guarantees.md names both cases. |
+| The model exempts announced losses, and assumes that a silent member is off | **As strict** without an operator. With one, only entries beyond the announced slot are exempt. The assumption is the runbook's, and finding 26 stands. |
+| Scripts replace the seeds of past failures | **Stricter,** as each must fail with its bug planted. |
+| Edits to `checkpoints-without-a-gap`, `bad-nodes-take-turns`, `copy-outlasts-its-sources-log` and `starved-node-blames-its-peer` | **Right.** Their first forms still pass with the fix in place, so no edit hides a failure. The first and the third let their planted bug through with one seed of four. |
+| The slow copy with a log of 256 KiB at 32 KiB/s | **Changing the workload was no fix, but the failure is gone:** it passes with 24 seeds, as does 16 KiB/s. The limit remains: at 4 KiB/s the joiner had not returned after 300 s. |
+| Chaos uses production timing, and repeats a fault after a false eviction | **As strict for a victim that is dead, frozen or cut off. Not for `hung_sync`,** whose victim can evict its peer, which would have been retried. **Restored.** |
+| Chaos waits for an eviction before it damages a disk | **Not as strict:** the damaged or empty member no longer came back while still named. **Tightened** by `bad_disk_returns_at_once`. |
+| `old_disk` logs four times as much, and a restored cluster's clocks are 20 s behind in place of an hour | Right: the log must really wrap, and that cluster now waits for its clocks. |
+| `status_when` ignores the exit code | **Not as strict. Tightened:** the code must agree with `serving`. |
+| The doors' tests of ISO 8583 fields, and of a later reader's later expiries | Right for the new promises. The second no longer notices a reader that omits only the last expiries. |

@@ -23,7 +23,7 @@ Where the arbiter dies too, its record cannot be read. But a node seals its epoc
 serve after the arbiter's death, the record names them all.
 
 Relaxed timing remains where a scenario demands that nothing is disturbed (31), where a false eviction would pass for the eviction
-that it demands (2), where a node must be back before it is missed (3), and for sixteen nodes on two cores (1).
+that it demands (3), where a node must be back before it is missed (4), and for sixteen nodes on two cores (1).
 
 `expect_no_service` watched a shard for twice the failure timeout. That would have shrunk to 100 ms, so it now watches for at least the
 1.4 s that it did before.
