@@ -84,6 +84,12 @@ colliding IDs did. The one such case that we know is a burst of reads just after
 A read of a profile costs 119 however short the ledger's profiles are, as admission does not know their size. With default frames, one node reads about
 125,000 a second from each shard. Shares are still by connection, so a caller with many connections gets many shares.
 
+## A mistake that the audit found
+
+Counting in cost also changed the least queue at which quotas begin, from 8,192 requests to 8,192 units. Cost is only an upper bound, and a read of a statement
+costs about 120. So with 200 ms of link delay for 3 s, light traffic of 10,000 requests a second had 7,188 refused, where there had been none. That floor now counts
+requests again, at the mean cost of those lately answered. `light_traffic_with_costly_requests_is_not_refused_when_its_answers_are_merely_late` fails without this.
+
 ## Prior work
 
 Counting one cost across resources follows DynamoDB's capacity units and Ethereum's gas. Stopping work by the clock is the task quota of Seastar's reactor.

@@ -205,14 +205,15 @@ impl Keeper {
 
     fn take_answers(&mut self, now: Moment) {
         self.queues.answers.take(|mut handed| {
-            let mut costs = ByShard::default();
+            let (mut costs, mut counts) = (ByShard::default(), ByShard::default());
             while let Some((ticket, answer)) = handed.next_item() {
                 let origin = self.tickets.redeem(ticket);
                 self.seats.deliver(now, origin, &answer);
                 costs[origin.shard] += origin.cost;
+                counts[origin.shard] += 1;
             }
             for (shard, cost) in costs.among(self.lane.config.grid) {
-                self.lane.rooms[shard.index()].give_back(cost);
+                self.lane.rooms[shard.index()].give_back(cost, counts[shard] as usize);
             }
         });
     }

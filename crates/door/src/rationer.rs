@@ -32,7 +32,8 @@ const CALM_WINDOWS: usize = 4;
 /// It is also lifted after this many with under half the answers that there were. The wait may then be a slow disk's,
 /// which no ration shortens. Fewer can be another lane's backlog going through.
 const LEAN_WINDOWS: usize = 4;
-/// A ration never aims at a shorter queue than this, as a slow disk makes long waits without any queue.
+/// A ration never aims at a queue of fewer requests than this, as a slow disk makes long waits without any queue. It
+/// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
 const LEAST_QUEUE: usize = 8_192;
 const MOST_GROWTH: f64 = 2.0;
 
@@ -40,6 +41,10 @@ const MOST_GROWTH: f64 = 2.0;
 #[derive(Debug, Default)]
 pub struct Rationer {
     answered: usize,
+    /// The mean cost of the requests of the last window that had answers.
+    usual_cost: usize,
+    /// How many requests had been answered when this window began.
+    answers_before: usize,
     glanced_at: Moment,
     timed: Option<Timed>,
     window: Window,
@@ -86,13 +91,18 @@ impl Rationer {
         self.answered = room.answered();
         self.window.least_taken = self.window.least_taken.min(taken);
         if now - self.window.since >= WINDOW {
+            let total = room.answers();
+            let answers = total - std::mem::replace(&mut self.answers_before, total);
+            if answers > 0 {
+                self.usual_cost = (self.answered - self.window.answered_before).div_ceil(answers);
+            }
             self.judge_window(now, taken, room.take_refused());
             room.set_ration(self.rationing.as_ref().and_then(|rationing| rationing.ration));
         }
         if let Some(timed) = self.timed {
             let is_answered = self.answered >= timed.number || taken == 0;
             if let Some(rationing) = &mut self.rationing {
-                rationing.adjust(timed, now - timed.came, is_answered);
+                rationing.adjust(timed, now - timed.came, is_answered, LEAST_QUEUE * self.usual_cost.max(1));
                 room.set_ration(rationing.ration);
             }
             self.timed.take_if(|_| is_answered);
@@ -144,10 +154,10 @@ impl Rationer {
 
 impl Rationing {
     /// Learns from a request that has `waited` so long. One that still waits can already show the ration too large.
-    fn adjust(&mut self, timed: Timed, waited: Duration, is_answered: bool) {
+    fn adjust(&mut self, timed: Timed, waited: Duration, is_answered: bool, least_queue: usize) {
         let held = timed.most_held as f64;
         let wanted = self.wait + WAIT_OF_THE_SMALLEST.div_f64(held.sqrt());
-        let scale = wanted.div_duration_f64(waited).max(LEAST_QUEUE as f64 / timed.queue as f64);
+        let scale = wanted.div_duration_f64(waited).max(least_queue as f64 / timed.queue as f64);
         let fitting = (held * scale.min(MOST_GROWTH)).ceil() as usize;
         if scale < 1.0 {
             self.ration = Some(self.ration.map_or(fitting, |ration| ration.min(fitting)));
@@ -170,7 +180,7 @@ mod tests {
         for (millis, speed) in (0..).zip(speeds) {
             refused += offered - room.take(room.taken(), offered, 1);
             let answered = speed.min(room.taken());
-            room.give_back(answered);
+            room.give_back(answered, answered);
             rationer.review(Moment(millis * 1_000_000), &room);
         }
         (refused, room.taken())
@@ -180,6 +190,22 @@ mod tests {
     fn a_lane_that_cannot_keep_up_soon_queues_only_a_quarter_of_a_second() {
         let (refused, waiting) = run_lane(400, [200; 2_000]);
         assert!(refused > 0 && waiting <= 200 * 250, "{refused} refused, {waiting} waiting");
+    }
+
+    #[test]
+    fn light_traffic_with_costly_requests_is_not_refused_when_its_answers_are_merely_late() {
+        const DELAY_MILLIS: usize = 600;
+        let (room, mut rationer, mut on_their_way) =
+            (Room::new(1 << 19), Rationer::default(), VecDeque::new());
+        for millis in 0..5_000 {
+            // Ten requests in each millisecond, of which one reads a statement.
+            assert_eq!(room.take(room.taken(), 130, 1), 130, "after {millis} ms");
+            on_their_way.push_back(130);
+            if on_their_way.len() > DELAY_MILLIS {
+                room.give_back(on_their_way.pop_front().unwrap(), 10);
+            }
+            rationer.review(Moment(millis * 1_000_000), &room);
+        }
     }
 
     #[test]
@@ -198,7 +224,7 @@ mod tests {
                 held[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 2_000);
             }
-            room.give_back(SPEED);
+            room.give_back(SPEED, SPEED);
             rationer.review(Moment(millis * 1_000_000), &room);
         }
         // Each twelve gateways have 37.5 in a millisecond: 1, 2, 3, and 3.5 for each of the other nine.
@@ -225,7 +251,7 @@ mod tests {
                 let (room, _) = &lanes[gateway % 4];
                 held[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 5_000);
-                room.give_back(1);
+                room.give_back(1, 1);
             }
             for ((room, rationer), lane) in lanes.iter_mut().zip(0..) {
                 rationer.review(Moment((millis + lane * 70) * 1_000_000), room);

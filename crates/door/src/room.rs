@@ -65,6 +65,8 @@ pub struct Room {
     taken: AtomicUsize,
     /// All that answers have ever given back.
     answered: AtomicUsize,
+    /// How many requests those were.
+    answers: AtomicUsize,
     ration: AtomicUsize,
     /// The most that a connection has held since the rationer last asked.
     most_held: AtomicUsize,
@@ -74,8 +76,8 @@ pub struct Room {
 
 impl Room {
     pub fn new(size: usize) -> Self {
-        let (taken, answered, most_held, refused) = Default::default();
-        Self { size, taken, answered, ration: AtomicUsize::new(usize::MAX), most_held, refused }
+        let (taken, answered, answers, most_held, refused) = Default::default();
+        Self { size, taken, answered, answers, ration: AtomicUsize::new(usize::MAX), most_held, refused }
     }
 
     /// Takes as much of `wanted` as is fair to a connection that has `held` already.
@@ -101,8 +103,9 @@ impl Room {
         granted
     }
 
-    /// Frees the room of requests that have been answered.
-    pub fn give_back(&self, cost: usize) {
+    /// Frees the room of requests that have been answered: `count` of them, of this `cost` together.
+    pub fn give_back(&self, cost: usize, count: usize) {
+        self.answers.fetch_add(count, Relaxed);
         self.answered.fetch_add(cost, Relaxed);
         self.taken.fetch_sub(cost, Relaxed);
     }
@@ -110,6 +113,10 @@ impl Room {
     /// Frees the rest of a grant, which was too small for any further request.
     pub fn give_back_unused(&self, cost: usize) {
         self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    pub fn answers(&self) -> usize {
+        self.answers.load(Relaxed)
     }
 
     pub fn answered(&self) -> usize {
@@ -149,7 +156,7 @@ mod tests {
     fn the_room_is_used_to_the_last_place_and_never_beyond() {
         let room = Room::new(100);
         assert_eq!((0..500).map(|_| room.take(0, 7, 1)).sum::<usize>(), 100);
-        room.give_back(1);
+        room.give_back(1, 1);
         assert_eq!(room.take(0, 7, 1), 1);
     }
 
@@ -169,7 +176,8 @@ mod tests {
         let mut granted = [[0; STEPS_TO_ANSWER]; 5];
         for step in 0..50 * STEPS_TO_ANSWER {
             for (recent, asked) in granted.iter_mut().zip(asked_each_step) {
-                room.give_back(std::mem::take(&mut recent[step % STEPS_TO_ANSWER]));
+                let answered = std::mem::take(&mut recent[step % STEPS_TO_ANSWER]);
+                room.give_back(answered, answered);
                 recent[step % STEPS_TO_ANSWER] = room.take(recent.iter().sum(), asked, 1);
             }
         }
