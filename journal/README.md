@@ -87,6 +87,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [bugs](bugs.md) | Every real bug, and how it was found. |
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
 | [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
+| [one-harness](one-harness.md) | One way for chaos runs, benchmarks and tests to start a real cluster. |
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
 | [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
 | [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |

@@ -11,8 +11,8 @@ use protocol::{Stage, State};
 use serde::Serialize;
 use wire::NodeId;
 
+use crate::measurement::Measurement;
 use crate::setup::OVERTIME;
-use crate::trial::Trial;
 use crate::units::{Bytes, Count, Seconds, ratio};
 
 /// What a node is seen doing.
@@ -115,13 +115,13 @@ pub(crate) struct Comeback {
 impl Comeback {
     /// Returns when every node serves again. The time counts from `began`, and the counters from `before`:
     /// the reports of processes that outlived the fault.
-    pub fn watch(trial: &mut Trial<'_>, began: Instant, before: &[NodeReport]) -> Result<Self> {
-        let (everyone, victims) = (trial.setup.grid.nodes(), trial.setup.victims());
+    pub fn watch(measurement: &mut Measurement<'_>, began: Instant, before: &[NodeReport]) -> Result<Self> {
+        let (everyone, victims) = (measurement.setup.grid.nodes(), measurement.setup.victims());
         // A node that has just woken does not know yet that it was left out, but a survivor does.
         let survivor = (everyone - victims).iter().next().expect("another replica is left");
         let mut diaries: BTreeMap<NodeId, Diary> = BTreeMap::new();
-        loop {
-            let ask = |node| admin::status(trial.local.cluster(), node).ok();
+        measurement.wait(|harness| {
+            let ask = |node| admin::status(harness.cluster(), node).ok();
             let epoch = ask(survivor)
                 .filter(|it| serves(it) && it.status.members == everyone)
                 .map(|it| it.status.epoch);
@@ -129,16 +129,15 @@ impl Comeback {
             let is_back = |diary: &Diary| {
                 diary.last_report.as_ref().is_some_and(|it| serves(it) && Some(it.status.epoch) == epoch)
             };
-            if diaries.values().all(is_back) {
-                return Ok(Self::new(
-                    began..Instant::now(),
-                    &diaries.into_values().collect::<Vec<_>>(),
-                    before,
-                ));
-            }
-            ensure!(began.elapsed() < OVERTIME, "the replica was not back after {} s", OVERTIME.as_secs());
-            trial.nap()?;
-        }
+            let is_over = diaries.values().all(is_back);
+            ensure!(
+                is_over || began.elapsed() < OVERTIME,
+                "the replica was not back after {} s",
+                OVERTIME.as_secs()
+            );
+            Ok(is_over)
+        })?;
+        Ok(Self::new(began..Instant::now(), &diaries.into_values().collect::<Vec<_>>(), before))
     }
 
     fn new(span: Range<Instant>, diaries: &[Diary], before: &[NodeReport]) -> Self {

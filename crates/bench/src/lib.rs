@@ -1,6 +1,6 @@
 //! Measures a cluster of real processes on this machine. `docs/benchmarks.md` says what each figure means.
 //!
-//! The flags and the machine make a `setup`. A `trial` starts the cluster and one unbroken load, and takes a
+//! The flags and the machine make a `setup`. A `measurement` starts the cluster and one unbroken load, and takes a
 //! `sample` of the processes now and then. The `scenario` meanwhile brings its fault about, and notes when. Only
 //! afterwards are the waits and the samples cut into spans, and the history checked, so that none of that work
 //! is in the figures.
@@ -10,36 +10,38 @@ mod comeback;
 pub mod doors;
 mod history;
 mod machine;
+mod measurement;
 mod overload;
 mod report;
 mod sample;
 mod scenario;
 mod setup;
-mod trial;
 mod units;
 mod usage;
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use args::Args;
 pub use report::Report;
 
 use history::History;
 use machine::Machine;
+use measurement::Measurement;
 use setup::Setup;
-use trial::Trial;
 
 /// Runs one benchmark on nodes of the `clockwork` at `binary`, with progress on standard error. It ends early,
-/// with an error, once `is_stopped`.
-pub fn run(args: &Args, binary: &Path, is_stopped: &dyn Fn() -> bool) -> anyhow::Result<Report> {
+/// with an error, once `interrupt` is set.
+pub fn run(args: &Args, binary: &Path, interrupt: Arc<AtomicBool>) -> anyhow::Result<Report> {
     let machine = Machine::inspect(&args.parent())?;
     let setup = Setup::choose(args, machine)?;
     let history = History::create(args, &setup, machine)?;
     eprintln!("defaults are at {:.0}% of the peak, for {machine}\n{setup}", 100.0 * setup.scale);
 
-    let mut trial = Trial::new(args, &setup, binary, is_stopped)?;
-    let played = trial.start(&history).and_then(|()| scenario::play(&mut trial, &history));
-    let folder = trial.end();
+    let mut measurement = Measurement::new(args, &setup, binary, interrupt)?;
+    let played = measurement.start(&history).and_then(|()| scenario::play(&mut measurement, &history));
+    let folder = measurement.end();
     let report = played.and_then(|(run, finding)| Report::new(&setup, run, finding, &history));
     if args.keep_logs || !report.as_ref().is_ok_and(Report::is_sound) {
         eprintln!("the nodes' logs are in {}", folder.keep().display());

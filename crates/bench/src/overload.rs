@@ -10,9 +10,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 use wire::{AccountId, ShardMap};
 
+use crate::measurement::Run;
 use crate::report::P99_LIMIT_MS;
 use crate::setup::Setup;
-use crate::trial::Run;
 use crate::units::{Seconds, ratio};
 
 /// The waits are normal once this many ticks in a row keep the limit, or the p99 from before if that was worse.

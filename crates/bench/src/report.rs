@@ -7,10 +7,10 @@ use load::{Audited, Figures, Span, TICK, Wait};
 use serde::Serialize;
 
 use crate::history::History;
+use crate::measurement::Run;
 use crate::sample::Sample;
 use crate::scenario::Finding;
 use crate::setup::{Setup, Step};
-use crate::trial::Run;
 use crate::units::{Count, Seconds};
 use crate::usage::Usage;
 

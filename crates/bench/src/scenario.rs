@@ -15,9 +15,9 @@ use wire::NodeSet;
 
 use crate::comeback::Comeback;
 use crate::history::History;
+use crate::measurement::{Measurement, Run};
 use crate::overload::Overload;
 use crate::setup::OVERTIME;
-use crate::trial::{Run, Trial};
 use crate::units::{Bytes, Count, Seconds, ratio};
 use crate::usage::Usage;
 
@@ -116,21 +116,21 @@ pub(crate) enum Finding {
     },
 }
 
-/// Plays the setup's scenario on a trial whose load has begun.
-pub(crate) fn play(trial: &mut Trial<'_>, history: &History) -> Result<(Run, Finding)> {
-    match trial.setup.scenario {
-        Scenario::Steady => Ok((trial.finish()?, Finding::Nothing)),
-        Scenario::Kill | Scenario::Drain | Scenario::Freeze => take_away(trial),
-        Scenario::Pause => pause(trial),
-        Scenario::Loss => lose_datagrams(trial),
-        Scenario::Restart | Scenario::Wipe => kill_and_bring_back(trial),
+/// Plays the setup's scenario on a measurement whose load has begun.
+pub(crate) fn play(measurement: &mut Measurement<'_>, history: &History) -> Result<(Run, Finding)> {
+    match measurement.setup.scenario {
+        Scenario::Steady => Ok((measurement.finish()?, Finding::Nothing)),
+        Scenario::Kill | Scenario::Drain | Scenario::Freeze => take_away(measurement),
+        Scenario::Pause => pause(measurement),
+        Scenario::Loss => lose_datagrams(measurement),
+        Scenario::Restart | Scenario::Wipe => kill_and_bring_back(measurement),
         Scenario::Overload => {
-            let run = trial.finish()?;
-            let overload = Overload::of(trial.setup, &run, history.read()?.records());
+            let run = measurement.finish()?;
+            let overload = Overload::of(measurement.setup, &run, history.read()?.records());
             Ok((run, Finding::Overloaded(overload)))
         }
-        Scenario::Idle => idle(trial),
-        Scenario::Replay => replay(trial),
+        Scenario::Idle => idle(measurement),
+        Scenario::Replay => replay(measurement),
     }
 }
 
@@ -138,99 +138,105 @@ fn around(run: &Run, event: Range<Instant>) -> Figures {
     run.span(event.start - BEFORE..event.end + AFTER).figures
 }
 
-fn until_the_end(trial: &Trial<'_>, run: &Run, from: Instant) -> Range<Instant> {
-    from..run.instants(&trial.setup.steps[0].measured).end
+fn until_the_end(measurement: &Measurement<'_>, run: &Run, from: Instant) -> Range<Instant> {
+    from..run.instants(&measurement.setup.steps[0].measured).end
 }
 
-fn take_away(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
-    trial.sleep_until(trial.instant_at(FAULT_AT))?;
-    let leader =
-        trial.setup.with_etcd_leader.then(|| trial.local.etcd_leader().context("etcd has no leader"));
-    let victims = leader.transpose()?.into_iter().chain(trial.setup.victims().iter().map(Process::Node));
-    if trial.setup.scenario == Scenario::Freeze {
-        trial.sampler().spare(trial.setup.victims());
+fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let leader = measurement
+        .setup
+        .with_etcd_leader
+        .then(|| measurement.harness.local().etcd_leader().context("etcd has no leader"));
+    let victims =
+        leader.transpose()?.into_iter().chain(measurement.setup.victims().iter().map(Process::Node));
+    if measurement.setup.scenario == Scenario::Freeze {
+        measurement.sampler().spare(measurement.setup.victims());
     }
     let at = Instant::now();
-    match trial.setup.scenario {
-        Scenario::Freeze => victims.for_each(|process| trial.local.pause(process)),
-        Scenario::Drain => drain(trial, victims.collect())?,
-        _ => trial.local.kill_together(victims),
+    match measurement.setup.scenario {
+        Scenario::Freeze => victims.for_each(|process| measurement.harness.freeze(process)),
+        Scenario::Drain => drain(measurement, victims.collect())?,
+        _ => measurement.harness.kill_together(victims),
     }
-    let run = trial.finish()?;
-    let afterwards = run.span(until_the_end(trial, &run, at + AFTER)).figures;
+    let run = measurement.finish()?;
+    let afterwards = run.span(until_the_end(measurement, &run, at + AFTER)).figures;
     let finding = Finding::Gone { around_fault: around(&run, at..at), afterwards };
     Ok((run, finding))
 }
 
-fn drain(trial: &mut Trial<'_>, victims: Vec<Process>) -> Result<()> {
-    victims.iter().for_each(|&process| trial.local.terminate(process));
+fn drain(measurement: &mut Measurement<'_>, victims: Vec<Process>) -> Result<()> {
+    victims.iter().for_each(|&process| measurement.harness.terminate(process));
     let began = Instant::now();
-    while victims.iter().any(|&process| trial.local.exit_status(process).is_none()) {
+    while victims.iter().any(|&process| measurement.harness.exit_status(process).is_none()) {
         ensure!(began.elapsed() < DRAIN_LIMIT, "the replica does not drain");
         thread::sleep(AFTER);
     }
-    for (process, exit) in trial.local.reap() {
-        ensure!(exit.success(), trial.local.ending(process, exit));
+    for process in victims {
+        let exit = measurement.harness.exit_status(process).expect("every victim has ended");
+        ensure!(exit.success(), measurement.harness.local().ending(process, exit));
     }
-    Ok(())
+    measurement.harness.look_for_deaths()
 }
 
-fn pause(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
-    trial.sleep_until(trial.instant_at(FAULT_AT))?;
-    let victims = trial.setup.victims();
-    let before: Vec<_> =
-        victims.iter().map(|node| admin::status(trial.local.cluster(), node)).collect::<Result<_, _>>()?;
-    trial.sampler().spare(victims);
+fn pause(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let victims = measurement.setup.victims();
+    let before: Vec<_> = victims
+        .iter()
+        .map(|node| admin::status(measurement.harness.cluster(), node))
+        .collect::<Result<_, _>>()?;
+    measurement.sampler().spare(victims);
     let stopped = Instant::now();
-    victims.iter().for_each(|node| trial.local.pause(node));
-    thread::sleep(trial.setup.pause.saturating_sub(stopped.elapsed()));
-    victims.iter().for_each(|node| trial.local.unpause(node));
+    victims.iter().for_each(|node| measurement.harness.freeze(node));
+    thread::sleep(measurement.setup.pause.saturating_sub(stopped.elapsed()));
+    victims.iter().for_each(|node| measurement.harness.thaw(node));
     let woken = Instant::now();
-    trial.sampler().spare(NodeSet::default());
-    let comeback = Comeback::watch(trial, woken, &before)?;
+    measurement.sampler().spare(NodeSet::default());
+    let comeback = Comeback::watch(measurement, woken, &before)?;
 
-    let run = trial.finish()?;
+    let run = measurement.finish()?;
     let around_fault = around(&run, stopped..comeback.admission.end);
     Ok((run, Finding::Paused { paused_s: (woken - stopped).as_secs_f64(), around_fault, comeback }))
 }
 
-fn lose_datagrams(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
-    trial.sleep_until(trial.instant_at(FAULT_AT))?;
-    for node in trial.setup.grid.nodes().iter() {
-        let mut faults = admin::status(trial.local.cluster(), node)?.faults;
-        faults.network.loss_percent = trial.setup.loss_percent;
-        admin::set_faults(trial.local.cluster(), node, faults)?;
+fn lose_datagrams(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    for node in measurement.setup.grid.nodes().iter() {
+        let mut faults = admin::status(measurement.harness.cluster(), node)?.faults;
+        faults.network.loss_percent = measurement.setup.loss_percent;
+        admin::set_faults(measurement.harness.cluster(), node, faults)?;
     }
     let at = Instant::now();
-    let run = trial.finish()?;
-    let span = until_the_end(trial, &run, at);
+    let run = measurement.finish()?;
+    let span = until_the_end(measurement, &run, at);
     let Usage { datagrams_sent, datagrams_lost, repairs_sent, .. } = run.usage(span.clone());
     let lost_share = ratio(datagrams_lost as f64, datagrams_sent as f64);
     let meanwhile = run.span(span).figures;
     Ok((run, Finding::Lossy { lost_share, repairs_sent, meanwhile }))
 }
 
-fn kill_and_bring_back(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
-    trial.sleep_until(trial.instant_at(FAULT_AT))?;
+fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
     let (victims, wipes, killed) =
-        (trial.setup.victims(), trial.setup.scenario == Scenario::Wipe, Instant::now());
-    trial.local.kill_together(victims.iter());
+        (measurement.setup.victims(), measurement.setup.scenario == Scenario::Wipe, Instant::now());
+    measurement.harness.kill_together(victims.iter());
     if wipes {
-        victims.iter().try_for_each(|node| trial.local.wipe(node))?;
+        victims.iter().try_for_each(|node| measurement.harness.wipe(node))?;
     }
-    trial.sleep_until(killed + DOWN_FOR)?;
+    measurement.sleep_until(killed + DOWN_FOR)?;
     let started = Instant::now();
-    trial.start_nodes(victims)?;
-    let comeback = Comeback::watch(trial, started, &[])?;
+    measurement.start_nodes(victims)?;
+    let comeback = Comeback::watch(measurement, started, &[])?;
 
-    let end = trial.instant_at(1.0).max(Instant::now() + BACK_FOR);
-    trial.sleep_until(end + AFTER)?;
+    let end = measurement.instant_at(1.0).max(Instant::now() + BACK_FOR);
+    measurement.sleep_until(end + AFTER)?;
     if wipes {
         // The last requests, the final reads and the profiles now have only the wiped replica to come from.
-        trial.local.kill_together((trial.setup.grid.nodes() - victims).iter());
+        measurement.harness.kill_together((measurement.setup.grid.nodes() - victims).iter());
     }
-    trial.stop_load();
-    let run = trial.finish()?;
+    measurement.harness.ask_load_to_stop();
+    let run = measurement.finish()?;
     let finding = Finding::Returned {
         around_fault: around(&run, killed..killed),
         while_copying: comeback.copying.clone().map(|copying| run.span(copying).figures),
@@ -242,37 +248,37 @@ fn kill_and_bring_back(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
     Ok((run, finding))
 }
 
-fn idle(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
-    let load = trial.finish_load()?;
-    let from = Instant::now() + Duration::from_secs(trial.setup.warm_seconds.into());
-    let span = from..from + trial.setup.length();
-    trial.sleep_until(span.end)?;
-    let run = trial.finish_after(load);
+fn idle(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    let load = measurement.finish_load()?;
+    let from = Instant::now() + Duration::from_secs(measurement.setup.warm_seconds.into());
+    let span = from..from + measurement.setup.length();
+    measurement.sleep_until(span.end)?;
+    let run = measurement.finish_after(load);
     let usage = Box::new(run.usage(span));
-    let cores_per_node = usage.node_cores.total() / trial.setup.grid.size() as f64;
+    let cores_per_node = usage.node_cores.total() / measurement.setup.grid.size() as f64;
     Ok((run, Finding::Idle { cores_per_node, usage }))
 }
 
 /// The log behind the last checkpoint grows and falls like a saw's teeth. The replica is killed near the tip of
 /// one, once it has seen how high they are, or else at the end of the load.
-fn replay(trial: &mut Trial<'_>) -> Result<(Run, Finding)> {
+fn replay(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     const NEAR: f64 = 0.8;
-    let victims = trial.setup.victims();
+    let victims = measurement.setup.victims();
     let watched = victims.iter().next().expect("a replica has a node");
-    trial.sleep_until(trial.instant_at(FAULT_AT))?;
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
     let (mut last, mut tip) = (0.0, f64::INFINITY);
-    while last < NEAR * tip && Instant::now() < trial.instant_at(1.0) {
-        trial.sleep_until(Instant::now() + load::TICK)?;
-        let fullness = admin::status(trial.local.cluster(), watched)?.status.log_fullness;
+    while last < NEAR * tip && Instant::now() < measurement.instant_at(1.0) {
+        measurement.sleep_until(Instant::now() + load::TICK)?;
+        let fullness = admin::status(measurement.harness.cluster(), watched)?.status.log_fullness;
         tip = if fullness < last { last } else { tip };
         last = fullness;
     }
-    trial.local.kill_together(victims.iter());
-    let load = trial.finish_load()?;
+    measurement.harness.kill_together(victims.iter());
+    let load = measurement.finish_load()?;
     let started = Instant::now();
-    trial.start_nodes(victims)?;
-    let comeback = Comeback::watch(trial, started, &[])?;
-    Ok((trial.finish_after(load), Finding::Replayed { comeback }))
+    measurement.start_nodes(victims)?;
+    let comeback = Comeback::watch(measurement, started, &[])?;
+    Ok((measurement.finish_after(load), Finding::Replayed { comeback }))
 }
 
 /// The longest wait in some span, and the misses if there were any.

@@ -1,8 +1,6 @@
 //! Runs real processes under load and faults, and checks every answer. `docs/chaos.md` is the guide.
 //!
-//! A [`Scenario`] is a setup and a short story, told in the verbs of `Trial`. Every story has the same frame:
-//! it begins with all nodes serving under load, and when it ends every fault is healed, and the cluster must come
-//! back by itself, agree with itself, and show a history that keeps every promise.
+//! A [`Scenario`] is a setup and a few steps, which [`Harness::run_scenario`] takes on a cluster under load.
 //!
 //! A story never asserts on speed. It waits for what must happen, with a limit that only a fault can reach.
 
@@ -10,19 +8,15 @@ pub mod command;
 mod report;
 mod scenarios;
 mod setup;
-mod timeline;
-mod trial;
 
 use std::path::PathBuf;
 use std::time::Instant;
 use std::{fmt, fs};
 
-use anyhow::Context;
+use local::harness::{Harness, ScenarioResult, Timeline};
 use serde::Serialize;
 
 pub use scenarios::Scenario;
-use timeline::Timeline;
-use trial::Trial;
 
 /// How to run a scenario.
 #[derive(Clone, Debug)]
@@ -72,22 +66,19 @@ pub struct Failure {
 /// Runs `scenario` once. An error means that no cluster could be laid out.
 pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Verdict> {
     let started = Instant::now();
-    let folder = tempfile::Builder::new()
-        .prefix(&format!("clockwork-{}-", scenario.name))
-        .tempdir_in(&options.parent)
-        .with_context(|| format!("cannot make a folder in {}", options.parent.display()))?;
     let mut setup = (scenario.setup)(options.seed);
-    setup.rate = options.rate.unwrap_or(setup.rate);
+    setup.workload.rate = options.rate.unwrap_or(setup.workload.rate);
 
-    let mut trial = Trial::new(&options.binary, folder.path(), &setup, options.seed)?;
-    let told = trial.begin().and_then(|()| (scenario.story)(&mut trial)).and_then(|()| trial.end());
-    let told = told.map_err(|error| trial.check_after_failure(error));
-    let (timeline, check, second_opinion) = trial.close();
+    let layout = setup.layout(options.seed);
+    let mut harness = Harness::create(&options.binary, &options.parent, scenario.name, &layout)?;
+    harness.seed = options.seed;
+    let ScenarioResult { failure, timeline, check, second_opinion } =
+        harness.run_scenario(setup.workload, scenario.story);
 
     let rate = options.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();
-    let failure = told.err().map(|error| Failure {
+    let failure = failure.map(|error| Failure {
         reason: format!("{error:#}"),
-        folder: folder.keep(),
+        folder: harness.into_folder().expect("the harness made its own folder").keep(),
         replay: format!("clockwork chaos --scenario {} --seed {}{rate}", scenario.name, options.seed),
     });
     let (seed, setup, seconds) = (options.seed, setup.to_string(), started.elapsed().as_secs_f64());

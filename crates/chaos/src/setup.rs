@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use config::{Override, Size};
 use load::traffic::Mix;
+use local::harness::{Workload, hash_key};
 use local::{Keeper, Layout};
-use wire::{Grid, HashKey, Settings, Tuning};
+use wire::{Grid, Settings, Tuning};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -14,11 +15,7 @@ const MIB: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
     pub grid: Grid,
-    pub rate: u32,
-    pub mix: Mix,
-    pub accounts: load::Accounts,
-    /// How long a gateway tries a request before it is unknown.
-    pub deadline: Duration,
+    pub workload: Workload,
     /// Why it does not have production timing, if so.
     pub relaxed: Option<Because>,
     keeper: Keeper,
@@ -47,14 +44,9 @@ impl Because {
 
 /// A small cluster that takes checkpoints often, with the timeouts and the skew bound of a production cluster.
 pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
-    let accounts =
-        load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
     Setup {
         grid: Grid { replicas, shards },
-        rate: 4_000,
-        mix: Mix::All,
-        accounts,
-        deadline: Duration::from_secs(2),
+        workload: Workload::default(),
         relaxed: None,
         keeper: Keeper::BuiltIn,
         overrides: Vec::new(),
@@ -74,16 +66,16 @@ impl Setup {
     }
 
     pub fn at_rate(self, rate: u32) -> Self {
-        Self { rate, ..self }
+        Self { workload: Workload { rate, ..self.workload }, ..self }
     }
 
     /// With holds, partial approvals and controls in the load.
     pub fn with_cards(self) -> Self {
-        Self { mix: Mix::Cards, ..self }
+        Self { workload: Workload { mix: Mix::Cards, ..self.workload }, ..self }
     }
 
     pub fn deadline(self, millis: u64) -> Self {
-        Self { deadline: Duration::from_millis(millis), ..self }
+        Self { workload: Workload { deadline: Duration::from_millis(millis), ..self.workload }, ..self }
     }
 
     /// With limits on time so long that even a busy host causes no eviction.
@@ -106,21 +98,21 @@ impl Setup {
 
     /// With the longest profiles that there can be.
     pub fn long_profiles(mut self) -> Self {
-        self.accounts.profile_bytes = wire::Request::MAX_PROFILE_BYTES as u16;
+        self.workload.accounts.profile_bytes = wire::Request::MAX_PROFILE_BYTES as u16;
         self
     }
 
     /// With 4 MB of accounts in each shard, which take two seconds to copy.
     pub fn slow_copy(mut self) -> Self {
-        self.accounts.count = 4_000 * u32::from(self.grid.shards);
-        self.accounts.profile_bytes = 1_000;
+        self.workload.accounts.count = 4_000 * u32::from(self.grid.shards);
+        self.workload.accounts.profile_bytes = 1_000;
         self.set("part_bytes", "64 KiB").set("copy_bytes_per_s", "2 MiB")
     }
 
     pub(crate) fn layout(&self, seed: u64) -> Layout {
         const COMMAND_BYTES: u64 = wire::Request::HEAD_BYTES as u64;
         const ID_BYTES: u64 = 48;
-        let rate = u64::from(self.rate) / u64::from(self.grid.shards);
+        let rate = u64::from(self.workload.rate) / u64::from(self.grid.shards);
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
             .kept_by(self.keeper.clone())
@@ -133,14 +125,9 @@ impl Setup {
     }
 }
 
-/// The seed decides which shard has each account, so that a run can be repeated.
-pub(crate) fn hash_key(seed: u64) -> HashKey {
-    HashKey::derived_from(&seed.to_le_bytes())
-}
-
 impl fmt::Display for Setup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.rate)?;
+        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.workload.rate)?;
         self.relaxed.map_or(Ok(()), |_| f.write_str(", relaxed timing"))
     }
 }

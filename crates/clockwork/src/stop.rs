@@ -39,6 +39,11 @@ impl Stop {
         }
     }
 
+    /// What is set when the user asks.
+    pub fn flag(&self) -> Arc<AtomicBool> {
+        Arc::clone(&self.0)
+    }
+
     pub fn is_asked(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

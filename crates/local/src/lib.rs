@@ -1,11 +1,15 @@
-//! A whole cluster of real processes on this machine, for `dev`, `demo`, chaos runs and benchmarks.
+//! A whole cluster of real processes on this machine, for `dev`, `demo` and every test that needs one.
 //!
 //! A [`LocalCluster`] owns a folder, a set of loopback ports and the processes that it starts. No process
 //! outlives it, however its owner ends. The folder stays, and can be resumed.
+//!
+//! With the feature `rigs`, the module `harness` adds faults, load and checks, for chaos runs, benchmarks and tests.
 
 mod cluster;
 mod edge;
 mod etcd;
+#[cfg(feature = "rigs")]
+pub mod harness;
 mod layout;
 mod ports;
 mod serving;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
 
-use super::trial::Finding;
+use super::comparison::Finding;
 
 const HEADER: &str = "system,offered_per_s,decided_per_s,p50_ms,p99_ms,cores,commit";
 

@@ -1,9 +1,9 @@
 //! The search for each peer's rates, and the table.
 
+mod comparison;
 mod csv;
 mod servers;
 mod system;
-mod trial;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -16,7 +16,7 @@ use config::Override;
 use load::Wait;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use self::trial::{Fault, Finding, Trial};
+use self::comparison::{Comparison, Fault, Finding};
 use crate::{database, raft};
 
 /// How often the gap above the highest rate that holds is halved.
@@ -113,7 +113,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut rows =
         vec![["", "light load", "highest with p99 within 10 ms", "at saturation", "stall"].map(String::from)];
     for &peer in args.peers.iter().take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
-        match measure(&Trial { args, peer, is_stopped: &is_stopped }) {
+        match measure(&Comparison { args, peer, is_stopped: &is_stopped }) {
             Ok(row) => rows.push(row),
             Err(error) => eprintln!("error: {error:#}"),
         }
@@ -131,9 +131,9 @@ fn print_table(rows: &[[String; 5]]) {
     }
 }
 
-fn measure(trial: &Trial<'_>) -> anyhow::Result<[String; 5]> {
-    let Trial { args, peer, .. } = *trial;
-    let steady = |rate| trial.run(rate, Fault::None);
+fn measure(comparison: &Comparison<'_>) -> anyhow::Result<[String; 5]> {
+    let Comparison { args, peer, .. } = *comparison;
+    let steady = |rate| comparison.run(rate, Fault::None);
     let findings = if args.rates.is_empty() {
         search(peer, steady)?
     } else {
@@ -147,12 +147,13 @@ fn measure(trial: &Trial<'_>) -> anyhow::Result<[String; 5]> {
         "not measured".into()
     } else {
         let rate = holding.map_or(0, |finding| finding.rate / 2).max(lightest.rate);
-        let stalls = (0..args.kills).map(|_| Ok(Wait(trial.run(rate, Fault::Kill)?.longest_ms).to_string()));
+        let stalls =
+            (0..args.kills).map(|_| Ok(Wait(comparison.run(rate, Fault::Kill)?.longest_ms).to_string()));
         format!("{} at {rate}/s", stalls.collect::<anyhow::Result<Vec<_>>>()?.join(", "))
     };
     let at_least = if findings.iter().any(Finding::is_saturated) { "" } else { "over " };
     Ok([
-        trial.name(),
+        comparison.name(),
         format!("p99 {} at {}/s", Wait(lightest.p99_ms), lightest.rate),
         holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Wait(it.p99_ms), it.cost)),
         format!("{at_least}{:.0}/s, {}", busiest.answered_per_s, busiest.cost),

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::database::SCHEMA;
 
 const ETCD_MEMBERS: usize = 5;
-pub const TIME_TO_START: Duration = Duration::from_secs(60);
+const TIME_TO_START: Duration = Duration::from_secs(60);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 const ETCD_FLAGS: [&str; 5] = [

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 use std::{env, fmt, fs};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use config::Cluster;
-use local::{Layout, LocalCluster};
+use local::Layout;
+use local::harness::Harness;
 use wire::NodeId;
 
-use super::servers::{Servers, TIME_TO_START};
+use super::servers::Servers;
 use super::{Args, Peer};
 use crate::{Backend, raft};
 
@@ -23,12 +26,12 @@ const LAST_LINES: usize = 4;
 /// Dropping it ends every process.
 pub struct System {
     peer: Peer,
-    local: LocalCluster,
+    pub harness: Harness,
     servers: Servers,
 }
 
 impl System {
-    pub fn start(peer: Peer, args: &Args, folder: &Path) -> anyhow::Result<Self> {
+    pub fn start(peer: Peer, args: &Args, folder: &Path, interrupt: Arc<AtomicBool>) -> anyhow::Result<Self> {
         let (binary, grid) = match peer {
             Peer::Clockwork => (args.clockwork.clone(), config::grid(args.replicas, args.shards)?),
             Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1)?),
@@ -40,7 +43,7 @@ impl System {
             // A trial would be over before all of it had been touched.
             .set("touch_id_memory", false)
             .with(&args.overrides);
-        let mut local = LocalCluster::create(&binary, &folder.join("nodes"), &layout)?;
+        let mut harness = Harness::create(&binary, folder, "nodes", &layout)?.interrupted_by(interrupt);
         let mut servers = Servers::new(folder);
         let tuning = args.database_tuning(peer);
         let backend = match peer {
@@ -48,25 +51,23 @@ impl System {
             Peer::Etcd => Backend::Etcd { ports: servers.start_etcd()?, tuning },
             Peer::Postgres => Backend::Postgres { port: servers.start_postgres()?, tuning },
             Peer::Clockwork => {
-                local.start_all()?;
-                local.wait_until_serving(grid.nodes(), TIME_TO_START)?;
-                return Ok(Self { peer, local, servers });
+                harness.start_all()?;
+                harness.wait_until_in_service(grid.nodes())?;
+                return Ok(Self { peer, harness, servers });
             }
         };
-        fs::write(Backend::file_beside(&local.file()), serde_json::to_vec(&backend)?)?;
-        grid.nodes().iter().try_for_each(|node| local.start(node))?;
-        Ok(Self { peer, local, servers })
+        fs::write(Backend::file_beside(&harness.local().file()), serde_json::to_vec(&backend)?)?;
+        grid.nodes().iter().try_for_each(|node| harness.start(node))?;
+        Ok(Self { peer, harness, servers })
     }
 
-    pub fn cluster(&self) -> &Cluster {
-        self.local.cluster()
+    fn cluster(&self) -> &Cluster {
+        self.harness.cluster()
     }
 
-    pub fn check_running(&mut self) -> anyhow::Result<()> {
-        if let Some(&(process, exit)) = self.local.reap().first() {
-            bail!("{} ended with {exit}", self.local.name(process));
-        }
-        self.servers.check_running()
+    /// Waits until `is_over`. It fails at once if any process ends by itself.
+    pub fn wait_until(&mut self, is_over: impl Fn(&Harness) -> bool) -> anyhow::Result<()> {
+        self.harness.wait_without_timeout(|harness| self.servers.check_running().map(|()| is_over(harness)))
     }
 
     /// Kills Raft's leader, or a replica of Clockwork.
@@ -76,7 +77,7 @@ impl System {
             Peer::Raft => *self.leaders().last_key_value().context("no member was elected")?.1,
             _ => NodeId(0),
         };
-        self.local.kill_together(grid.nodes().filter(|node| grid.replica_of(node) == leader.0).iter());
+        self.harness.kill_together(grid.nodes().filter(|node| grid.replica_of(node) == leader.0).iter());
         Ok(())
     }
 
@@ -90,14 +91,19 @@ impl System {
         let mut leaders = BTreeMap::new();
         for node in self.cluster().grid.nodes().iter() {
             let term = |line: &str| line.strip_prefix(raft::ELECTED)?.parse::<u64>().ok();
-            leaders.extend(self.local.log(node).lines().filter_map(term).map(|term| (term, node)));
+            leaders.extend(self.harness.local().log(node).lines().filter_map(term).map(|term| (term, node)));
         }
         leaders
     }
 
     /// The end of each process's log.
     pub fn last_words(&self) -> String {
-        let logs = self.local.processes().map(|process| self.local.log(process)).chain(self.servers.logs());
+        let logs = self
+            .harness
+            .local()
+            .processes()
+            .map(|process| self.harness.local().log(process))
+            .chain(self.servers.logs());
         let logs: Vec<_> = logs.collect();
         let ends =
             logs.iter().flat_map(|log| log.lines().skip(log.lines().count().saturating_sub(LAST_LINES)));
@@ -105,7 +111,12 @@ impl System {
     }
 
     pub fn usage(&self) -> anyhow::Result<Usage> {
-        let doors: Vec<_> = self.local.processes().filter_map(|process| self.local.pid(process)).collect();
+        let doors: Vec<_> = self
+            .harness
+            .local()
+            .processes()
+            .filter_map(|process| self.harness.local().pid(process))
+            .collect();
         let servers = self.servers.pids();
         let written = procfs::vmstat()?.get("pgpgout").context("the kernel does not count writes")? << 10;
         let mut usage = Usage { at: Instant::now(), doors: Ticks::new(), servers: Ticks::new(), written };

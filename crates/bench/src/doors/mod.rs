@@ -17,7 +17,8 @@ use check::Record;
 use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Address;
 use edge::Stream;
-use local::{Layout, LocalCluster, LocalEdge, Process};
+use local::harness::Harness;
+use local::{Layout, LocalEdge, Process};
 pub use report::Report;
 use tokio::time::Instant;
 use trust::Session;
@@ -65,27 +66,27 @@ enum Door {
 /// Runs the benchmark on processes of the `clockwork` at `binary`.
 pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     host::raise_descriptor_limit();
-    let folder = tempfile::tempdir()?;
-    let layout = Layout::filling(GRID, host::usable_memory().min(8 << 30), folder.path())?;
-    let mut local = LocalCluster::create(binary, folder.path(), &layout.set("log_bytes", "256MiB"))?;
+    let parent = std::env::temp_dir();
+    let layout = Layout::filling(GRID, host::usable_memory().min(8 << 30), &parent)?;
+    let mut harness = Harness::create(binary, &parent, "bench-edge", &layout.set("log_bytes", "256MiB"))?;
     let mut edge = LocalEdge::new()?;
     (edge.is_secure, edge.cores) = (true, Some(args.cores));
     let address = if args.door == Door::Http { edge.http.clone() } else { edge.iso8583.clone() };
-    local.add_edge(edge);
-    local.start_all()?;
-    local.wait_until_serving(GRID.nodes(), PATIENCE)?;
+    harness.add_edge(edge);
+    harness.start_all()?;
+    harness.wait_until_in_service(GRID.nodes())?;
 
-    let issuer = local.cluster().credentials_for(Role::Issuer)?;
-    let nodes = local.cluster().nodes.iter().map(|node| &node.gateways);
+    let issuer = harness.cluster().credentials_for(Role::Issuer)?;
+    let nodes = harness.cluster().nodes.iter().map(|node| &node.gateways);
     let client = Client::connect(Endpoints::resolve(issuer.clone(), GRID, nodes)?, Options::default())?;
     let (client, clock) = (client.with_timeout(PATIENCE), Clock::start()?);
     sweep(clock, |account| client.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
 
-    let gateway = local.cluster().credentials_for(Role::Gateway)?;
+    let gateway = harness.cluster().credentials_for(Role::Gateway)?;
     let connections = args.connections.map_or(if args.door == Door::Http { 2_000 } else { 16 }, NonZero::get);
     let sessions =
         (0..connections).map(|_| connect(&address, &gateway, &issuer)).collect::<Result<_, _>>()?;
-    let pid = local.pid(Process::Edge).context("the edge has ended")?;
+    let pid = harness.local().pid(Process::Edge).context("the edge has ended")?;
     let spent_before = report::processor_seconds(pid)?;
     let load = tokio::runtime::Runtime::new()?.block_on(send(args, sessions, clock))?;
     let spent = report::processor_seconds(pid)? - spent_before;

@@ -7,7 +7,7 @@ use load::Figures;
 use protocol::State;
 
 use super::escape;
-use crate::timeline::{Sighting, Timeline};
+use local::harness::{Sighting, Timeline};
 
 const WIDTH: f64 = 1_100.0;
 const LEFT: f64 = 60.0;

@@ -7,7 +7,7 @@ use protocol::State;
 use wire::UnixTime;
 
 use crate::setup::grid;
-use crate::trial::Trial;
+use local::harness::Harness;
 
 const EIGHT_DAYS: Duration = Duration::from_secs(8 * 86_400);
 /// What Rule 5 allows.
@@ -15,23 +15,23 @@ const MAX_LEAD: Duration = Duration::from_secs(5);
 
 stories! {
     /// A machine's clocks jump eight days ahead: just after a rejoin, and again when it is the lone survivor.
-    monotonic_clock_jumps(trial: grid(2, 1).with_cards()) {
-        trial.kill_and_fail_over(&["r1s0"])?;
-        trial.start("r1s0")?;
-        trial.wait_until_all_serve()?;
-        trial.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
-        expect_service_on_time(trial, "r1s0")?;
-        trial.kill_and_fail_over(&["r1s0"])?;
-        trial.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
-        expect_service_on_time(trial, "r0s0")
+    monotonic_clock_jumps(harness: grid(2, 1).with_cards()) {
+        harness.kill_and_fail_over(&["r1s0"])?;
+        harness.start("r1s0")?;
+        harness.wait_until_all_serve()?;
+        harness.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
+        expect_service_on_time(harness, "r1s0")?;
+        harness.kill_and_fail_over(&["r1s0"])?;
+        harness.break_clock_source("r0s0", EIGHT_DAYS, 0)?;
+        expect_service_on_time(harness, "r0s0")
     }
 
     /// A lone survivor's clocks run half as fast again as they should, and it has only etcd's whole seconds to go by.
-    etcd_keeps_a_drifting_survivor_on_time(trial: grid(2, 1).with_etcd().with_cards()) {
-        trial.kill_and_fail_over(&["r1s0"])?;
-        trial.break_clock_source("r0s0", Duration::ZERO, 500_000)?;
-        trial.let_run(12_000)?;
-        expect_service_on_time(trial, "r0s0")
+    etcd_keeps_a_drifting_survivor_on_time(harness: grid(2, 1).with_etcd().with_cards()) {
+        harness.kill_and_fail_over(&["r1s0"])?;
+        harness.break_clock_source("r0s0", Duration::ZERO, 500_000)?;
+        harness.let_run(12_000)?;
+        expect_service_on_time(harness, "r0s0")
     }
 
     /// A lone survivor stops without the arbiter's clock. An arbiter that has lost its record still tells the time.
@@ -50,11 +50,11 @@ stories! {
     }
 }
 
-fn expect_service_on_time(trial: &mut Trial, node: &str) -> Result<()> {
-    trial.let_run(1_000)?;
-    trial.expect_service()?;
-    let lead = trial.status(node)?.ledger_time - (UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed()?);
-    trial.note(format_args!("ledger time is {lead:.1?} ahead"));
+fn expect_service_on_time(harness: &mut Harness, node: &str) -> Result<()> {
+    harness.let_run(1_000)?;
+    harness.expect_service()?;
+    let lead = harness.status(node)?.ledger_time - (UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed()?);
+    harness.note(format_args!("ledger time is {lead:.1?} ahead"));
     ensure!(lead <= MAX_LEAD, "ledger time is {lead:?} ahead of the true time");
     Ok(())
 }

@@ -3,16 +3,16 @@
 use anyhow::{Result, bail};
 
 use crate::setup::{Because, Setup, grid};
-use crate::trial::Trial;
+use local::harness::Harness;
 
 /// Declares a module's stories: for each, one sentence, a name, its setup and its steps.
 macro_rules! stories {
-    ($(#[doc = $about:literal] $name:ident($trial:ident: $setup:expr) $steps:block)+) => {
+    ($(#[doc = $about:literal] $name:ident($harness:ident: $setup:expr) $steps:block)+) => {
         pub(super) const STORIES: &[$crate::Scenario] = &[$($crate::Scenario {
             name: stringify!($name),
             about: $about.trim_ascii(),
             setup: |_| $setup,
-            story: |$trial| $steps,
+            story: |$harness| $steps,
         }),+];
     };
 }
@@ -41,7 +41,7 @@ pub struct Scenario {
     pub about: &'static str,
     /// Takes the seed.
     pub(crate) setup: fn(u64) -> Setup,
-    pub(crate) story: fn(&mut Trial) -> Result<()>,
+    pub(crate) story: fn(&mut Harness) -> Result<()>,
 }
 
 impl Scenario {
@@ -61,9 +61,9 @@ impl Scenario {
         name: "stuck",
         about: "Every node is frozen, and the story gives up.",
         setup: |_| grid(2, 1),
-        story: |trial| {
-            trial.nodes().iter().for_each(|node| trial.freeze(node));
-            trial.let_run(200)?;
+        story: |harness| {
+            harness.nodes().iter().for_each(|node| harness.freeze(node));
+            harness.let_run(200)?;
             bail!("nothing is decided")
         },
     };
@@ -73,10 +73,10 @@ impl Scenario {
         name: "stuck_after_losing_answers",
         about: "A lone survivor loses answers and serves on, and the story gives up.",
         setup: |_| grid(2, 1),
-        story: |trial| {
-            lose_answers(trial)?;
-            trial.start("r0s0")?;
-            trial.expect_service()?;
+        story: |harness| {
+            lose_answers(harness)?;
+            harness.start("r0s0")?;
+            harness.expect_service()?;
             bail!("r1s0 does not serve")
         },
     };
@@ -113,11 +113,11 @@ impl Scenario {
     }
 }
 
-fn lose_answers(trial: &mut Trial) -> Result<()> {
-    trial.kill_and_fail_over(&["r1s0"])?;
-    trial.expect_service()?;
-    trial.save_disk("r0s0")?;
-    let enough = trial.counts().approved + 500;
-    trial.wait("more is approved", |trial| Ok(trial.counts().approved > enough))?;
-    trial.roll_back("r0s0")
+fn lose_answers(harness: &mut Harness) -> Result<()> {
+    harness.kill_and_fail_over(&["r1s0"])?;
+    harness.expect_service()?;
+    harness.save_disk("r0s0")?;
+    let enough = harness.counts().approved + 500;
+    harness.wait("more is approved", |harness| Ok(harness.counts().approved > enough))?;
+    harness.roll_back("r0s0")
 }

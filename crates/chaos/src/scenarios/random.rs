@@ -15,20 +15,20 @@ use storage::DiskFault;
 
 use crate::Scenario;
 use crate::setup::{Setup, grid};
-use crate::trial::{DataFile, Trial};
+use local::harness::{DataFile, Harness};
 
 pub(super) const MIX: Scenario = Scenario {
     name: "random",
     about: "The seed draws a grid, its settings and rounds of faults.",
     setup,
-    story: |trial| story(trial, strike),
+    story: |harness| story(harness, strike),
 };
 
 pub(super) const MIX_WITH_DRAINS: Scenario = Scenario {
     name: "random_with_drains",
     about: "The same, but half of the blows are SIGTERM.",
     setup,
-    story: |trial| story(trial, strike_or_drain),
+    story: |harness| story(harness, strike_or_drain),
 };
 
 const ROUNDS: usize = 6;
@@ -66,85 +66,88 @@ fn setup(seed: u64) -> Setup {
         .set("min_copies", dice.pick(&[1, 1, 1, 2]))
 }
 
-fn story(trial: &mut Trial, strike: fn(&mut Trial, &mut Dice) -> Result<()>) -> Result<()> {
-    let mut dice = Dice::new(trial.seed);
-    trial.nodes().iter().try_for_each(|node| trial.save_disk(node))?;
+fn story(harness: &mut Harness, strike: fn(&mut Harness, &mut Dice) -> Result<()>) -> Result<()> {
+    let mut dice = Dice::new(harness.seed);
+    harness.nodes().iter().try_for_each(|node| harness.save_disk(node))?;
     for _ in 0..ROUNDS {
         for _ in 0..dice.pick(&[1, 2, 3, 4]) {
-            strike(trial, &mut dice)?;
-            trial.let_run(dice.pick(&[0, 5, 30, 60, 150, 400]))?;
+            strike(harness, &mut dice)?;
+            harness.let_run(dice.pick(&[0, 5, 30, 60, 150, 400]))?;
         }
-        trial.heal()?;
+        harness.heal()?;
         // Otherwise the next round falls on a cluster that is still failing over or rejoining.
         if dice.0.random_bool(0.5) {
-            trial.wait_until_all_serve()?;
-            trial.expect_service()?;
+            harness.wait_until_all_serve()?;
+            harness.expect_service()?;
             // Amid other faults a disk is often spared, so a healthy cluster gets this one more often.
             if dice.0.random_bool(0.5) {
-                let node = dice.pick(&trial.nodes());
-                ruin_disk(trial, &mut dice, &node)?;
+                let node = dice.pick(&harness.nodes());
+                ruin_disk(harness, &mut dice, &node)?;
             }
         } else {
-            trial.let_run(dice.pick(&[10, 50, 200]))?;
+            harness.let_run(dice.pick(&[10, 50, 200]))?;
         }
     }
     Ok(())
 }
 
-fn strike_or_drain(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
+fn strike_or_drain(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
     if dice.0.random_bool(0.5) {
-        return strike(trial, dice);
+        return strike(harness, dice);
     }
     // No node leaves soon after an admission, and each round ends in some.
-    trial.let_run(dice.pick(&[0, 1_600]))?;
-    trial.terminate(&dice.pick(&trial.nodes()));
-    trial.let_run(dice.pick(&[0, 10, 15, 100]))
+    harness.let_run(dice.pick(&[0, 1_600]))?;
+    harness.terminate(dice.pick(&harness.nodes()));
+    harness.let_run(dice.pick(&[0, 10, 15, 100]))
 }
 
-fn strike(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
+fn strike(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
     use DiskFault::{FailSync, Full, HangSync, Slow};
-    let (node, other) = (&dice.pick(&trial.nodes()), &dice.pick(&trial.nodes()));
+    let (node, other) = (&dice.pick(&harness.nodes()), &dice.pick(&harness.nodes()));
     match dice.0.random_range(0..19) {
-        0 | 1 => trial.kill(node),
+        0 | 1 => harness.kill(node),
         2 => {
-            trial.kill(node);
-            trial.start(node)?;
+            harness.kill(node);
+            harness.start(node)?;
         }
-        3 => trial.kill("arbiter"),
-        4 => trial.kill_everything(),
-        5 | 6 => trial.pause(node, dice.pick(&[5, 40, 40, 60, 300])),
-        7 => trial.freeze(dice.pick(&[node, "arbiter"])),
-        8 => trial.partition(node)?,
-        9 => trial.cut(node, other)?,
-        10 => trial.cut_from_arbiter(node)?,
-        11 => trial.lose_bursts(node, dice.pick(&[3, 4, 30]))?,
-        12 => trial.add_noise(node, dice.pick(&[1, 5, 30]))?,
-        13 | 14 => trial.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
-        15 | 16 => trial.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?,
-        _ => ruin_disk(trial, dice, node)?,
+        3 => harness.kill("arbiter"),
+        4 => harness.kill_everything(),
+        5 | 6 => harness.pause(node, dice.pick(&[5, 40, 40, 60, 300])),
+        7 => harness.freeze(dice.pick(&[node, "arbiter"])),
+        8 => harness.partition(node)?,
+        9 => harness.cut(node, other)?,
+        10 => harness.cut_from_arbiter(node)?,
+        11 => harness.lose_bursts(node, dice.pick(&[3, 4, 30]))?,
+        12 => harness.add_noise(node, dice.pick(&[1, 5, 30]))?,
+        13 | 14 => harness.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
+        15 | 16 => {
+            harness.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?
+        }
+        _ => ruin_disk(harness, dice, node)?,
     }
     Ok(())
 }
 
-fn ruin_disk(trial: &mut Trial, dice: &mut Dice, node: &str) -> Result<()> {
+fn ruin_disk(harness: &mut Harness, dice: &mut Dice, node: &str) -> Result<()> {
     let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
     let ruin = dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]);
-    trial.kill(node);
+    harness.kill(node);
     let killed = Instant::now();
-    trial.wait("the wait ends", |trial| Ok(trial.is_left_out(node) || killed.elapsed() > EVICTION_WAIT))?;
-    if !trial.is_left_out(node) {
-        trial.note(format_args!("{node} is still needed, so its disk is spared"));
+    harness
+        .wait("the wait ends", |harness| Ok(harness.is_left_out(node) || killed.elapsed() > EVICTION_WAIT))?;
+    if !harness.is_left_out(node) {
+        harness.note(format_args!("{node} is still needed, so its disk is spared"));
         return Ok(());
     }
     // A node that died halfway through a copy may have no file to damage.
-    let is_whole = trial.inspect(node).is_ok_and(|report| {
+    let is_whole = harness.inspect(node).is_ok_and(|report| {
         report.damage.is_empty() && report.checkpoint.is_some_and(|checkpoint| checkpoint.parts > 0)
     });
     match ruin {
-        Ruin::RollBack => trial.roll_back(node)?,
-        Ruin::Tear if is_whole => trial.tear_log(node)?,
-        Ruin::Flip(kind) if is_whole => trial.flip_bit(node, kind)?,
-        _ => trial.wipe(node)?,
+        Ruin::RollBack => harness.roll_back(node)?,
+        Ruin::Tear if is_whole => harness.tear_log(node)?,
+        Ruin::Flip(kind) if is_whole => harness.flip_bit(node, kind)?,
+        _ => harness.wipe(node)?,
     }
-    trial.start(node)
+    harness.start(node)
 }

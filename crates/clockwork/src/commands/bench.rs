@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_signals()?;
-    let report = bench::run(&args.bench, &env::current_exe()?, &|| stop.is_asked())?;
+    let report = bench::run(&args.bench, &env::current_exe()?, stop.flag())?;
     if args.json {
         say!("{}", serde_json::to_string(&report)?);
         eprintln!("{report}");

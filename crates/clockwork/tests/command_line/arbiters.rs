@@ -5,22 +5,23 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
+use local::harness::Harness;
 use local::{Keeper, Layout};
 use wire::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, HashKey, Point, Record, Slot, UnixTime};
 
-use crate::support::{Fixture, PAIR, eventually};
+use crate::support::{CommandLine, PAIR, eventually};
 
 const HASH_KEY: HashKey = HashKey::new([1; 16]);
 
 /// A running arbiter with a new cluster's record, and no nodes.
-pub fn start(keeper: Keeper) -> Fixture {
-    let mut fixture = Fixture::laid_out(&Layout::small(PAIR).kept_by(keeper).hashed_with(HASH_KEY));
-    start_again(&mut fixture);
-    fixture
+pub fn start(keeper: Keeper) -> Harness {
+    let mut harness = Harness::laid_out(&Layout::small(PAIR).kept_by(keeper).hashed_with(HASH_KEY));
+    start_again(&mut harness);
+    harness
 }
 
-fn start_again(fixture: &mut Fixture) {
-    fixture.local.arbiters().for_each(|process| fixture.local.start(process).unwrap());
+fn start_again(harness: &mut Harness) {
+    harness.local().arbiters().for_each(|process| harness.start(process).unwrap());
 }
 
 pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
@@ -59,12 +60,12 @@ fn create(cluster: &Cluster, record: &Record) -> Result<(), ArbiterError> {
 
 /// Declares each test once, and runs it on both backends.
 macro_rules! on_both_backends {
-    ($(fn $name:ident($fixture:pat, $cluster:ident) $body:block)+) => {$(
+    ($(fn $name:ident($harness:pat, $cluster:ident) $body:block)+) => {$(
         mod $name {
             use super::*;
 
-            fn test(fixture: &mut Fixture) {
-                let ($cluster, $fixture) = (&fixture.local.cluster().clone(), fixture);
+            fn test(harness: &mut Harness) {
+                let ($cluster, $harness) = (&harness.cluster().clone(), harness);
                 $body
             }
 
@@ -102,10 +103,10 @@ on_both_backends! {
         }
     }
 
-    fn a_lost_record_comes_back_only_by_a_create_which_never_overwrites(fixture, cluster) {
-        fixture.local.kill_all();
-        fixture.local.arbiters().for_each(|process| fixture.local.wipe(process).unwrap());
-        start_again(fixture);
+    fn a_lost_record_comes_back_only_by_a_create_which_never_overwrites(harness, cluster) {
+        harness.kill_everything();
+        harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
+        start_again(harness);
         assert_eq!((read(cluster), swap(cluster, record(cluster, 1, 0))), (None, None));
         create(cluster, &record(cluster, 7, 0)).unwrap();
         create(cluster, &record(cluster, 7, 0)).unwrap();
@@ -113,24 +114,24 @@ on_both_backends! {
         assert_eq!(read(cluster), Some(record(cluster, 7, 0)));
     }
 
-    fn the_largest_record_outlives_a_crash_and_a_caller_reconnects(fixture, cluster) {
+    fn the_largest_record_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
         let cuts = vec![Point { slot: Slot(u64::MAX), digest: wire::Digest::default().then(b"") }; Grid::MAX_NODES];
         let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Record::ENDED_KEPT];
         let (largest, mut caller) = (Record { ended, ..record(cluster, 1, 0) }, connect(cluster, "r0s0"));
         ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
-        fixture.local.kill_all();
+        harness.kill_everything();
         assert!(caller.report().is_err());
-        start_again(fixture);
+        start_again(harness);
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), Some(largest));
     }
 
-    fn a_swap_that_got_no_reply_is_settled_by_the_next(fixture, cluster) {
+    fn a_swap_that_got_no_reply_is_settled_by_the_next(harness, cluster) {
         let mut caller = connect(cluster, "r0s0");
         ask(&mut *caller, &ArbiterRequest::Read);
-        fixture.local.arbiters().for_each(|process| fixture.local.pause(process));
-        fixture.wait_until_paused();
+        harness.local().arbiters().for_each(|process| harness.freeze(process));
+        harness.wait_until_paused();
         assert!(caller.ask(&ArbiterRequest::Swap(record(cluster, 1, 1))).is_err());
-        fixture.local.arbiters().for_each(|process| fixture.local.unpause(process));
+        harness.local().arbiters().for_each(|process| harness.thaw(process));
         let winner = swap(cluster, record(cluster, 1, 2));
         assert!([1, 2].map(|mark| Some(record(cluster, 1, mark))).contains(&winner));
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), winner);

@@ -10,14 +10,15 @@ use std::time::{Duration, UNIX_EPOCH};
 use check::{Class, HistoryFile, Record};
 use client::{Client, Decision, Endpoints, Options, Reply, Role};
 use config::Cluster;
-use local::{Keeper, Layout, LocalCluster};
+use local::harness::Harness;
+use local::{Keeper, Layout};
 use net::Link;
 use node::{PEER_TERMS, PeerCall, PeerReply};
 use protocol::LoanRequest;
 use wire::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
 use zerocopy::IntoBytes;
 
-use crate::support::{BINARY, Background, Fixture, PAIR, R0S0, R1S0, clockwork, decide, eventually};
+use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually};
 
 const ACCOUNTS: u64 = 4_000;
 const OPENING_BALANCE: i64 = 100_000;
@@ -28,15 +29,8 @@ const SMALL: &str = "--set account_memory=64MiB --set id_memory=64MiB --set log_
 const CARD: &str = "--account 4111111111111111";
 
 /// A cluster that takes a checkpoint every few thousand requests, in many parts.
-fn restless(grid: Grid) -> Fixture {
-    Fixture::started(&Layout::small(grid).set("checkpoint_every", "64KiB").set("part_bytes", "16KiB"))
-}
-
-fn start_restored(folder: &Path) -> LocalCluster {
-    let mut local = LocalCluster::resume(Path::new(BINARY), folder, &[]).unwrap();
-    local.start_all().unwrap();
-    local.wait_until_serving(local.cluster().grid.nodes(), Duration::from_secs(90)).unwrap();
-    local
+fn restless(grid: Grid) -> Harness {
+    Harness::started(&Layout::small(grid).set("checkpoint_every", "64KiB").set("part_bytes", "16KiB"))
 }
 
 /// Sends the requests some hundreds at a time, each until it is decided.
@@ -84,8 +78,8 @@ fn assert_remembers(within: &[&Record], cluster: &Cluster) {
 
 /// Backs up into `saved` while replica 0, which it copies from, is killed. Loads follow each other from before it
 /// until after it, and it returns when it began and their checked history.
-fn back_up_through_a_kill(fixture: &mut Fixture) -> (u64, Vec<Record>) {
-    let folder = &fixture.path().to_owned();
+fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
+    let folder = &harness.path().to_owned();
     let load = |round| {
         clockwork(folder, &format!("load {LEDGER} {TRAFFIC} --seconds 2 --history h{round}")).exits(0);
         format!("h{round}")
@@ -99,7 +93,7 @@ fn back_up_through_a_kill(fixture: &mut Fixture) -> (u64, Vec<Record>) {
             eventually("some parts", || {
                 (fs::read_dir(folder.join("saved")).unwrap().count() > 20).then_some(())
             });
-            fixture.local.kill_together([NodeId(0), NodeId(1)]);
+            harness.kill_together([NodeId(0), NodeId(1)]);
             assert!(!folder.join("saved/manifest").exists(), "the source dies during the backup");
             backup.wait_for("backup --verify saved");
         });
@@ -115,28 +109,28 @@ fn back_up_through_a_kill(fixture: &mut Fixture) -> (u64, Vec<Record>) {
 
 #[test]
 fn a_backup_under_load_outlives_its_source_and_restores_to_any_number_of_shards() {
-    let mut fixture = restless(Grid { replicas: 2, shards: 2 });
-    fixture.decide(&format!("open {CARD} --balance 1000")).exits(0);
-    fixture.decide(&format!("hold place {CARD} --amount 300")).exits(0);
-    fixture.decide(&format!("control freeze {CARD}")).exits(0);
-    let statement = fixture.decide(&format!("statement {CARD}")).exits(0).json();
-    let (began_ns, mut history) = back_up_through_a_kill(&mut fixture);
-    fixture.local.kill_all();
+    let mut harness = restless(Grid { replicas: 2, shards: 2 });
+    harness.decide(&format!("open {CARD} --balance 1000")).exits(0);
+    harness.decide(&format!("hold place {CARD} --amount 300")).exits(0);
+    harness.decide(&format!("control freeze {CARD}")).exits(0);
+    let statement = harness.decide(&format!("statement {CARD}")).exits(0).json();
+    let (began_ns, mut history) = back_up_through_a_kill(&mut harness);
+    harness.kill_everything();
 
-    let slot = fixture.run("backup --verify saved --json").exits(0).json()["slot"].as_u64().unwrap();
+    let slot = harness.run("backup --verify saved --json").exits(0).json()["slot"].as_u64().unwrap();
     history.retain(|record| record.class() == Class::Decided);
     history.sort_by_key(Record::position);
     let (within, after) = history.split_at(history.partition_point(|record| record.slot <= slot));
     assert!(after.iter().all(|record| record.answered_ns > began_ns), "what was answered before is in it");
-    fs::write(fixture.path().join("within"), within.as_bytes()).unwrap();
+    fs::write(harness.path().join("within"), within.as_bytes()).unwrap();
     let is_change = |record: &&Record| record.kind != check::Kind::READ;
     let lost = after.iter().rfind(is_change).expect("the load goes on after the backup");
 
     for shards in 1..=3 {
         let options = format!("--shards {shards} {SMALL} --set checkpoint_every=64KiB");
-        fixture.run(&format!("restore --from saved --dir new{shards} {options}")).exits(0);
-        let folder = &fixture.path().join(format!("new{shards}"));
-        let restored = start_restored(folder);
+        harness.run(&format!("restore --from saved --dir new{shards} {options}")).exits(0);
+        let folder = &harness.path().join(format!("new{shards}"));
+        let restored = Harness::restored(folder);
         assert_remembers(&within.iter().filter(is_change).collect::<Vec<_>>(), restored.cluster());
         let now = decide(folder, &format!("statement {CARD}")).exits(0).json();
         assert_eq!(now["statement"], statement["statement"]);
@@ -152,13 +146,13 @@ fn a_backup_under_load_outlives_its_source_and_restores_to_any_number_of_shards(
 
 #[test]
 fn verifying_finds_every_file_that_is_altered_missing_or_swapped() {
-    let fixture = restless(PAIR);
-    fixture.run(&format!("load {LEDGER} --profile-bytes 20 --gateways 2 --rate 2000 --seconds 1")).exits(0);
-    fixture.run("backup --to saved").exits(0);
-    fixture.run("backup --to saved").fails_with("not empty");
-    fixture.run("backup --verify saved").exits(0).says("4,000");
+    let harness = restless(PAIR);
+    harness.run(&format!("load {LEDGER} --profile-bytes 20 --gateways 2 --rate 2000 --seconds 1")).exits(0);
+    harness.run("backup --to saved").exits(0);
+    harness.run("backup --to saved").fails_with("not empty");
+    harness.run("backup --verify saved").exits(0).says("4,000");
 
-    let saved = fixture.path().join("saved");
+    let saved = harness.path().join("saved");
     let files: Vec<_> = fs::read_dir(&saved).unwrap().map(|file| file.unwrap().path()).collect();
     let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
     assert!(files.len() > 4 && mode(&saved) == 0o700 && files.iter().all(|file| mode(file) == 0o600));
@@ -168,29 +162,29 @@ fn verifying_finds_every_file_that_is_altered_missing_or_swapped() {
         flipped[whole.len() / 2] ^= 4;
         for altered in [flipped, fs::read(other).unwrap()] {
             fs::write(file, altered).unwrap();
-            fixture.run("backup --verify saved").fails_with("damaged");
+            harness.run("backup --verify saved").fails_with("damaged");
         }
         fs::remove_file(file).unwrap();
         let words = if file.ends_with("manifest") { "never finished" } else { "is missing" };
-        fixture.run("backup --verify saved").fails_with(words);
-        fixture.run(&format!("restore --from saved --dir new {SMALL}")).fails_with(words);
+        harness.run("backup --verify saved").fails_with(words);
+        harness.run(&format!("restore --from saved --dir new {SMALL}")).fails_with(words);
         fs::write(file, whole).unwrap();
     }
-    fixture.run("backup --verify saved").exits(0);
+    harness.run("backup --verify saved").exits(0);
 }
 
 #[test]
 fn a_manifest_that_is_whole_but_untrue_does_not_verify() {
-    let fixture = restless(PAIR);
-    fixture.run(&format!("load {LEDGER} --gateways 2 --rate 2000 --seconds 1")).exits(0);
-    fixture.run("backup --to saved").exits(0);
-    let path = fixture.path().join("saved/manifest");
+    let harness = restless(PAIR);
+    harness.run(&format!("load {LEDGER} --gateways 2 --rate 2000 --seconds 1")).exits(0);
+    harness.run("backup --to saved").exits(0);
+    let path = harness.path().join("saved/manifest");
     let honest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
     let verify = |edit: fn(&mut backup::ShardFiles)| {
         let mut manifest = honest.clone();
         edit(&mut manifest.shards[0]);
         fs::write(&path, manifest.encode()).unwrap();
-        fixture.run("backup --verify saved")
+        harness.run("backup --verify saved")
     };
     verify(|shard| shard.segments.clear()).fails_with("does not end where it did");
     verify(|shard| shard.segments.extend_from_within(..)).fails_with("has a gap");
@@ -199,30 +193,30 @@ fn a_manifest_that_is_whole_but_untrue_does_not_verify() {
 
 #[test]
 fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
-    let old = Fixture::serving();
+    let old = Harness::serving();
     old.run("backup --to first").exits(0);
     old.decide("credit --account 1 --amount 5").exits(0);
     old.run("backup --to second").exits(0);
     old.run("restore --from first --name r0s0").fails_with("this very cluster");
 
     for (chosen, other, balance) in [("first", "second", 1_000), ("second", "first", 1_005)] {
-        let mut new = Fixture::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
-        let restore = |new: &Fixture, backup: &str, task: &str| {
+        let mut new = Harness::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
+        let restore = |new: &Harness, backup: &str, task: &str| {
             new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
         };
         restore(&new, chosen, "--name r0s0").exits(0);
         restore(&new, other, "--name r0s0").fails_with("already holds a shard");
         restore(&new, other, "--name r1s0").exits(0);
-        new.local.start_all().unwrap();
+        new.start_all().unwrap();
         eventually("the record", || (restore(&new, chosen, "--record").code == Some(0)).then_some(()));
         // A folder from an earlier backup is copied over. One from a later backup is kept for the operator.
         if other == "second" {
-            eventually("the other backup's node to stop", || new.local.exit_status(R1S0));
-            new.local.wipe(R1S0).unwrap();
-            new.local.start(R1S0).unwrap();
+            eventually("the other backup's node to stop", || new.exit_status(R1S0));
+            new.wipe(R1S0).unwrap();
+            new.start(R1S0).unwrap();
         }
-        new.wait_until_serving(PAIR.nodes());
-        new.local.kill(R0S0);
+        new.wait_until_in_service(PAIR.nodes()).unwrap();
+        new.kill(R0S0);
         assert_eq!(new.balance(), balance);
         restore(&new, chosen, "--record").fails_with("this cluster is not new");
     }
@@ -230,12 +224,12 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
 
 #[test]
 fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup() {
-    let old = Fixture::serving();
+    let old = Harness::serving();
     old.run("backup --to saved").exits(0);
     let slot = old.run("backup --verify saved --json").exits(0).json()["slot"].as_u64().unwrap();
     old.run(&format!("restore --from saved --dir new --shards 2 {SMALL} --set feed_bytes=64MiB")).exits(0);
     let new = &old.path().join("new");
-    let _restored = start_restored(new);
+    let _restored = Harness::restored(new);
     decide(new, "credit --account 1 --amount 5").exits(0);
 
     for lost in [slot + 1, slot + 1_000] {
@@ -247,12 +241,12 @@ fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup
 
 #[test]
 fn clusters_restored_from_one_backup_refuse_each_others_positions() {
-    let old = Fixture::serving();
+    let old = Harness::serving();
     old.run("backup --to saved").exits(0);
     let restored = ["first", "second"].map(|name| {
         old.run(&format!("restore --from saved --dir {name} {SMALL} --set feed_bytes=4MiB")).exits(0);
         let folder = old.path().join(name);
-        let running = start_restored(&folder);
+        let running = Harness::restored(&folder);
         decide(&folder, "credit --account 1 --amount 5").exits(0);
         let change = clockwork(&folder, "feed --from oldest --until-now").exits(0).json();
         (folder, format!("feed --until-now --after {}", change["position"].as_str().unwrap()), running)
@@ -266,7 +260,7 @@ fn clusters_restored_from_one_backup_refuse_each_others_positions() {
 
 #[test]
 fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
-    let old = Fixture::serving();
+    let old = Harness::serving();
     old.run("backup --to saved").exits(0);
     let path = old.path().join("saved/manifest");
     let manifest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
@@ -274,7 +268,7 @@ fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
     let time = now() + Duration::from_secs(20);
     fs::write(&path, backup::Manifest { time, ..manifest }.encode()).unwrap();
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
-    let restored = start_restored(&old.path().join("new"));
+    let restored = Harness::restored(&old.path().join("new"));
     assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
     let record = arbiter::connect(restored.cluster(), credentials).report().unwrap().record.unwrap();
@@ -284,29 +278,29 @@ fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
 
 #[test]
 fn a_backup_that_the_log_keeps_overtaking_gives_up_and_is_no_backup() {
-    let mut fixture =
-        Fixture::laid_out(&Layout::small(PAIR).set("log_bytes", "2MiB").set("part_bytes", "16KiB"));
-    fixture.local.start_all().unwrap();
-    let mut load = Background::start(fixture.path(), &format!("load {LEDGER} {TRAFFIC} --seconds 600"));
+    let mut harness =
+        Harness::laid_out(&Layout::small(PAIR).set("log_bytes", "2MiB").set("part_bytes", "16KiB"));
+    harness.start_all().unwrap();
+    let mut load = Background::start(harness.path(), &format!("load {LEDGER} {TRAFFIC} --seconds 600"));
     load.wait_for("load started");
-    fixture.run("backup --to saved --rate 32KiB").fails_with("raise --rate");
-    fixture.run("backup --verify saved").fails_with("never finished");
+    harness.run("backup --to saved --rate 32KiB").fails_with("raise --rate");
+    harness.run("backup --verify saved").fails_with("never finished");
 }
 
 #[test]
 fn a_restore_that_does_not_fit_says_so_and_leaves_nothing() {
-    let fixture = restless(PAIR);
-    fixture.run(&format!("load {LEDGER} --profile-bytes 300 --gateways 2 --rate 100 --seconds 1")).exits(0);
-    fixture.run("backup --to saved").exits(0);
+    let harness = restless(PAIR);
+    harness.run(&format!("load {LEDGER} --profile-bytes 300 --gateways 2 --rate 100 --seconds 1")).exits(0);
+    harness.run("backup --to saved").exits(0);
     let restore = format!("restore --from saved --dir new {SMALL} --set account_memory=1MiB");
-    fixture.run(&restore).fails_with("do not fit in account_memory");
-    fixture.run(&format!("{restore} --shards 2")).exits(0);
+    harness.run(&restore).fails_with("do not fit in account_memory");
+    harness.run(&format!("{restore} --shards 2")).exits(0);
 }
 
 #[test]
 fn only_a_backups_certificate_borrows_a_shard_and_it_changes_nothing() {
-    let fixture = Fixture::serving();
-    let cluster = fixture.local.cluster();
+    let harness = Harness::serving();
+    let cluster = harness.cluster();
     for holder in ["backup", "operator", "issuer", "gateway", "r1s0"] {
         let path = cluster.certificates.folder.holder(holder);
         let credentials = cluster.clone().speaking_as(Some(path)).credentials_for(Role::Backup).unwrap();
@@ -316,8 +310,8 @@ fn only_a_backups_certificate_borrows_a_shard_and_it_changes_nothing() {
         assert_eq!(reply.is_ok(), holder == "backup", "{holder}");
         assert!(holder == "r1s0" || link.call::<PeerReply>(&PeerCall::FrameKeys).is_err(), "{holder}");
     }
-    fixture.run("backup --to saved --identity certificates/holders/operator.pem").fails_with("may not copy");
-    fixture
+    harness.run("backup --to saved --identity certificates/holders/operator.pem").fails_with("may not copy");
+    harness
         .run("authorize --account 1 --amount 1 --identity certificates/holders/backup.pem")
         .says("forbidden");
 }

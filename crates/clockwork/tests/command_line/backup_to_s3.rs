@@ -4,7 +4,9 @@ use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs};
 
-use crate::support::{Fixture, clockwork_with, eventually};
+use local::harness::Harness;
+
+use crate::support::{CommandLine, clockwork_with, eventually};
 
 /// `cargo xtask test` installs the program, and names it here.
 const VARIABLE: &str = "CLOCKWORK_RCLONE";
@@ -20,8 +22,8 @@ impl Drop for Server {
 
 #[test]
 fn a_backup_goes_to_a_bucket_and_comes_back_only_with_the_right_keys() {
-    let fixture = Fixture::serving();
-    let buckets = fixture.path().join("buckets");
+    let harness = Harness::serving();
+    let buckets = harness.path().join("buckets");
     fs::create_dir_all(buckets.join("vault")).unwrap();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let mut rclone = Command::new(env::var_os(VARIABLE).unwrap_or("rclone".into()));
@@ -33,11 +35,11 @@ fn a_backup_goes_to_a_bucket_and_comes_back_only_with_the_right_keys() {
     let run = |secret, line: &str| {
         let keys = [("AWS_ACCESS_KEY_ID", "ours"), ("AWS_SECRET_ACCESS_KEY", secret)];
         let server = [("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")];
-        clockwork_with(fixture.path(), line, &[&keys[..], &server].concat())
+        clockwork_with(harness.path(), line, &[&keys[..], &server].concat())
     };
     // Enough for a checkpoint of many parts.
     let ledger = "--accounts 3000 --opening-balance 1000 --limit 0 --profile-bytes 4000";
-    fixture.run(&format!("load {ledger} --gateways 2 --rate 2000 --seconds 1")).exits(0);
+    harness.run(&format!("load {ledger} --gateways 2 --rate 2000 --seconds 1")).exits(0);
     run("wrong", "backup --to s3://vault/monday").fails_with("SignatureDoesNotMatch");
     run("secret", "backup --to s3://absent/monday").fails_with("NoSuchBucket");
     run("secret", "backup --to s3://vault/monday").exits(0);
@@ -46,7 +48,7 @@ fn a_backup_goes_to_a_bucket_and_comes_back_only_with_the_right_keys() {
     run("wrong", "backup --verify s3://vault/monday").fails_with("SignatureDoesNotMatch");
 
     let verified = run("secret", "backup --verify s3://vault/monday --json").exits(0).json();
-    assert_eq!(fixture.run("backup --verify buckets/vault/monday --json").exits(0).json(), verified);
+    assert_eq!(harness.run("backup --verify buckets/vault/monday --json").exits(0).json(), verified);
     let restore = "restore --from s3://vault/monday --dir new --set log_bytes=32MiB --json";
     let restored = run("secret", restore).exits(0).json();
     for count in ["accounts", "profiles", "remembered"] {

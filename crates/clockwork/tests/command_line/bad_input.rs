@@ -3,9 +3,10 @@
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
+use local::harness::Harness;
 use local::{Layout, Process};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork};
+use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork};
 
 #[test]
 fn a_missing_or_malformed_cluster_file_is_explained_by_every_command() {
@@ -29,68 +30,68 @@ fn a_missing_or_malformed_cluster_file_is_explained_by_every_command() {
 
 #[test]
 fn an_unknown_name_is_answered_with_the_real_ones() {
-    let fixture = Fixture::laid_out(&Layout::small(PAIR));
-    fixture.run("node --name r2s0").fails_with("from r0s0 to r1s0");
+    let harness = Harness::laid_out(&Layout::small(PAIR));
+    harness.run("node --name r2s0").fails_with("from r0s0 to r1s0");
 }
 
 #[test]
 fn a_taken_port_is_named() {
-    let fixture = Fixture::laid_out(&Layout::small(PAIR));
-    let cluster = fixture.local.cluster();
+    let harness = Harness::laid_out(&Layout::small(PAIR));
+    let cluster = harness.cluster();
     let (gateways, frames) = (&cluster.node(R0S0).gateways, &cluster.node(R1S0).frames);
     let _squatters = (
         TcpListener::bind(gateways).unwrap(),
         UdpSocket::bind(frames).unwrap(),
         TcpListener::bind(cluster.arbiter.addresses()[0]).unwrap(),
     );
-    fixture.run("node --name r0s0").fails_with(&format!("cannot listen on {gateways}"));
-    fixture.run("node --name r1s0").fails_with(&format!("cannot listen on {frames}"));
-    fixture.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.arbiter.addresses()[0]));
+    harness.run("node --name r0s0").fails_with(&format!("cannot listen on {gateways}"));
+    harness.run("node --name r1s0").fails_with(&format!("cannot listen on {frames}"));
+    harness.run("arbiter").fails_with(&format!("cannot listen on {}", cluster.arbiter.addresses()[0]));
 }
 
 #[test]
 fn a_node_that_could_outgrow_its_machine_does_not_start() {
     let too_much = host::usable_memory().next_multiple_of(1 << 20);
-    let fixture = Fixture::laid_out(&Layout::small(PAIR).set("account_memory", too_much));
-    fixture.run("node --name r0s0").fails_with("account_memory and id_memory come to");
+    let harness = Harness::laid_out(&Layout::small(PAIR).set("account_memory", too_much));
+    harness.run("node --name r0s0").fails_with("account_memory and id_memory come to");
 }
 
 #[test]
 fn a_second_process_on_a_folder_is_turned_away_and_the_first_carries_on() {
-    let fixture = Fixture::serving();
-    fixture.run("node --name r0s0").fails_with("another process is using");
-    fixture.run("arbiter").fails_with("another process is using");
-    fixture.run("dev --dir .").fails_with("another process is running the cluster");
-    assert_eq!(fixture.balance(), 1000);
+    let harness = Harness::serving();
+    harness.run("node --name r0s0").fails_with("another process is using");
+    harness.run("arbiter").fails_with("another process is using");
+    harness.run("dev --dir .").fails_with("another process is running the cluster");
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]
 fn the_folder_of_another_cluster_is_refused_and_left_as_it_was() {
-    let mut owner = Fixture::serving();
-    owner.local.kill_all();
-    let folder_of = |process: Process| owner.local.data_dir(process).display();
+    let mut owner = Harness::serving();
+    owner.kill_everything();
+    let folder_of = |process: Process| owner.local().data_dir(process).display();
     let layout = Layout::small(PAIR).set("nodes.r0s0.data_dir", folder_of(R0S0.into()));
-    let stranger = Fixture::laid_out(&layout);
+    let stranger = Harness::laid_out(&layout);
     fs::copy(format!("{}/record", folder_of(Process::Arbiter)), stranger.path().join("arbiter/record"))
         .unwrap();
 
-    let owners_id = owner.local.cluster().id.to_string();
+    let owners_id = owner.cluster().id.to_string();
     stranger.run("node --name r0s0").fails_with(&owners_id);
     stranger.run("arbiter").fails_with(&owners_id);
-    owner.local.start_all().unwrap();
+    owner.start_all().unwrap();
     assert_eq!(owner.balance(), 1000);
 }
 
 #[test]
 fn a_malformed_trace_is_refused_and_harms_nothing() {
-    let mut fixture = Fixture::serving();
+    let mut harness = Harness::serving();
     for (bytes, words) in [(vec![0xff; 96], "trace record"), (vec![0; 20], "every record has 48 bytes")] {
-        fs::write(fixture.path().join("trace"), bytes).unwrap();
+        fs::write(harness.path().join("trace"), bytes).unwrap();
         let load = "load --cluster cluster.toml --accounts 1 --opening-balance 1000 --limit 0 --gateways 1";
-        fixture.run(&format!("{load} --trace trace")).fails_with(words);
+        harness.run(&format!("{load} --trace trace")).fails_with(words);
     }
-    assert_eq!(fixture.balance(), 1000);
-    assert_eq!(fixture.local.reap(), []);
+    assert_eq!(harness.balance(), 1000);
+    harness.look_for_deaths().unwrap();
 }
 
 #[test]

@@ -5,13 +5,14 @@ use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 
 use config::{Address, Cluster};
+use local::harness::Harness;
 use local::{Layout, LocalEdge, Process};
 use serde_json::{Value, json};
 use trust::{Identity, Role, Session};
 use wire::gateway::{self, Outbox, ToNode};
 use wire::{Digest, Grid};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, eventually, states};
+use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states};
 
 const LATER: u16 = net::VERSION + 1;
 
@@ -39,40 +40,40 @@ fn both_versions() -> String {
 
 #[test]
 fn nodes_and_tools_name_both_versions_when_a_node_is_of_another_release() {
-    let mut fixture = Fixture::serving();
-    fixture.local.kill(R1S0);
-    let cluster = fixture.local.cluster();
+    let mut harness = Harness::serving();
+    harness.kill(R1S0);
+    let cluster = harness.cluster();
     let (node, identity) = (cluster.node(R1S0), cluster.identity_of(R1S0));
     be_a_later_release(cluster, &identity, &node.transfer, net::Service::Transfer);
     be_a_later_release(cluster, &identity, &node.admin, net::Service::Admin);
 
-    eventually("a complaint", || fixture.local.log(R0S0).contains(&both_versions()).then_some(()));
-    assert_eq!(fixture.balance(), 1000);
-    let status = fixture.run("status --json").exits(0).json();
+    eventually("a complaint", || harness.local().log(R0S0).contains(&both_versions()).then_some(()));
+    assert_eq!(harness.balance(), 1000);
+    let status = harness.run("status --json").exits(0).json();
     assert_eq!(states(&status), ["serving", "incompatible"]);
     assert_eq!(status["nodes"][0]["version"], env!("CARGO_PKG_VERSION"));
-    fixture.run("status").says(&format!("protocol {LATER}")).says(&both_versions());
-    fixture.run("restart").fails_with(&both_versions());
+    harness.run("status").says(&format!("protocol {LATER}")).says(&both_versions());
+    harness.run("restart").fails_with(&both_versions());
 }
 
 #[test]
 fn nodes_and_tools_name_both_versions_when_the_arbiter_is_of_another_release() {
-    let mut fixture = Fixture::serving();
-    fixture.local.kill(Process::Arbiter);
-    let cluster = fixture.local.cluster();
+    let mut harness = Harness::serving();
+    harness.kill(Process::Arbiter);
+    let cluster = harness.cluster();
     let identity = Identity::named_after(cluster.id, Role::Arbiter);
     be_a_later_release(cluster, &identity, cluster.arbiter.built_in().unwrap(), net::Service::Arbiter);
 
-    fixture.run("status").says(&both_versions());
-    assert_eq!(fixture.run("status --json").json()["arbiter_state"], "incompatible");
-    fixture.local.restart(R1S0).unwrap();
-    eventually("a complaint", || fixture.local.log(R1S0).contains(&both_versions()).then_some(()));
+    harness.run("status").says(&both_versions());
+    assert_eq!(harness.run("status --json").json()["arbiter_state"], "incompatible");
+    harness.restart(R1S0).unwrap();
+    eventually("a complaint", || harness.local().log(R1S0).contains(&both_versions()).then_some(()));
 }
 
 #[test]
 fn a_node_names_both_versions_to_a_gateway_of_another_release() {
-    let fixture = Fixture::serving();
-    let (cluster, later) = (fixture.local.cluster(), gateway::VERSION + 1);
+    let harness = Harness::serving();
+    let (cluster, later) = (harness.cluster(), gateway::VERSION + 1);
     let credentials = cluster.credentials_for(Role::Gateway).unwrap();
     let mut session = Session::connect(&credentials, &cluster.identity_of(R0S0)).unwrap();
     let mut stream = TcpStream::connect(&cluster.node(R0S0).gateways).unwrap();
@@ -88,24 +89,24 @@ fn a_node_names_both_versions_to_a_gateway_of_another_release() {
 
 #[test]
 fn a_node_names_both_formats_when_its_folder_is_of_another_release() {
-    let mut fixture = Fixture::serving();
-    fixture.local.kill(R1S0);
+    let mut harness = Harness::serving();
+    harness.kill(R1S0);
     let (ours, later) = (storage::FORMAT, storage::FORMAT + 1);
     let lines = format!("Clockwork data folder\nformat {later}\n");
     let checksum = Digest::default().then(lines.as_bytes());
-    fs::write(fixture.local.data_dir(R1S0).join("identity"), format!("{lines}checksum {checksum}\n"))
+    fs::write(harness.local().data_dir(R1S0).join("identity"), format!("{lines}checksum {checksum}\n"))
         .unwrap();
     let both = format!("has format {later}, but this program knows only format {ours}; run the version");
-    fixture.run("node --name r1s0").fails_with(&both);
+    harness.run("node --name r1s0").fails_with(&both);
 }
 
 #[test]
 fn a_running_edge_finds_nodes_that_have_all_moved() {
-    let mut fixture = Fixture::serving();
+    let mut harness = Harness::serving();
     let edge = LocalEdge::new().unwrap();
     let http = edge.http.clone();
-    fixture.local.add_edge(edge);
-    fixture.local.start(Process::Edge).unwrap();
+    harness.add_edge(edge);
+    harness.start(Process::Edge).unwrap();
     let reads_balance = || {
         let (mut stream, mut reply) = (TcpStream::connect(&http).ok()?, String::new());
         stream
@@ -117,73 +118,75 @@ fn a_running_edge_finds_nodes_that_have_all_moved() {
     eventually("the edge's first answer", reads_balance);
 
     for node in PAIR.nodes().iter() {
-        let (name, port) = (PAIR.name(node), fixture.local.cluster().node(node).frames.port());
-        fixture.run(&format!("move {name} --host 127.0.1.1 --port {port}")).exits(0).says("Revoked");
-        fixture.local.wipe(node).unwrap();
-        fixture.local.start(node).unwrap();
-        fixture.run("wait --seconds 90").exits(0);
+        let (name, port) = (PAIR.name(node), harness.cluster().node(node).frames.port());
+        harness.run(&format!("move {name} --host 127.0.1.1 --port {port}")).exits(0).says("Revoked");
+        harness.wipe(node).unwrap();
+        harness.start(node).unwrap();
+        harness.run("wait --seconds 90").exits(0);
     }
     eventually("the edge's answer from the new hosts", reads_balance);
 }
 
 #[test]
 fn a_node_serves_on_and_refuses_a_restart_while_its_file_has_a_mistake() {
-    let fixture = Fixture::serving();
-    let good = fs::read_to_string(fixture.local.file()).unwrap();
-    fs::write(fixture.path().join("good.toml"), &good).unwrap();
-    fs::write(fixture.local.file(), format!("retry_window_millis = 5\n{good}")).unwrap();
-    eventually("a warning", || fixture.local.log(R0S0).contains("a fixed setting has changed").then_some(()));
-    fixture.run("restart --cluster good.toml").fails_with("r0s0 refused: it would not start again");
-    fs::write(fixture.local.file(), good).unwrap();
-    assert_eq!(fixture.balance(), 1000);
+    let harness = Harness::serving();
+    let good = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.path().join("good.toml"), &good).unwrap();
+    fs::write(harness.local().file(), format!("retry_window_millis = 5\n{good}")).unwrap();
+    eventually("a warning", || {
+        harness.local().log(R0S0).contains("a fixed setting has changed").then_some(())
+    });
+    harness.run("restart --cluster good.toml").fails_with("r0s0 refused: it would not start again");
+    fs::write(harness.local().file(), good).unwrap();
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]
 fn a_node_serves_on_and_refuses_a_restart_while_its_certificate_is_damaged() {
-    let fixture = Fixture::serving();
-    fs::write(fixture.local.cluster().certificates.folder.holder("r0s0"), "half a copy").unwrap();
-    fixture.run("restart").fails_with("r0s0 refused: it would not start again");
-    assert_eq!(fixture.balance(), 1000);
+    let harness = Harness::serving();
+    fs::write(harness.cluster().certificates.folder.holder("r0s0"), "half a copy").unwrap();
+    harness.run("restart").fails_with("r0s0 refused: it would not start again");
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]
 fn a_new_replica_keeps_its_files_where_the_others_do() {
-    let fixture = Fixture::laid_out(&Layout::small(PAIR).set("nodes.r0s0.data_dir", "/srv/ledger/r0s0"));
-    fixture.run("replica add --hosts a,b").fails_with("give --hosts one for each");
-    fixture.run("replica add --hosts 127.0.1.1").exits(0).says("clockwork node --name r2s0");
-    let cluster = Cluster::load(&fixture.local.file()).unwrap();
+    let harness = Harness::laid_out(&Layout::small(PAIR).set("nodes.r0s0.data_dir", "/srv/ledger/r0s0"));
+    harness.run("replica add --hosts a,b").fails_with("give --hosts one for each");
+    harness.run("replica add --hosts 127.0.1.1").exits(0).says("clockwork node --name r2s0");
+    let cluster = Cluster::load(&harness.local().file()).unwrap();
     assert_eq!(cluster.nodes[2].data_dir.to_str(), Some("/srv/ledger/r2s0"));
 }
 
 #[test]
 fn every_change_can_speak_json_and_nothing_else() {
-    let mut fixture = Fixture::serving();
-    let run = |fixture: &Fixture, line: &str| -> Value {
-        serde_json::from_str(&fixture.run(&format!("{line} --json")).exits(0).stdout).unwrap()
+    let mut harness = Harness::serving();
+    let run = |harness: &Harness, line: &str| -> Value {
+        serde_json::from_str(&harness.run(&format!("{line} --json")).exits(0).stdout).unwrap()
     };
-    assert_eq!(run(&fixture, "restart r1s0")["restarted"], "r1s0");
-    assert_eq!(run(&fixture, "wait"), json!({ "serving": ["r0s0", "r1s0"] }));
-    assert_eq!(run(&fixture, "drain r1"), json!({ "drained": ["r1s0"] }));
-    fixture.local.kill(R1S0);
+    assert_eq!(run(&harness, "restart r1s0")["restarted"], "r1s0");
+    assert_eq!(run(&harness, "wait"), json!({ "serving": ["r0s0", "r1s0"] }));
+    assert_eq!(run(&harness, "drain r1"), json!({ "drained": ["r1s0"] }));
+    harness.kill(R1S0);
     let (one, start) = (["r1s0"], [json!({ "name": "r1s0", "host": "127.0.1.1" })]);
     let moved = json!({ "replicas": 2, "drained": one, "revoked": one, "issued": one, "start": start });
-    assert_eq!(run(&fixture, "move r1s0 --host 127.0.1.1"), moved);
+    assert_eq!(run(&harness, "move r1s0 --host 127.0.1.1"), moved);
     let removed = json!({ "replicas": 1, "drained": one, "revoked": one, "issued": [], "start": [] });
-    assert_eq!(run(&fixture, "replica remove"), removed);
+    assert_eq!(run(&harness, "replica remove"), removed);
     let added = json!({ "replicas": 2, "drained": [], "revoked": [], "issued": one, "start": start });
-    assert_eq!(run(&fixture, "replica add --hosts 127.0.1.1"), added);
+    assert_eq!(run(&harness, "replica add --hosts 127.0.1.1"), added);
 }
 
 #[test]
 fn of_two_moves_at_once_each_is_in_the_file_or_is_refused() {
-    let fixture = Fixture::started(&Layout::small(Grid { replicas: 2, shards: 2 }));
-    let folder = fixture.path();
+    let harness = Harness::started(&Layout::small(Grid { replicas: 2, shards: 2 }));
+    let folder = harness.path();
     let ran = thread::scope(|scope| {
         let start =
             |options| scope.spawn(move || clockwork(folder, &format!("move --host 127.0.1.1 {options}")));
         ["r1s0 --port 7400", "r1s1 --port 7410"].map(start).map(|moving| moving.join().unwrap())
     });
-    let cluster = Cluster::load(&fixture.local.file()).unwrap();
+    let cluster = Cluster::load(&harness.local().file()).unwrap();
     assert!(ran.iter().any(|ran| ran.code == Some(0)), "{ran:#?}");
     for (node, ran) in cluster.nodes[2..].iter().zip(ran) {
         assert_eq!(node.frames.host() == "127.0.1.1", ran.code == Some(0), "{ran:#?}");

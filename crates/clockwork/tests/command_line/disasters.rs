@@ -5,12 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use local::harness::Harness;
 use local::{Layout, Process};
 use serde_json::Value;
 use trust::Authority;
 use wire::{Grid, NodeId};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, eventually, states, status_when};
+use crate::support::{CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
 
 const SQUARE: Grid = Grid { replicas: 2, shards: 2 };
 const CARD: u64 = 4_242_424_242_424_242;
@@ -18,9 +19,9 @@ const BALANCE: u64 = 0x0123_4567_89ab;
 const FLIPPED: u64 = BALANCE ^ 1 << 20;
 
 /// Does to the node's memory what a cosmic ray might: changes one bit of the account's balance.
-fn flip_a_bit(fixture: &Fixture, node: NodeId) {
+fn flip_a_bit(harness: &Harness, node: NodeId) {
     const LINE: usize = 64;
-    let pid = fixture.local.pid(node).unwrap();
+    let pid = harness.local().pid(node).unwrap();
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
     let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
     let (mut flips, mut page) = (0, [0; 4_096]);
@@ -41,25 +42,25 @@ fn flip_a_bit(fixture: &Fixture, node: NodeId) {
 }
 
 /// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's copies.
-fn with_a_flipped_bit(layout: Layout) -> (Fixture, [NodeId; 2]) {
+fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
     let key = wire::HashKey::new([1; 16]);
     // A failover before the bit is noticed would leave only one copy, and nothing to compare it with.
-    let fixture =
-        Fixture::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
-    fixture.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
-    fixture.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
+    let harness =
+        Harness::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
+    harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
+    harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
     let copies: Vec<_> = SQUARE
         .copies_of(wire::ShardMap::new(key, SQUARE.shards).shard_for(wire::AccountId(CARD)))
         .iter()
         .collect();
-    flip_a_bit(&fixture, copies[0]);
-    (fixture, [copies[0], copies[1]])
+    flip_a_bit(&harness, copies[0]);
+    (harness, [copies[0], copies[1]])
 }
 
 /// The runbook's comparison: the lines in which each copy's listing differs from the other's.
-fn differences(fixture: &Fixture, copies: [NodeId; 2]) -> [Vec<String>; 2] {
-    status_when(fixture.path(), "the alarm", |status| states(status) == ["diverged"; 4]);
-    let inspect = |node, options: &str| fixture.run(&format!("inspect {} {options}", SQUARE.name(node)));
+fn differences(harness: &Harness, copies: [NodeId; 2]) -> [Vec<String>; 2] {
+    status_when(harness.path(), "the alarm", |status| states(status) == ["diverged"; 4]);
+    let inspect = |node, options: &str| harness.run(&format!("inspect {} {options}", SQUARE.name(node)));
     let listings = eventually("both folders to be at rest", || {
         let ends = copies.map(|node| inspect(node, "--json").json()["log"]["end"]["slot"].as_u64());
         let slot = ends.into_iter().min()??;
@@ -75,73 +76,73 @@ fn differences(fixture: &Fixture, copies: [NodeId; 2]) -> [Vec<String>; 2] {
         .into()
 }
 
-fn restart_and_read(fixture: &mut Fixture) -> Value {
-    SQUARE.nodes().iter().for_each(|node| fixture.local.start(node).unwrap());
-    fixture.wait_until_serving(SQUARE.nodes());
-    fixture.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"].clone()
+fn restart_and_read(harness: &mut Harness) -> Value {
+    SQUARE.nodes().iter().for_each(|node| harness.start(node).unwrap());
+    harness.wait_until_in_service(SQUARE.nodes()).unwrap();
+    harness.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"].clone()
 }
 
 #[test]
 fn copies_that_disagree_only_in_memory_are_mended_by_a_restart() {
-    let (mut fixture, copies) = with_a_flipped_bit(Layout::small(SQUARE));
-    fixture.run(&format!("balance --account {CARD}")).exits(5);
-    assert_eq!(differences(&fixture, copies), [[""; 0]; 2]);
-    fixture.local.kill_together(SQUARE.nodes().iter());
-    assert_eq!(restart_and_read(&mut fixture), BALANCE);
+    let (mut harness, copies) = with_a_flipped_bit(Layout::small(SQUARE));
+    harness.run(&format!("balance --account {CARD}")).exits(5);
+    assert_eq!(differences(&harness, copies), [[""; 0]; 2]);
+    harness.kill_together(SQUARE.nodes().iter());
+    assert_eq!(restart_and_read(&mut harness), BALANCE);
 }
 
 #[test]
 fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked_load() {
-    let (mut fixture, copies) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
-    let load = fixture.checked_load(10);
-    let [wrong, right] = differences(&fixture, copies);
+    let (mut harness, copies) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
+    let load = harness.checked_load(10);
+    let [wrong, right] = differences(&harness, copies);
     assert!(wrong.len() == 2 && wrong[1].starts_with(&format!("{CARD} {FLIPPED} ")), "{wrong:?}");
     assert!(right[1].starts_with(&format!("{CARD} {BALANCE} ")), "{right:?}");
 
     // A restart alone must not pick a winner.
-    fixture.local.kill_together(SQUARE.nodes().iter());
-    SQUARE.nodes().iter().for_each(|node| fixture.local.start(node).unwrap());
-    status_when(fixture.path(), "the alarm again", |status| states(status) == ["diverged"; 4]);
+    harness.kill_together(SQUARE.nodes().iter());
+    SQUARE.nodes().iter().for_each(|node| harness.start(node).unwrap());
+    status_when(harness.path(), "the alarm again", |status| states(status) == ["diverged"; 4]);
 
-    fixture.local.kill_together(SQUARE.nodes().iter());
-    fs::rename(fixture.local.data_dir(copies[0]), fixture.path().join("diverged")).unwrap();
-    assert_eq!(restart_and_read(&mut fixture), BALANCE);
+    harness.kill_together(SQUARE.nodes().iter());
+    fs::rename(harness.local().data_dir(copies[0]), harness.path().join("diverged")).unwrap();
+    assert_eq!(restart_and_read(&mut harness), BALANCE);
     load.passes();
 }
 
 #[test]
 fn a_lost_copy_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_mended_under_checked_load() {
-    let mut fixture = Fixture::started(&Layout::small(PAIR));
-    let load = fixture.checked_load(12);
-    fixture.local.wipe(R1S0).unwrap();
-    fixture.local.start(R1S0).unwrap();
-    fixture.wait_until_serving(PAIR.nodes());
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    let load = harness.checked_load(12);
+    harness.wipe(R1S0).unwrap();
+    harness.start(R1S0).unwrap();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
 
-    fixture.run("fault disk r0s0 full").exits(0);
+    harness.run("fault disk r0s0 full").exits(0);
     eventually("r0s0 to stop", || {
-        fixture.decide("balance --account 1");
-        fixture.local.exit_status(R0S0)
+        harness.decide("balance --account 1");
+        harness.exit_status(R0S0)
     });
-    assert!(fixture.local.log(R0S0).contains("the disk is full"));
-    fixture.local.start(R0S0).unwrap();
-    fixture.wait_until_serving(PAIR.nodes());
+    assert!(harness.local().log(R0S0).contains("the disk is full"));
+    harness.start(R0S0).unwrap();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
 
-    fixture.local.wipe(Process::Arbiter).unwrap();
-    fixture.local.start(Process::Arbiter).unwrap();
-    status_when(fixture.path(), "the new arbiter", |status| status["arbiter_state"] == "no record");
-    fixture.run("recover rebuild-record").exits(0);
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start(Process::Arbiter).unwrap();
+    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "no record");
+    harness.run("recover rebuild-record").exits(0);
 
-    fixture.local.kill_all();
-    fixture.local.start_all().unwrap();
-    fixture.wait_until_serving(PAIR.nodes());
+    harness.kill_everything();
+    harness.start_all().unwrap();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
     load.passes();
 }
 
 #[test]
 fn a_cluster_whose_certificates_have_all_expired_serves_again_once_they_are_renewed() {
     const LIFETIME: Duration = Duration::from_secs(2);
-    let mut fixture = Fixture::serving();
-    let cluster = fixture.local.cluster().clone();
+    let mut harness = Harness::serving();
+    let cluster = harness.cluster().clone();
     let let_expire = |names: &[&str]| {
         let mut authority = Authority::open(&cluster.certificates.folder, cluster.id).unwrap();
         for name in names {
@@ -152,13 +153,13 @@ fn a_cluster_whose_certificates_have_all_expired_serves_again_once_they_are_rene
     // A process that is too slow to take up its short certificate keeps its old one.
     eventually("the nodes to be shut out", || {
         let_expire(&["r0s0", "r1s0", "arbiter"]);
-        (states(&fixture.run("status --json").json()) == ["down", "down"]).then_some(())
+        (states(&harness.run("status --json").json()) == ["down", "down"]).then_some(())
     });
     let_expire(&["operator", "gateway", "issuer"]);
-    fixture.run("status").says("certificate expired");
-    fixture.run("certificate list").exits(0);
+    harness.run("status").says("certificate expired");
+    harness.run("certificate list").exits(0);
 
-    fixture.run("certificate renew --all").exits(0);
-    fixture.wait_until_serving(PAIR.nodes());
-    assert_eq!(fixture.balance(), 1000);
+    harness.run("certificate renew --all").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    assert_eq!(harness.balance(), 1000);
 }

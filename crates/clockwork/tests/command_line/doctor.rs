@@ -4,10 +4,11 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use local::Layout;
+use local::harness::Harness;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Background, Fixture, PAIR, R1S0, clockwork, eventually, status_when};
+use crate::support::{Background, CommandLine, PAIR, R1S0, clockwork, eventually, status_when};
 
 #[test]
 fn without_a_cluster_it_measures_the_host_and_leaves_nothing_behind() {
@@ -20,9 +21,9 @@ fn without_a_cluster_it_measures_the_host_and_leaves_nothing_behind() {
 
 #[test]
 fn doctors_beside_running_nodes_measure_their_link_and_a_lone_one_says_what_to_do() {
-    let fixture = Fixture::serving();
-    let folder = fixture.path();
-    fixture
+    let harness = Harness::serving();
+    let folder = harness.path();
+    harness
         .run("doctor --name r0s0 --seconds 1 --wait 0")
         .exits(0)
         .says("Run `clockwork doctor --name r1s0`");
@@ -37,13 +38,13 @@ fn doctors_beside_running_nodes_measure_their_link_and_a_lone_one_says_what_to_d
         assert_eq!(link["traffic"]["mtu"], link["route_mtu"], "{report}");
         assert!(link["traffic"]["round_trip"]["max_micros"].as_u64() > Some(0), "{report}");
     }
-    assert_eq!(fixture.balance(), 1000);
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]
 fn its_advice_keeps_a_node_that_stalls_from_being_evicted() {
     const STALL: Duration = Duration::from_millis(400);
-    let plan = Fixture::laid_out(&Layout::small(PAIR));
+    let plan = Harness::laid_out(&Layout::small(PAIR));
     let [mut healthy, mut stalling] = ["r0s0", "r1s0"]
         .map(|name| Background::start(plan.path(), &format!("doctor --name {name} --seconds 5 --json")));
     healthy.wait_for("measuring");
@@ -58,20 +59,20 @@ fn its_advice_keeps_a_node_that_stalls_from_being_evicted() {
     let advised = report["advice"]["crash_after_for_present_slot"].as_u64().unwrap();
 
     for (crash_after, is_evicted) in [(50, true), (advised, false)] {
-        let mut fixture =
-            Fixture::started(&Layout::small(PAIR).set("crash_after", crash_after).set("hung_after", 30_000));
-        fixture.local.pause(R1S0);
+        let mut harness =
+            Harness::started(&Layout::small(PAIR).set("crash_after", crash_after).set("hung_after", 30_000));
+        harness.freeze(R1S0);
         thread::sleep(STALL);
         if is_evicted {
             eventually("r0s0 to go on alone", || {
-                fixture.run("balance --account 1").code.filter(|&code| code == 3)
+                harness.run("balance --account 1").code.filter(|&code| code == 3)
             });
         }
-        fixture.local.unpause(R1S0);
-        fixture.decide("open --account 1").exits(0);
+        harness.thaw(R1S0);
+        harness.decide("open --account 1").exits(0);
         let evictions =
             |status: &Value| status["nodes"][1]["report"]["status"]["counters"]["evictions"].clone();
-        let status = status_when(fixture.path(), "r1s0", |status| {
+        let status = status_when(harness.path(), "r1s0", |status| {
             evictions(status).as_u64() >= Some(is_evicted.into())
         });
         assert_eq!(evictions(&status) != 0, is_evicted, "with crash_after = {crash_after}");

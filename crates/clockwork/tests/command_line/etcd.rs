@@ -4,12 +4,13 @@ use std::fs;
 use std::process::{Child, Command};
 
 use config::{Backend, Cluster, Etcd};
+use local::harness::Harness;
 use local::{Keeper, Process};
 use serde_json::Value;
 use wire::{ArbiterRequest, ClusterId};
 
 use crate::arbiters::{ask, connect, read, record, start, swap};
-use crate::support::{Background, Fixture, clockwork, decide, eventually, status_when};
+use crate::support::{Background, CommandLine, clockwork, decide, eventually, status_when};
 
 const SIZES: &str = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
 
@@ -20,15 +21,15 @@ fn changed(cluster: &Cluster, change: impl FnOnce(&mut Etcd)) -> Cluster {
     cluster
 }
 
-fn urls(fixture: &Fixture) -> String {
-    let members = &fixture.local.cluster().arbiter.etcd().unwrap().members;
+fn urls(harness: &Harness) -> String {
+    let members = &harness.cluster().arbiter.etcd().unwrap().members;
     members.iter().map(|member| member.url.to_string()).collect::<Vec<_>>().join(",")
 }
 
 #[test]
 fn any_one_member_may_be_dead_or_silent() {
-    let mut fixture = start(Keeper::OwnEtcd);
-    let cluster = &fixture.local.cluster().clone();
+    let mut harness = start(Keeper::OwnEtcd);
+    let cluster = &harness.cluster().clone();
     let (mut caller, mut epochs) = (connect(cluster, "r0s0"), 1..);
     caller.keep_warm().unwrap();
     let mut expect_a_swap = || {
@@ -36,27 +37,27 @@ fn any_one_member_may_be_dead_or_silent() {
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Swap(next.clone())).as_ref(), Some(&next));
         assert_eq!(read(cluster), Some(next));
     };
-    let leader = eventually("a leader", || fixture.local.etcd_leader());
-    for member in [leader].into_iter().chain(fixture.local.arbiters()) {
-        fixture.local.pause(member);
+    let leader = eventually("a leader", || harness.local().etcd_leader());
+    for member in [leader].into_iter().chain(harness.local().arbiters()) {
+        harness.freeze(member);
         expect_a_swap();
-        fixture.local.kill(member);
+        harness.kill(member);
         expect_a_swap();
-        fixture.local.start(member).unwrap();
+        harness.start(member).unwrap();
     }
 }
 
 #[test]
 fn a_member_that_is_cut_off_from_the_others_shows_no_old_record() {
-    let mut fixture = start(Keeper::OwnEtcd);
-    let cluster = &fixture.local.cluster().clone();
+    let mut harness = start(Keeper::OwnEtcd);
+    let cluster = &harness.cluster().clone();
     let through_etcd0 = &changed(cluster, |etcd| etcd.members.truncate(1));
     assert_eq!(read(through_etcd0), Some(record(cluster, 0, 0)));
 
     // It now trusts none of the others, and its clients as before.
-    fixture.local.kill(Process::Etcd(0));
+    harness.kill(Process::Etcd(0));
     let command = "arbiter --member 0 -- --peer-trusted-ca-file certificates/authorities.pem";
-    let _cut_off = Background::start(fixture.path(), command);
+    let _cut_off = Background::start(harness.path(), command);
     assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
     for _ in 0..3 {
         assert!(connect(through_etcd0, "r0s0").report().is_err());
@@ -66,21 +67,21 @@ fn a_member_that_is_cut_off_from_the_others_shows_no_old_record() {
 
 #[test]
 fn status_shows_each_member_and_a_lone_one_answers_nothing() {
-    let mut fixture = start(Keeper::OwnEtcd);
+    let mut harness = start(Keeper::OwnEtcd);
     let members = |status: &Value| [0, 1, 2].map(|member| status["etcd"][member]["state"].clone());
     let is_whole = |status: &Value| members(status).iter().filter(|&state| state == "follower").count() == 2;
-    status_when(fixture.path(), "a whole etcd", |status| is_whole(status) && status["epoch"] == 0);
-    fixture.local.kill_together([Process::Etcd(1), Process::Etcd(2)]);
+    status_when(harness.path(), "a whole etcd", |status| is_whole(status) && status["epoch"] == 0);
+    harness.kill_together([Process::Etcd(1), Process::Etcd(2)]);
     let is_alone = |status: &Value| members(status) == ["no leader", "down", "down"];
-    assert_eq!(status_when(fixture.path(), "a lone member", is_alone)["arbiter_state"], "down");
-    fixture.run("status").exits(1).says("cannot reach etcd1 at https://");
+    assert_eq!(status_when(harness.path(), "a lone member", is_alone)["arbiter_state"], "down");
+    harness.run("status").exits(1).says("cannot reach etcd1 at https://");
 }
 
 #[test]
 fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_does() {
-    let fixture = start(Keeper::OwnEtcd);
-    let cluster = fixture.local.cluster();
-    fixture.run("certificate etcd --days 30").exits(0);
+    let harness = start(Keeper::OwnEtcd);
+    let cluster = harness.cluster();
+    harness.run("certificate etcd --days 30").exits(0);
     assert!(read(cluster).is_some());
     let gateway = cluster.certificates.folder.holder("gateway");
     let as_gateway =
@@ -94,7 +95,7 @@ fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_
 #[test]
 fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
     let first = start(Keeper::OwnEtcd);
-    let cluster = first.local.cluster();
+    let cluster = first.cluster();
     assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
     assert_eq!(read(&Cluster { id: ClusterId(!cluster.id.0), ..cluster.clone() }), None);
 
@@ -133,8 +134,8 @@ struct PlainEtcd {
 }
 
 impl PlainEtcd {
-    fn start(lender: &Fixture, member: usize) -> Self {
-        let port = lender.local.cluster().arbiter.addresses()[member].port();
+    fn start(lender: &Harness, member: usize) -> Self {
+        let port = lender.cluster().arbiter.addresses()[member].port();
         let [url, peers] = [port, port + 1].map(|port| format!("http://127.0.0.1:{port}"));
         let mut etcd = Command::new(std::env::var_os(config::ETCD_VARIABLE).unwrap_or("etcd".into()));
         etcd.args([
@@ -149,7 +150,7 @@ impl PlainEtcd {
         etcd.args(["--initial-cluster-token", &url, "--data-dir"]).arg(&data);
         let child = etcd.stderr(fs::File::create(data.with_extension("log")).unwrap()).spawn().unwrap();
         let started = Self { child, url };
-        let alone = changed(lender.local.cluster(), |etcd| {
+        let alone = changed(lender.cluster(), |etcd| {
             etcd.members.truncate(1);
             etcd.members[0].url = started.url.parse().unwrap();
         });
@@ -168,7 +169,7 @@ impl Drop for PlainEtcd {
 #[test]
 fn dev_uses_a_plain_etcd_on_loopback_but_not_two_separate_ones() {
     let mut lender = start(Keeper::OwnEtcd);
-    lender.local.kill_all();
+    lender.kill_everything();
     let [first, second] = [0, 1].map(|member| PlainEtcd::start(&lender, member));
     let folder = tempfile::tempdir().unwrap();
     let (folder, dev) = (folder.path(), format!("dev --dir . --shards 1 {SIZES} --etcd {}", first.url));

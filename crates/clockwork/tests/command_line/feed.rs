@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use check::{Class, HistoryFile};
 use local::Layout;
+use local::harness::Harness;
 use serde::Deserialize;
 use wire::{Grid, NodeId, NodeSet};
 
 use crate::support::{
-    Background, Fixture, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
+    Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
 };
 
 const GRID: Grid = Grid { replicas: 2, shards: 2 };
@@ -42,9 +43,9 @@ fn lines(text: &str) -> Vec<Line> {
     whole.map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-fn start(grid: Grid, feed_bytes: &str) -> Fixture {
+fn start(grid: Grid, feed_bytes: &str) -> Harness {
     // So short a log makes a node that was away copy a checkpoint, which leaves a gap in its feed.
-    Fixture::started(&Layout::small(grid).set("feed_bytes", feed_bytes).set("log_bytes", "1MiB"))
+    Harness::started(&Layout::small(grid).set("feed_bytes", feed_bytes).set("log_bytes", "1MiB"))
 }
 
 fn load(folder: &Path, options: &str) {
@@ -53,8 +54,8 @@ fn load(folder: &Path, options: &str) {
     clockwork(folder, &format!("check history {TERMS}")).exits(0);
 }
 
-fn read(fixture: &Fixture, start: &str) -> Vec<Line> {
-    lines(&fixture.run(&format!("feed {start} --until-now")).exits(0).stdout)
+fn read(harness: &Harness, start: &str) -> Vec<Line> {
+    lines(&harness.run(&format!("feed {start} --until-now")).exits(0).stdout)
 }
 
 /// A `clockwork feed` that follows. It is killed when dropped.
@@ -78,11 +79,11 @@ fn resumption(feed: &[Line]) -> String {
 }
 
 /// Follows the feed while `fault` happens, and kills the reader afterward.
-fn follow_through(fixture: &mut Fixture, feed: &mut Vec<Line>, fault: impl FnOnce(&mut Fixture)) {
-    let output = fixture.path().join("followed");
-    let mut follower = Follower::start(fixture.path(), &resumption(feed), File::create(&output).unwrap());
+fn follow_through(harness: &mut Harness, feed: &mut Vec<Line>, fault: impl FnOnce(&mut Harness)) {
+    let output = harness.path().join("followed");
+    let mut follower = Follower::start(harness.path(), &resumption(feed), File::create(&output).unwrap());
     thread::sleep(Duration::from_millis(400));
-    fault(fixture);
+    fault(harness);
     thread::sleep(Duration::from_millis(400));
     assert_eq!(follower.0.try_wait().unwrap(), None, "the reader gave up");
     drop(follower);
@@ -93,14 +94,14 @@ fn replica(number: u8) -> NodeSet {
     GRID.nodes().filter(|node| GRID.replica_of(node) == number)
 }
 
-fn bring_back(fixture: &mut Fixture, nodes: NodeSet) {
-    nodes.iter().for_each(|node| fixture.local.start(node).unwrap());
-    fixture.wait_until_serving(GRID.nodes());
+fn bring_back(harness: &mut Harness, nodes: NodeSet) {
+    nodes.iter().for_each(|node| harness.start(node).unwrap());
+    harness.wait_until_in_service(GRID.nodes()).unwrap();
 }
 
-fn wait_until_every_node_has_all(fixture: &Fixture) {
+fn wait_until_every_node_has_all(harness: &Harness) {
     eventually("the gaps to be filled", || {
-        let reach = fixture.run("feed --reach --json").json();
+        let reach = harness.run("feed --reach --json").json();
         reach["nodes"].as_array().unwrap().iter().all(|node| node["oldest_slot"] == 1).then_some(())
     });
 }
@@ -134,39 +135,39 @@ fn assert_equals_history(folder: &Path, feed: &[Line]) {
 
 #[test]
 fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of_its_reader() {
-    let (mut fixture, mut feed) = (start(GRID, "64MiB"), Vec::new());
-    let folder = fixture.path().to_owned();
+    let (mut harness, mut feed) = (start(GRID, "64MiB"), Vec::new());
+    let folder = harness.path().to_owned();
     thread::scope(|scope| {
         scope.spawn(|| load(&folder, "--rate 5000 --seconds 10 --mix cards"));
-        follow_through(&mut fixture, &mut feed, |fixture| {
-            eventually("traffic", || (read(fixture, "--from start").len() > 3_000).then_some(()));
+        follow_through(&mut harness, &mut feed, |harness| {
+            eventually("traffic", || (read(harness, "--from start").len() > 3_000).then_some(()));
         });
         for number in [0, 1] {
-            follow_through(&mut fixture, &mut feed, |it| it.local.kill_together(replica(number).iter()));
-            follow_through(&mut fixture, &mut feed, |it| bring_back(it, replica(number)));
+            follow_through(&mut harness, &mut feed, |it| it.kill_together(replica(number).iter()));
+            follow_through(&mut harness, &mut feed, |it| bring_back(it, replica(number)));
         }
-        follow_through(&mut fixture, &mut feed, |fixture| {
-            fixture.local.kill_together(GRID.nodes().iter());
-            bring_back(fixture, GRID.nodes());
+        follow_through(&mut harness, &mut feed, |harness| {
+            harness.kill_together(GRID.nodes().iter());
+            bring_back(harness, GRID.nodes());
         });
-        follow_through(&mut fixture, &mut feed, |fixture| {
-            fixture.local.pause(R0S0);
-            fixture.wait_until_serving(GRID.nodes().without(R0S0));
+        follow_through(&mut harness, &mut feed, |harness| {
+            harness.freeze(R0S0);
+            harness.wait_until_in_service(GRID.nodes().without(R0S0)).unwrap();
             thread::sleep(net::Terms::FEED.timeout);
-            fixture.local.unpause(R0S0);
+            harness.thaw(R0S0);
         });
     });
-    feed.extend(read(&fixture, &resumption(&feed)));
+    feed.extend(read(&harness, &resumption(&feed)));
     assert_equals_history(&folder, &feed);
 
     // No machine that wrote the feed is left, and it is still whole.
     for number in [0, 1] {
-        wait_until_every_node_has_all(&fixture);
-        fixture.local.kill_together(replica(number).iter());
-        replica(number).iter().for_each(|node| fixture.local.wipe(node).unwrap());
-        bring_back(&mut fixture, replica(number));
+        wait_until_every_node_has_all(&harness);
+        harness.kill_together(replica(number).iter());
+        replica(number).iter().for_each(|node| harness.wipe(node).unwrap());
+        bring_back(&mut harness, replica(number));
     }
-    assert!(read(&fixture, "--from start").starts_with(&feed));
+    assert!(read(&harness, "--from start").starts_with(&feed));
 }
 
 #[test]
@@ -174,100 +175,96 @@ fn the_end_of_the_feed_never_comes_from_a_replica_that_was_evicted_and_does_not_
     // With slots this long, the evicted replica believes for seconds that it is a member.
     let layout =
         Layout::small(PAIR).set("feed_bytes", "4MiB").set("slot_micros", 20_000).set("crash_after", 200);
-    let mut fixture = Fixture::started(&layout.set("allow_faults", true));
-    fixture.decide("open --account 1 --balance 100").exits(0);
-    fixture.run("fault partition r0s0 r1s0,arbiter").exits(0);
-    fixture.local.pause(R0S0);
-    fixture.decide("credit --account 1 --amount 7").exits(0);
-    fixture.local.unpause(R0S0);
+    let mut harness = Harness::started(&layout.set("allow_faults", true));
+    harness.decide("open --account 1 --balance 100").exits(0);
+    harness.run("fault partition r0s0 r1s0,arbiter").exits(0);
+    harness.freeze(R0S0);
+    harness.decide("credit --account 1 --amount 7").exits(0);
+    harness.thaw(R0S0);
 
     let (everything, from_now) = thread::scope(|scope| {
-        let folder = fixture.path();
+        let folder = harness.path();
         let from_now = scope.spawn(move || clockwork(folder, "feed --from now --until-now").exits(0).stdout);
-        (read(&fixture, "--from start"), from_now.join().unwrap())
+        (read(&harness, "--from start"), from_now.join().unwrap())
     });
     assert_eq!(everything.iter().map(|line| line.balance).collect::<Vec<_>>(), [100, 107]);
     assert_eq!(from_now, "");
 }
 
 /// The options of `move` that put the node on another loopback address.
-fn elsewhere(fixture: &Fixture, node: NodeId) -> String {
-    format!(
-        "{} --host 127.0.1.1 --port {}",
-        PAIR.name(node),
-        fixture.local.cluster().node(node).frames.port()
-    )
+fn elsewhere(harness: &Harness, node: NodeId) -> String {
+    format!("{} --host 127.0.1.1 --port {}", PAIR.name(node), harness.cluster().node(node).frames.port())
 }
 
 #[test]
 fn a_running_reader_finds_nodes_that_have_all_moved() {
-    let mut fixture = start(PAIR, "4MiB");
-    let mut reader = Background::start(fixture.path(), "feed --from start");
-    fixture.decide("open --account 41 --balance 1").exits(0);
+    let mut harness = start(PAIR, "4MiB");
+    let mut reader = Background::start(harness.path(), "feed --from start");
+    harness.decide("open --account 41 --balance 1").exits(0);
     reader.wait_for(r#""account":41,"#);
     for node in PAIR.nodes().iter() {
-        fixture.run(&format!("move {}", elsewhere(&fixture, node))).exits(0);
-        fixture.local.wipe(node).unwrap();
-        fixture.local.start(node).unwrap();
-        fixture.run("wait --seconds 90").exits(0);
+        harness.run(&format!("move {}", elsewhere(&harness, node))).exits(0);
+        harness.wipe(node).unwrap();
+        harness.start(node).unwrap();
+        harness.run("wait --seconds 90").exits(0);
     }
-    fixture.decide("open --account 42 --balance 1").exits(0);
+    harness.decide("open --account 42 --balance 1").exits(0);
     assert_eq!(reader.wait_for(r#""account":42,"#).matches(r#""account":41,"#).count(), 1);
 }
 
 #[test]
 fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
-    let mut fixture = start(PAIR, "16MiB");
-    load(fixture.path(), "--rate 20000 --seconds 3");
+    let mut harness = start(PAIR, "16MiB");
+    load(harness.path(), "--rate 20000 --seconds 3");
     // A new disk, and a feed too short to hold what the other copy has, as if it had yet to fetch that.
-    fixture.local.kill(R0S0);
-    fixture.local.wipe(R0S0).unwrap();
-    let file = fs::read_to_string(fixture.local.file()).unwrap();
+    harness.kill(R0S0);
+    harness.wipe(R0S0).unwrap();
+    let file = fs::read_to_string(harness.local().file()).unwrap();
     let short = file.replace("feed_bytes = \"16MiB\"", "feed_bytes = \"1MiB\"");
-    fs::write(fixture.path().join("short.toml"), short).unwrap();
-    let _node = Background::start(fixture.path(), "node --name r0s0 --cluster short.toml");
-    status_when(fixture.path(), "both to serve", |status| states(status) == ["serving"; 2]);
+    fs::write(harness.path().join("short.toml"), short).unwrap();
+    let _node = Background::start(harness.path(), "node --name r0s0 --cluster short.toml");
+    status_when(harness.path(), "both to serve", |status| states(status) == ["serving"; 2]);
 
     eventually("wait to say what is missing", || {
-        fixture
+        harness
             .run("wait --seconds 0")
             .exits(1)
             .stderr
             .contains("r0s0 has the feed only from slot")
             .then_some(())
     });
-    for change in ["replica remove".to_owned(), format!("move {}", elsewhere(&fixture, R1S0))] {
-        fixture.run(&change).fails_with("r1s0 has the feed from slot 1, and no other copy");
+    for change in ["replica remove".to_owned(), format!("move {}", elsewhere(&harness, R1S0))] {
+        harness.run(&change).fails_with("r1s0 has the feed from slot 1, and no other copy");
     }
-    assert_eq!(fs::read_to_string(fixture.local.file()).unwrap(), file);
-    fixture.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
+    assert_eq!(fs::read_to_string(harness.local().file()).unwrap(), file);
+    harness.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
 }
 
 #[test]
 fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
-    let fixture = start(PAIR, "1MiB");
-    let mut stalled = Follower::start(fixture.path(), "--from start --format binary", Stdio::piped());
+    let harness = start(PAIR, "1MiB");
+    let mut stalled = Follower::start(harness.path(), "--from start --format binary", Stdio::piped());
     let mut output = stalled.0.stdout.take().unwrap();
-    fixture.decide("open --account 5000 --balance 1").exits(0);
+    harness.decide("open --account 5000 --balance 1").exits(0);
     let mut first = [0; 104];
     output.read_exact(&mut first).unwrap();
     assert_eq!((&first[24..32], first[96]), (&5_000u64.to_le_bytes()[..], wire::Kind::OPEN.0));
 
     // The reader fetches a few pages ahead, so the feed must come round several times.
-    load(fixture.path(), "--rate 40000 --seconds 6");
+    load(harness.path(), "--rate 40000 --seconds 6");
     std::io::copy(&mut output, &mut std::io::sink()).unwrap();
     assert_eq!(stalled.0.wait().unwrap().code(), Some(1));
-    fixture.run("feed --from start").fails_with("no longer reaches back that far");
-    fixture.run("feed --from start").fails_with("the changes in between are gone");
-    assert!(read(&fixture, "--from oldest").len() > 1_000);
-    let on_disk = fs::read_dir(fixture.local.data_dir(R0S0).join("feed")).unwrap();
+    harness.run("feed --from start").fails_with("no longer reaches back that far");
+    harness.run("feed --from start").fails_with("the changes in between are gone");
+    assert!(read(&harness, "--from oldest").len() > 1_000);
+    let on_disk = fs::read_dir(harness.local().data_dir(R0S0).join("feed")).unwrap();
     assert!(on_disk.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= 1 << 20);
 }
 
 #[test]
 fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle() {
-    let fixture = start(GRID, "1MiB");
-    fixture.decide("open --account 1 --balance 1000").exits(0);
+    let harness = start(GRID, "1MiB");
+    harness.decide("open --account 1 --balance 1000").exits(0);
     let (hold, payment) = (new_id(), new_id());
     for request in [
         format!("authorize --amount 100 --id {payment}"),
@@ -278,12 +275,12 @@ fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle()
         format!("hold capture --hold {hold} --amount 200"),
         format!("hold release --hold {hold} --amount 50"),
     ] {
-        let ran = fixture.decide(&format!("{request} --account 1"));
+        let ran = harness.decide(&format!("{request} --account 1"));
         assert_eq!(ran.json()["class"], "decided");
     }
-    eventually("the hold to expire", || (fixture.balance() == 800).then_some(()));
+    eventually("the hold to expire", || (harness.balance() == 800).then_some(()));
 
-    let feed = read(&fixture, "--from start");
+    let feed = read(&harness, "--from start");
     let told: Vec<_> = feed
         .iter()
         .map(|it| (&*it.kind, it.amount, it.available_change, it.posted_change, it.balance))
@@ -299,26 +296,26 @@ fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle()
         ("expire_hold", 250, 250, 0, 800),
     ];
     assert_eq!(told, expected);
-    assert_eq!(read(&fixture, &format!("--from {}", feed[7].position)), feed[7..]);
-    assert_eq!(read(&fixture, "--from now"), []);
+    assert_eq!(read(&harness, &format!("--from {}", feed[7].position)), feed[7..]);
+    assert_eq!(read(&harness, "--from now"), []);
 }
 
 #[test]
 fn rot_in_one_copys_feed_is_read_around_and_repaired() {
-    let mut fixture = start(PAIR, "4MiB");
-    load(fixture.path(), "--rate 10000 --seconds 3");
-    corrupt_feed(&fixture, R0S0);
+    let mut harness = start(PAIR, "4MiB");
+    load(harness.path(), "--rate 10000 --seconds 3");
+    corrupt_feed(&harness, R0S0);
 
-    let feed = read(&fixture, "--from start");
-    assert_equals_history(fixture.path(), &feed);
-    wait_until_every_node_has_all(&fixture);
-    fixture.local.kill(R1S0);
-    assert_eq!(read(&fixture, "--from start"), feed);
+    let feed = read(&harness, "--from start");
+    assert_equals_history(harness.path(), &feed);
+    wait_until_every_node_has_all(&harness);
+    harness.kill(R1S0);
+    assert_eq!(read(&harness, "--from start"), feed);
 }
 
 /// Flips a bit in the oldest file of the node's feed. That file has the same blocks on every copy.
-fn corrupt_feed(fixture: &Fixture, node: NodeId) {
-    let files = fs::read_dir(fixture.local.data_dir(node).join("feed")).unwrap();
+fn corrupt_feed(harness: &Harness, node: NodeId) {
+    let files = fs::read_dir(harness.local().data_dir(node).join("feed")).unwrap();
     let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
     let (file, mut byte) = (File::options().read(true).write(true).open(oldest).unwrap(), [0]);
     file.read_exact_at(&mut byte, 100_000).unwrap();
@@ -327,18 +324,18 @@ fn corrupt_feed(fixture: &Fixture, node: NodeId) {
 
 #[test]
 fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced() {
-    let mut fixture = start(PAIR, "4MiB");
-    load(fixture.path(), "--rate 10000 --seconds 3");
-    corrupt_feed(&fixture, R1S0);
+    let mut harness = start(PAIR, "4MiB");
+    load(harness.path(), "--rate 10000 --seconds 3");
+    corrupt_feed(&harness, R1S0);
     eventually("the scrub to find it", || {
-        let report = node::admin::status(fixture.local.cluster(), R1S0).ok()?;
+        let report = node::admin::status(harness.cluster(), R1S0).ok()?;
         (report.status.counters.rot_found == 1 && !report.status.feed_has_gap).then_some(())
     });
-    fixture.local.kill(R0S0);
-    fixture.local.wipe(R0S0).unwrap();
-    fixture.local.start(R0S0).unwrap();
-    fixture.run("wait --seconds 90").exits(0);
-    assert_equals_history(fixture.path(), &read(&fixture, "--from start"));
+    harness.kill(R0S0);
+    harness.wipe(R0S0).unwrap();
+    harness.start(R0S0).unwrap();
+    harness.run("wait --seconds 90").exits(0);
+    assert_equals_history(harness.path(), &read(&harness, "--from start"));
 }
 
 #[test]
@@ -346,29 +343,29 @@ fn a_feed_that_is_damaged_on_every_copy_is_never_called_whole() {
     // So slow a scrub finds nothing in time: the commands must look for themselves.
     let layout = Layout::small(PAIR).set("feed_bytes", "4MiB").set("scrub_bytes_per_s", "1KiB");
     for command in ["wait --seconds 0", "feed --reach", "replica remove"] {
-        let fixture = Fixture::started(&layout);
-        load(fixture.path(), "--rate 10000 --seconds 2");
-        fixture.run("feed --reach").exits(0);
-        PAIR.nodes().iter().for_each(|node| corrupt_feed(&fixture, node));
-        let ran = fixture.run(command).exits(1);
+        let harness = Harness::started(&layout);
+        load(harness.path(), "--rate 10000 --seconds 2");
+        harness.run("feed --reach").exits(0);
+        PAIR.nodes().iter().for_each(|node| corrupt_feed(&harness, node));
+        let ran = harness.run(command).exits(1);
         assert!((ran.stdout + &ran.stderr).contains(" a gap"), "{command}");
         eventually("the metric to show the gap", || {
-            node::admin::status(fixture.local.cluster(), R0S0).ok()?.status.feed_has_gap.then_some(())
+            node::admin::status(harness.cluster(), R0S0).ok()?.status.feed_has_gap.then_some(())
         });
-        fixture.run("wait --seconds 0").fails_with("has a gap in its feed");
-        fixture.run("wait --seconds 90 --lose-older-feed").exits(0);
+        harness.run("wait --seconds 0").fails_with("has a gap in its feed");
+        harness.run("wait --seconds 90 --lose-older-feed").exits(0);
     }
 }
 
 #[test]
 fn a_reader_is_told_that_the_feed_is_off_or_not_for_its_role_or_out_of_reach() {
-    let mut fixture = Fixture::serving();
-    fixture.run("feed --from now").fails_with("set feed_bytes");
+    let mut harness = Harness::serving();
+    harness.run("feed --from now").fails_with("set feed_bytes");
     for role in ["gateway", "issuer", "operator"] {
         let identity = format!("--identity certificates/holders/{role}.pem");
-        fixture.run(&format!("feed --from start {identity}")).fails_with("only for the role `settlement`");
+        harness.run(&format!("feed --from start {identity}")).fails_with("only for the role `settlement`");
     }
-    fixture.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(4);
-    fixture.local.kill_together([NodeId(0), NodeId(1)]);
-    fixture.run("feed --from start --patience-seconds 0").fails_with("no copy of shard 0 serves");
+    harness.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(4);
+    harness.kill_together([NodeId(0), NodeId(1)]);
+    harness.run("feed --from start --patience-seconds 0").fails_with("no copy of shard 0 serves");
 }

@@ -5,111 +5,112 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use local::Layout;
+use local::harness::Harness;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Background, Fixture, PAIR, R0S0, eventually};
+use crate::support::{Background, CommandLine, PAIR, R0S0, eventually};
 
 /// Far from the accounts of `load`.
 const FIRST: u64 = 4_000_000_000_000_000;
 
-fn write_accounts(fixture: &Fixture, count: u64) {
+fn write_accounts(harness: &Harness, count: u64) {
     let mut text = "number,balance,limit,profile\n".to_owned();
     (0..count).for_each(|index| writeln!(text, "{},{},-5,{index:08x}", FIRST + index, 100 + index).unwrap());
-    fs::write(fixture.path().join("accounts.csv"), text).unwrap();
+    fs::write(harness.path().join("accounts.csv"), text).unwrap();
 }
 
-fn balance(fixture: &Fixture, index: u64) -> Value {
-    fixture.decide(&format!("balance --account {}", FIRST + index)).json()["balance"].clone()
+fn balance(harness: &Harness, index: u64) -> Value {
+    harness.decide(&format!("balance --account {}", FIRST + index)).json()["balance"].clone()
 }
 
 #[test]
 fn every_wrong_line_is_named_before_anything_is_opened() {
-    let fixture = Fixture::serving();
-    fixture.decide("open --account 2 --balance 20 --limit -1").exits(0);
+    let harness = Harness::serving();
+    harness.decide("open --account 2 --balance 20 --limit -1").exits(0);
     let lines = "number,balance,limit,profile\n1,5,0,\n2,20,-1,\n3,30,0,aa\n4,1.50,0,\n3,31,0,\n5,50,0,aabb\n6,60,0,\n";
-    fs::write(fixture.path().join("a.csv"), lines).unwrap();
+    fs::write(harness.path().join("a.csv"), lines).unwrap();
     for options in ["--dry-run", ""] {
-        fixture
+        harness
             .run(&format!("import a.csv {options}"))
             .says("a.csv:2: the account exists already, with another balance\na.csv:5: the balance must be")
             .says("a.csv:6: its number is on line 4 too\na.csv:7: the profile has 2 bytes")
             .says("7 rows: 0 opened, 1 done before, 4 wrong, 2 still to open")
             .fails_with("nothing was opened");
     }
-    fixture.run("import a.csv --dry-run --skip-errors").exits(0);
-    fixture.decide("balance --account 3").exits(3);
-    assert!(!fixture.path().join("a.csv.bookmark").exists());
-    fixture.run("import a.csv --identity certificates/holders/gateway.pem").fails_with("only an issuer");
+    harness.run("import a.csv --dry-run --skip-errors").exits(0);
+    harness.decide("balance --account 3").exits(3);
+    assert!(!harness.path().join("a.csv.bookmark").exists());
+    harness.run("import a.csv --identity certificates/holders/gateway.pem").fails_with("only an issuer");
 
-    fixture.run("import a.csv --skip-errors").exits(0).says("2 opened");
-    let third = fixture.decide("profile --account 3").exits(0).json();
+    harness.run("import a.csv --skip-errors").exits(0).says("2 opened");
+    let third = harness.decide("profile --account 3").exits(0).json();
     assert_eq!(
-        [&third["balance"], &third["profile"], &fixture.balance()],
+        [&third["balance"], &third["profile"], &harness.balance()],
         [&json!(30), &json!("aa"), &json!(1000)]
     );
-    fs::write(fixture.path().join("a.csv"), lines.replace("1.50", "150")).unwrap();
-    fixture.run("import a.csv").fails_with("has changed");
+    fs::write(harness.path().join("a.csv"), lines.replace("1.50", "150")).unwrap();
+    harness.run("import a.csv").fails_with("has changed");
 }
 
 #[test]
 fn an_account_without_a_profile_is_no_conflict_beside_those_that_have_one() {
-    let fixture = Fixture::started(&Layout::small(PAIR));
-    fs::write(fixture.path().join("a.csv"), "number,balance,limit,profile\n1,5,0,\n2,5,0,aabb\n").unwrap();
-    fixture.run("import a.csv").exits(0).says("2 opened");
-    fixture.run("import a.csv --bookmark other").exits(0).says("2 done before, 0 wrong");
-    fs::write(fixture.path().join("b.csv"), "number,balance,limit,profile\n1,5,0,aabb\n2,5,0,\n").unwrap();
-    fixture.run("import b.csv").says("2 wrong").fails_with("nothing was opened");
+    let harness = Harness::started(&Layout::small(PAIR));
+    fs::write(harness.path().join("a.csv"), "number,balance,limit,profile\n1,5,0,\n2,5,0,aabb\n").unwrap();
+    harness.run("import a.csv").exits(0).says("2 opened");
+    harness.run("import a.csv --bookmark other").exits(0).says("2 done before, 0 wrong");
+    fs::write(harness.path().join("b.csv"), "number,balance,limit,profile\n1,5,0,aabb\n2,5,0,\n").unwrap();
+    harness.run("import b.csv").says("2 wrong").fails_with("nothing was opened");
 }
 
 #[test]
 fn a_file_that_cannot_fit_is_refused_whole() {
-    let fixture = Fixture::started(&Layout::small(PAIR).set("account_memory", "1MiB"));
-    write_accounts(&fixture, 11_000);
-    fixture.run("import accounts.csv").fails_with("nothing was opened, as these accounts need");
+    let harness = Harness::started(&Layout::small(PAIR).set("account_memory", "1MiB"));
+    write_accounts(&harness, 11_000);
+    harness.run("import accounts.csv").fails_with("nothing was opened, as these accounts need");
 }
 
 #[test]
 fn an_import_that_is_killed_resumes_after_the_retry_window_and_leaves_used_accounts_alone() {
     const ROWS: u64 = 40_000;
-    let fixture = Fixture::started(&Layout::small(PAIR).set("retry_window_millis", 2_000));
-    write_accounts(&fixture, ROWS);
+    let harness = Harness::started(&Layout::small(PAIR).set("retry_window_millis", 2_000));
+    write_accounts(&harness, ROWS);
 
     // One account of a finished batch and one of the batch under way are used.
     let (used, mut import) =
-        ([0, 17_000], Background::start(fixture.path(), "import accounts.csv --rate 10000"));
-    eventually("the second batch", || (balance(&fixture, used[1]) != 0).then_some(()));
+        ([0, 17_000], Background::start(harness.path(), "import accounts.csv --rate 10000"));
+    eventually("the second batch", || (balance(&harness, used[1]) != 0).then_some(()));
     import.end_with(Signal::KILL);
     for index in used {
-        fixture.decide(&format!("authorize --account {} --amount 7", FIRST + index)).exits(0);
+        harness.decide(&format!("authorize --account {} --amount 7", FIRST + index)).exits(0);
     }
-    fixture.decide(&format!("open --account {} --balance 1", FIRST + ROWS - 1)).exits(0);
+    harness.decide(&format!("open --account {} --balance 1", FIRST + ROWS - 1)).exits(0);
     thread::sleep(Duration::from_secs(3));
 
     let resumed =
-        fixture.run("import accounts.csv --skip-errors --json").exits(0).says("accounts.csv:40001: ").json();
+        harness.run("import accounts.csv --skip-errors --json").exits(0).says("accounts.csv:40001: ").json();
     assert_eq!([&resumed["errors"], &resumed["to_open"]], [1, 0]);
-    assert_eq!([0, 17_000, 30_000, ROWS - 1].map(|index| balance(&fixture, index)), [93, 17_093, 30_100, 1]);
-    assert_eq!(fixture.run("import accounts.csv --skip-errors --json").exits(0).json()["opened"], 0);
+    assert_eq!([0, 17_000, 30_000, ROWS - 1].map(|index| balance(&harness, index)), [93, 17_093, 30_100, 1]);
+    assert_eq!(harness.run("import accounts.csv --skip-errors --json").exits(0).json()["opened"], 0);
 
     // Without the bookmark it cannot know whose they are, but it still changes nothing.
-    fs::remove_file(fixture.path().join("accounts.csv.bookmark")).unwrap();
-    let blind = fixture.run("import accounts.csv --skip-errors --json").exits(0).json();
+    fs::remove_file(harness.path().join("accounts.csv.bookmark")).unwrap();
+    let blind = harness.run("import accounts.csv --skip-errors --json").exits(0).json();
     assert_eq!([&blind["errors"], &blind["done_before"]], [3, ROWS - 3]);
-    assert_eq!(balance(&fixture, 0), 93);
+    assert_eq!(balance(&harness, 0), 93);
 }
 
 #[test]
 fn an_import_goes_on_through_a_failover_under_checked_load() {
     const ROWS: u64 = 50_000;
-    let mut fixture = Fixture::started(&Layout::small(PAIR));
-    write_accounts(&fixture, ROWS);
-    let load = fixture.checked_load(6);
-    let mut import = Background::start(fixture.path(), "import accounts.csv --rate 20000");
-    eventually("the opening", || (balance(&fixture, 1_000) != 0).then_some(()));
-    fixture.local.kill(R0S0);
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    write_accounts(&harness, ROWS);
+    let load = harness.checked_load(6);
+    let mut import = Background::start(harness.path(), "import accounts.csv --rate 20000");
+    eventually("the opening", || (balance(&harness, 1_000) != 0).then_some(()));
+    harness.kill(R0S0);
     import.wait_for("50,000 rows: 50,000 opened, 0 done before, 0 wrong, 0 still to open");
     load.passes();
-    let compared = fixture.run("import accounts.csv --dry-run --bookmark none --json").exits(0).json();
+    let compared = harness.run("import accounts.csv --dry-run --bookmark none --json").exits(0).json();
     assert_eq!(compared["done_before"], ROWS);
 }

@@ -1,10 +1,11 @@
 //! What the logs say of a change of epoch.
 
+use local::harness::Harness;
 use local::{Layout, Process};
 use serde_json::Value;
 use wire::{Grid, NodeId};
 
-use crate::support::{Background, Fixture, R1S0, eventually};
+use crate::support::{Background, CommandLine, R1S0, eventually};
 
 const TRIO: Grid = Grid { replicas: 3, shards: 1 };
 const R2S0: NodeId = NodeId(2);
@@ -29,33 +30,33 @@ fn adoption(r0s0: &Background, members: &str, reason: &str) -> String {
 }
 
 #[track_caller]
-fn wait_for_line(fixture: &Fixture, node: NodeId, line: &str) {
-    eventually(line, || fixture.local.log(node).contains(line).then_some(()));
+fn wait_for_line(harness: &Harness, node: NodeId, line: &str) {
+    eventually(line, || harness.local().log(node).contains(line).then_some(()));
 }
 
 #[test]
 fn every_node_logs_the_same_reason_for_an_epoch_even_one_that_slept_through_it() {
     // Only the test's own faults may change the epoch, however busy the machine is.
     let layout = Layout::small(TRIO).set("crash_after", 2_000).set("hung_after", 30_000);
-    let mut fixture = Fixture::laid_out(&layout.set("skew_bound_micros", 1_000_000));
-    let r0s0 = Background::start_with_variable(fixture.path(), "node --name r0s0", JSON);
+    let mut harness = Harness::laid_out(&layout.set("skew_bound_micros", 1_000_000));
+    let r0s0 = Background::start_with_variable(harness.path(), "node --name r0s0", JSON);
     for process in [Process::Arbiter, R1S0.into(), R2S0.into()] {
-        fixture.local.start(process).unwrap();
+        harness.start(process).unwrap();
     }
     let began = adoption(&r0s0, "r0s0, r1s0, r2s0", "the cluster started");
-    [R1S0, R2S0].into_iter().for_each(|node| wait_for_line(&fixture, node, &began));
+    [R1S0, R2S0].into_iter().for_each(|node| wait_for_line(&harness, node, &began));
 
-    fixture.local.pause(R2S0);
+    harness.freeze(R2S0);
     let evicted = adoption(&r0s0, "r0s0, r1s0", "no frames from r2s0 (seen by r");
-    fixture.local.unpause(R2S0);
+    harness.thaw(R2S0);
     let admitted = adoption(&r0s0, "r0s0, r1s0, r2s0", "r2s0 caught up");
     for node in [R1S0, R2S0] {
-        wait_for_line(&fixture, node, &evicted);
-        wait_for_line(&fixture, node, &admitted);
+        wait_for_line(&harness, node, &evicted);
+        wait_for_line(&harness, node, &admitted);
     }
 
-    fixture.local.kill(R1S0);
-    wait_for_line(&fixture, R2S0, &adoption(&r0s0, "r0s0, r2s0", "no frames from r1s0"));
+    harness.kill(R1S0);
+    wait_for_line(&harness, R2S0, &adoption(&r0s0, "r0s0, r2s0", "no frames from r1s0"));
 }
 
 #[test]

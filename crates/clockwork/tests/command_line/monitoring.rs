@@ -4,15 +4,16 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 
+use local::harness::Harness;
 use local::{Layout, Process};
 use rand::{RngCore, SeedableRng};
 use wire::{NodeId, NodeSet};
 
-use crate::support::{Background, Fixture, PAIR, R0S0, R1S0, eventually};
+use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, eventually};
 
 /// The status code and the body, if the node answers.
-fn get(fixture: &Fixture, node: NodeId, path: &str) -> Option<(u16, String)> {
-    let mut stream = TcpStream::connect(&fixture.local.cluster().node(node).metrics).ok()?;
+fn get(harness: &Harness, node: NodeId, path: &str) -> Option<(u16, String)> {
+    let mut stream = TcpStream::connect(&harness.cluster().node(node).metrics).ok()?;
     write!(stream, "GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
@@ -21,48 +22,48 @@ fn get(fixture: &Fixture, node: NodeId, path: &str) -> Option<(u16, String)> {
 }
 
 #[track_caller]
-fn wait_for_page(fixture: &Fixture, path: &str, code: u16, body: &str) {
+fn wait_for_page(harness: &Harness, path: &str, code: u16, body: &str) {
     eventually(&format!("{path} to be {code} {body}"), || {
-        get(fixture, R0S0, path).filter(|page| page.0 == code && page.1.trim() == body)
+        get(harness, R0S0, path).filter(|page| page.0 == code && page.1.trim() == body)
     });
 }
 
-fn metric(fixture: &Fixture, node: NodeId, name: &str) -> f64 {
-    let (_, page) = eventually("the metrics", || get(fixture, node, "/metrics").filter(|page| page.0 == 200));
+fn metric(harness: &Harness, node: NodeId, name: &str) -> f64 {
+    let (_, page) = eventually("the metrics", || get(harness, node, "/metrics").filter(|page| page.0 == 200));
     let value = page.lines().find_map(|line| line.strip_prefix(&format!("clockwork_{name} ")));
     value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
 }
 
 #[test]
 fn a_node_that_is_no_member_is_healthy_but_not_ready() {
-    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
-    fixture.local.start(R0S0).unwrap();
-    wait_for_page(&fixture, "/healthz", 200, "joining");
-    wait_for_page(&fixture, "/readyz", 503, "joining");
-    assert_eq!(metric(&fixture, R0S0, r#"state{state="joining"}"#), 1.0);
+    let mut harness = Harness::laid_out(&Layout::small(PAIR));
+    harness.start(R0S0).unwrap();
+    wait_for_page(&harness, "/healthz", 200, "joining");
+    wait_for_page(&harness, "/readyz", 503, "joining");
+    assert_eq!(metric(&harness, R0S0, r#"state{state="joining"}"#), 1.0);
 
-    fixture.local.start(Process::Arbiter).unwrap();
-    fixture.local.start(R1S0).unwrap();
-    wait_for_page(&fixture, "/readyz", 200, "serving");
-    wait_for_page(&fixture, "/health", 404, "try /, /metrics, /healthz or /readyz");
+    harness.start(Process::Arbiter).unwrap();
+    harness.start(R1S0).unwrap();
+    wait_for_page(&harness, "/readyz", 200, "serving");
+    wait_for_page(&harness, "/health", 404, "try /, /metrics, /healthz or /readyz");
 }
 
 #[test]
 fn the_metrics_follow_payments_and_a_failover() {
-    let mut fixture = Fixture::serving();
-    fixture.decide("authorize --account 1 --amount 5").exits(0);
-    fixture.wait_until_serving(PAIR.nodes());
-    let epoch = metric(&fixture, R1S0, "epoch");
-    fixture.local.kill(R0S0);
-    eventually("a new epoch", || (metric(&fixture, R1S0, "epoch") > epoch).then_some(()));
-    fixture.wait_until_serving(NodeSet::only(R1S0));
-    assert_eq!(fixture.balance(), 995);
+    let mut harness = Harness::serving();
+    harness.decide("authorize --account 1 --amount 5").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    let epoch = metric(&harness, R1S0, "epoch");
+    harness.kill(R0S0);
+    eventually("a new epoch", || (metric(&harness, R1S0, "epoch") > epoch).then_some(()));
+    harness.wait_until_in_service(NodeSet::only(R1S0)).unwrap();
+    assert_eq!(harness.balance(), 995);
 
-    assert_eq!(metric(&fixture, R1S0, "members"), 1.0);
-    assert_eq!(metric(&fixture, R1S0, r#"shard_copies{shard="0"}"#), 1.0);
-    assert_eq!(metric(&fixture, R1S0, r#"peer_heard{peer="r0s0"}"#), 0.0);
-    assert_eq!(metric(&fixture, R1S0, "accounts"), 1.0);
-    fixture.decide("authorize --account 1 --amount 5000").exits(3);
+    assert_eq!(metric(&harness, R1S0, "members"), 1.0);
+    assert_eq!(metric(&harness, R1S0, r#"shard_copies{shard="0"}"#), 1.0);
+    assert_eq!(metric(&harness, R1S0, r#"peer_heard{peer="r0s0"}"#), 0.0);
+    assert_eq!(metric(&harness, R1S0, "accounts"), 1.0);
+    harness.decide("authorize --account 1 --amount 5000").exits(3);
     for name in [
         r#"answers_total{class="decided",outcome="ok"}"#,
         r#"answers_total{class="decided",outcome="insufficient_funds"}"#,
@@ -71,40 +72,40 @@ fn the_metrics_follow_payments_and_a_failover() {
         "seals_total",
         "sync_seconds_count",
     ] {
-        eventually(name, || (metric(&fixture, R1S0, name) >= 1.0).then_some(()));
+        eventually(name, || (metric(&harness, R1S0, name) >= 1.0).then_some(()));
     }
 }
 
 #[test]
 fn the_metrics_show_a_fault_of_the_disk_until_it_is_cleared() {
-    let fixture = Fixture::serving();
-    fixture.run("fault disk r0s0 slow --micros 1").exits(0);
-    assert_eq!(metric(&fixture, R0S0, "faults_injected"), 1.0);
-    fixture.run("fault clear").exits(0);
-    assert_eq!(metric(&fixture, R0S0, "faults_injected"), 0.0);
+    let harness = Harness::serving();
+    harness.run("fault disk r0s0 slow --micros 1").exits(0);
+    assert_eq!(metric(&harness, R0S0, "faults_injected"), 1.0);
+    harness.run("fault clear").exits(0);
+    assert_eq!(metric(&harness, R0S0, "faults_injected"), 0.0);
 }
 
 #[test]
 fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
-    let mut fixture = Fixture::serving();
-    let wait_for = |fixture: &Fixture, line: &str| {
-        eventually(line, || get(fixture, R0S0, "/metrics").filter(|(_, page)| page.contains(line)));
+    let mut harness = Harness::serving();
+    let wait_for = |harness: &Harness, line: &str| {
+        eventually(line, || get(harness, R0S0, "/metrics").filter(|(_, page)| page.contains(line)));
     };
-    wait_for(&fixture, "\nclockwork_arbiter_up 1");
-    fixture.local.kill(Process::Arbiter);
-    wait_for(&fixture, "\nclockwork_arbiter_up 0");
-    fixture.local.start(Process::Arbiter).unwrap();
-    wait_for(&fixture, "\nclockwork_arbiter_up 1");
-    fixture.local.kill(Process::Arbiter);
-    fixture.local.wipe(Process::Arbiter).unwrap();
-    fixture.local.start(Process::Arbiter).unwrap();
-    wait_for(&fixture, "\nclockwork_arbiter_up 0");
+    wait_for(&harness, "\nclockwork_arbiter_up 1");
+    harness.kill(Process::Arbiter);
+    wait_for(&harness, "\nclockwork_arbiter_up 0");
+    harness.start(Process::Arbiter).unwrap();
+    wait_for(&harness, "\nclockwork_arbiter_up 1");
+    harness.kill(Process::Arbiter);
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start(Process::Arbiter).unwrap();
+    wait_for(&harness, "\nclockwork_arbiter_up 0");
 }
 
 #[test]
 fn random_bytes_at_every_port_change_nothing() {
-    let mut fixture = Fixture::serving();
-    let node = fixture.local.cluster().node(R0S0).clone();
+    let mut harness = Harness::serving();
+    let node = harness.cluster().node(R0S0).clone();
     let mut random = rand::rngs::StdRng::seed_from_u64(1);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let lengths: Vec<usize> = (0..40).chain([1_472, 9_000, 60_000]).collect();
@@ -117,25 +118,25 @@ fn random_bytes_at_every_port_change_nothing() {
             _ = TcpStream::connect(address).unwrap().write_all(&noise);
         }
     }
-    let strangers = || metric(&fixture, R0S0, r#"datagrams_dropped_total{reason="stranger"}"#);
+    let strangers = || metric(&harness, R0S0, r#"datagrams_dropped_total{reason="stranger"}"#);
     eventually("the datagrams to be counted", || (strangers() >= lengths.len() as f64).then_some(()));
-    fixture.wait_until_serving(PAIR.nodes());
-    assert_eq!(fixture.balance(), 1_000);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    assert_eq!(harness.balance(), 1_000);
 }
 
 #[test]
 fn a_log_that_nobody_reads_holds_up_neither_a_node_nor_the_arbiter() {
-    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
+    let mut harness = Harness::laid_out(&Layout::small(PAIR));
     // A socket stands in for the pipe, because it can be filled without blocking.
     let (mut full, _unread) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();
     while full.write(&[0]).is_ok() {}
     full.set_nonblocking(false).unwrap();
     let _processes = ["arbiter", "node --name r0s0"].map(|line| {
-        Background::start_logging_to(fixture.path(), line, Some(full.try_clone().unwrap().into()))
+        Background::start_logging_to(harness.path(), line, Some(full.try_clone().unwrap().into()))
     });
-    fixture.local.start(R1S0).unwrap();
-    fixture.wait_until_serving(PAIR.nodes());
-    fixture.local.kill(R1S0);
-    fixture.decide("open --account 1 --balance 1000").exits(0);
+    harness.start(R1S0).unwrap();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill(R1S0);
+    harness.decide("open --account 1 --balance 1000").exits(0);
 }

@@ -3,11 +3,12 @@
 use std::fs;
 
 use config::Cluster;
+use local::harness::Harness;
 use local::{Layout, Process};
 use serde_json::{Value, json};
 use wire::{Grid, NodeId, NodeSet};
 
-use crate::support::{Fixture, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
+use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
 
 fn has_note(status: &Value, words: &str) -> bool {
     status["notes"].to_string().contains(words)
@@ -108,24 +109,24 @@ fn init_creates_the_record_itself_when_the_arbiter_is_on_this_machine() {
 
 #[test]
 fn a_new_cluster_waits_for_its_record() {
-    let mut fixture = Fixture::laid_out(&Layout::small(PAIR));
-    fixture.local.wipe(Process::Arbiter).unwrap();
-    fixture.local.start_all().unwrap();
+    let mut harness = Harness::laid_out(&Layout::small(PAIR));
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start_all().unwrap();
     let waits =
         |status: &Value| states(status) == ["joining", "joining"] && has_note(status, "init --record");
-    status_when(fixture.path(), "the nodes to wait", waits);
-    eventually("the record", || fixture.run("init --record").code.filter(|&code| code == 0));
-    fixture.wait_until_serving(PAIR.nodes());
+    status_when(harness.path(), "the nodes to wait", waits);
+    eventually("the record", || harness.run("init --record").code.filter(|&code| code == 0));
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
 }
 
 #[test]
 fn faults_add_up_until_they_are_cleared() {
-    let mut fixture = Fixture::serving();
-    fixture.run("fault clock r1 --skew-micros -300").exits(0);
-    fixture.run("fault partition r0s0,arbiter r1s0").exits(0);
-    fixture.run("fault network all --loss-percent 1").exits(0);
-    fixture.run("fault network all --loss-percent 101").fails_with("from 0 to 100");
-    let status = status_when(fixture.path(), "r0s0 to go on alone", |status| {
+    let mut harness = Harness::serving();
+    harness.run("fault clock r1 --skew-micros -300").exits(0);
+    harness.run("fault partition r0s0,arbiter r1s0").exits(0);
+    harness.run("fault network all --loss-percent 1").exits(0);
+    harness.run("fault network all --loss-percent 101").fails_with("from 0 to 100");
+    let status = status_when(harness.path(), "r0s0 to go on alone", |status| {
         states(status)[0] == "serving" && !["serving", "down"].contains(&states(status)[1])
     });
     let Value::Object(faults) = &status["nodes"][1]["report"]["faults"] else { panic!("{status}") };
@@ -134,122 +135,122 @@ fn faults_add_up_until_they_are_cleared() {
         ["cut_to", "cut_from", "cut_arbiter", "loss_percent"].map(|key| faults["network"][key].clone());
     assert_eq!(network, [json!([0]), json!([0]), json!(true), json!(1.0)]);
 
-    fixture.run("fault clear").exits(0);
-    fixture.wait_until_serving(PAIR.nodes());
-    fixture.run("status").exits(0).says("r1s0     serving");
+    harness.run("fault clear").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.run("status").exits(0).says("r1s0     serving");
 }
 
 #[test]
 fn inspect_lists_the_same_commands_at_the_same_positions_for_both_copies() {
-    let mut fixture = Fixture::serving();
-    let paid = fixture.decide("authorize --account 1 --amount 42").exits(0).json();
+    let mut harness = Harness::serving();
+    let paid = harness.decide("authorize --account 1 --amount 42").exits(0).json();
     let (slot, place, id) = (&paid["slot"], &paid["place"], paid["id"].as_str().unwrap());
-    fixture.balance();
-    fixture.wait_until_serving(PAIR.nodes());
-    fixture.local.kill_all();
+    harness.balance();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill_everything();
 
     for name in ["r0s0", "r1s0"] {
-        fixture
+        harness
             .run(&format!("inspect {name} --verify"))
             .exits(0)
             .says("all intact")
             .says("with [r0s0, r1s0]");
-        let listed = fixture.run(&format!("inspect {name} --commands --from {slot} --to {slot}")).exits(0);
+        let listed = harness.run(&format!("inspect {name} --commands --from {slot} --to {slot}")).exits(0);
         let listed = listed.says(&format!("\n{slot} {place} ")).says(&format!(" authorize 1 {id} 42\n"));
         assert!(!listed.stdout.contains(" open ") && !listed.stdout.contains(" read "), "{listed:?}");
     }
-    fs::write(fixture.local.data_dir(R0S0).join("log"), "rot").unwrap();
-    fixture.run("inspect r0s0").exits(1).says("DAMAGED");
+    fs::write(harness.local().data_dir(R0S0).join("log"), "rot").unwrap();
+    harness.run("inspect r0s0").exits(1).says("DAMAGED");
 }
 
 #[test]
 fn going_on_without_a_lost_copy_takes_a_stuck_shard_and_explicit_consent() {
-    let mut fixture = Fixture::serving();
+    let mut harness = Harness::serving();
     let consent = "recover accept-loss --shard 0 --lose-acknowledged-answers";
-    fixture.run(consent).fails_with("is not waiting");
+    harness.run(consent).fails_with("is not waiting");
 
     // r1s0 goes on alone, answers once more, and is then lost.
-    fixture.wait_until_serving(PAIR.nodes());
-    fixture.local.kill(R0S0);
-    fixture.decide("authorize --account 1 --amount 1").exits(0);
-    fixture.local.kill(R1S0);
-    fixture.local.start(R0S0).unwrap();
-    status_when(fixture.path(), "the cold start to wait", |status| has_note(status, "waits for r1s0"));
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill(R0S0);
+    harness.decide("authorize --account 1 --amount 1").exits(0);
+    harness.kill(R1S0);
+    harness.start(R0S0).unwrap();
+    status_when(harness.path(), "the cold start to wait", |status| has_note(status, "waits for r1s0"));
 
-    fixture.run("recover accept-loss --shard 0").says("MAY LOSE").fails_with("nothing was changed");
-    fixture.run(consent).exits(0);
-    fixture.wait_until_serving(NodeSet::only(R0S0));
-    assert_eq!(fixture.balance(), 1000);
+    harness.run("recover accept-loss --shard 0").says("MAY LOSE").fails_with("nothing was changed");
+    harness.run(consent).exits(0);
+    harness.wait_until_in_service(NodeSet::only(R0S0)).unwrap();
+    assert_eq!(harness.balance(), 1000);
 }
 
 #[test]
 fn a_copy_that_runs_is_not_given_up_because_another_cannot_hear_it() {
-    let mut fixture = Fixture::serving();
-    fixture.run("fault partition r0s0,arbiter r1s0").exits(0);
-    fixture.decide("authorize --account 1 --amount 1").exits(0);
-    fixture.local.restart(R1S0).unwrap();
-    status_when(fixture.path(), "r1s0 to wait", |status| has_note(status, "waits for r0s0"));
+    let mut harness = Harness::serving();
+    harness.run("fault partition r0s0,arbiter r1s0").exits(0);
+    harness.decide("authorize --account 1 --amount 1").exits(0);
+    harness.restart(R1S0).unwrap();
+    status_when(harness.path(), "r1s0 to wait", |status| has_note(status, "waits for r0s0"));
 
-    fixture.run("recover accept-loss --shard 0 --lose-acknowledged-answers").fails_with("r0s0 is not lost");
-    fixture.run("fault clear").exits(0);
-    fixture.wait_until_serving(PAIR.nodes());
-    assert_eq!(fixture.balance(), 999);
+    harness.run("recover accept-loss --shard 0 --lose-acknowledged-answers").fails_with("r0s0 is not lost");
+    harness.run("fault clear").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    assert_eq!(harness.balance(), 999);
 }
 
 #[test]
 fn a_shard_with_no_disk_left_is_never_started_empty() {
-    let mut fixture = Fixture::serving();
-    fixture.local.kill_all();
-    fixture.local.wipe(R0S0).unwrap();
-    fixture.local.wipe(R1S0).unwrap();
-    fixture.local.start_all().unwrap();
-    status_when(fixture.path(), "the cold start to wait", |status| has_note(status, "every copy of shard 0"));
-    fixture
+    let mut harness = Harness::serving();
+    harness.kill_everything();
+    harness.wipe(R0S0).unwrap();
+    harness.wipe(R1S0).unwrap();
+    harness.start_all().unwrap();
+    status_when(harness.path(), "the cold start to wait", |status| has_note(status, "every copy of shard 0"));
+    harness
         .run("recover accept-loss --shard 0 --lose-acknowledged-answers")
         .fails_with("nothing to go on from");
 }
 
 #[test]
 fn a_lost_record_is_rebuilt_only_with_the_word_of_every_node() {
-    let mut fixture = Fixture::serving();
-    fixture.run("recover rebuild-record").fails_with("the arbiter has a record");
-    fixture.local.kill(R0S0);
-    fixture.decide("authorize --account 1 --amount 1").exits(0);
-    fixture.local.wipe(Process::Arbiter).unwrap();
-    fixture.local.kill_all();
+    let mut harness = Harness::serving();
+    harness.run("recover rebuild-record").fails_with("the arbiter has a record");
+    harness.kill(R0S0);
+    harness.decide("authorize --account 1 --amount 1").exits(0);
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.kill_everything();
 
     // The one node that is up has the older record.
-    fixture.local.start(Process::Arbiter).unwrap();
-    fixture.local.start(R0S0).unwrap();
+    harness.start(Process::Arbiter).unwrap();
+    harness.start(R0S0).unwrap();
     let has_read_its_disk = |status: &Value, node: usize| {
         status["arbiter_state"] == "no record" && status["nodes"][node]["progress"]["stage"] == "waiting"
     };
-    status_when(fixture.path(), "r0s0", |status| has_read_its_disk(status, 0));
-    fixture.run("init --record").fails_with("this cluster is not new");
-    fixture.run("recover rebuild-record").fails_with("--risk-lost-answers-without r1s0");
+    status_when(harness.path(), "r0s0", |status| has_read_its_disk(status, 0));
+    harness.run("init --record").fails_with("this cluster is not new");
+    harness.run("recover rebuild-record").fails_with("--risk-lost-answers-without r1s0");
 
-    fixture.local.start(R1S0).unwrap();
-    status_when(fixture.path(), "r1s0", |status| has_read_its_disk(status, 1));
-    fixture.run("recover rebuild-record").exits(0);
-    fixture.wait_until_serving(PAIR.nodes());
-    assert_eq!(fixture.balance(), 999);
+    harness.start(R1S0).unwrap();
+    status_when(harness.path(), "r1s0", |status| has_read_its_disk(status, 1));
+    harness.run("recover rebuild-record").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    assert_eq!(harness.balance(), 999);
 }
 
 #[test]
 fn status_fails_exactly_while_some_shard_does_not_serve() {
     for (min_copies, exit_with_one_down) in [(1, 0), (2, 1)] {
-        let mut fixture =
-            Fixture::started(&Layout::small(Grid { replicas: 2, shards: 2 }).set("min_copies", min_copies));
-        let exits = |fixture: &Fixture, code: i32| {
+        let mut harness =
+            Harness::started(&Layout::small(Grid { replicas: 2, shards: 2 }).set("min_copies", min_copies));
+        let exits = |harness: &Harness, code: i32| {
             eventually("the exit code", || {
-                let run = fixture.run("status --json");
+                let run = harness.run("status --json");
                 (run.json()["serving"] == (code == 0)).then(|| run.exits(code).json())
             })
         };
-        exits(&fixture, 0);
-        fixture.local.kill(NodeId(1));
-        assert_eq!(states(&exits(&fixture, exit_with_one_down))[1], "down");
-        fixture.local.kill(NodeId(3));
-        fixture.run("status").exits(1).says("shard 1 does not serve");
+        exits(&harness, 0);
+        harness.kill(NodeId(1));
+        assert_eq!(states(&exits(&harness, exit_with_one_down))[1], "down");
+        harness.kill(NodeId(3));
+        harness.run("status").exits(1).says("shard 1 does not serve");
     }
 }

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::thread;
 
 use local::Layout;
+use local::harness::Harness;
 use serde_json::Value;
 
-use crate::support::{Fixture, PAIR, R1S0, Ran, clockwork, eventually};
+use crate::support::{CommandLine, PAIR, R1S0, Ran, clockwork, eventually};
 
 const LEDGER: &str = "--accounts 5000 --opening-balance 100000 --limit -500";
 
@@ -27,8 +28,8 @@ fn in_three_parts(folder: &Path, options: impl Fn(usize) -> String, meanwhile: i
 
 #[test]
 fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
-    let mut fixture = Fixture::started(&Layout::small(PAIR));
-    let folder = fixture.path().to_owned();
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    let folder = harness.path().to_owned();
     let options = |part| {
         format!(
             "--rate 3000,6000 --seconds 2 --hot-share 0.1 --history h{part} --report r{part} --profile-bytes 64 --verify-profiles 300"
@@ -39,7 +40,7 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
             let read = clockwork(&folder, "balance --account 1 --json");
             (read.code == Some(0) && read.json()["balance"] != 100_000).then_some(())
         });
-        fixture.local.kill(R1S0);
+        harness.kill(R1S0);
     };
     let [whole, others @ ..] =
         in_three_parts(&folder, options, kill_under_load).map(|ran| ran.exits(0).json());
@@ -56,9 +57,9 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
     );
     assert!(count(&whole["check"]["records"]) >= count(&whole["offered"]) + 5_000);
 
-    assert_eq!(fixture.run("merge r2 r0 r1 --json").exits(0).json(), whole);
-    fixture.run("merge r2 r0").fails_with("no report");
-    let in_one_place = fixture.run(&format!("check h0 h1 h2 {LEDGER} --clock-error-us 100000 --json"));
+    assert_eq!(harness.run("merge r2 r0 r1 --json").exits(0).json(), whole);
+    harness.run("merge r2 r0").fails_with("no report");
+    let in_one_place = harness.run(&format!("check h0 h1 h2 {LEDGER} --clock-error-us 100000 --json"));
     assert_eq!(in_one_place.exits(0).json()["records"], whole["check"]["records"]);
 
     let [again, ..] = in_three_parts(&folder, options, || {}).map(|ran| ran.exits(0).json());
@@ -68,8 +69,8 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
 
 #[test]
 fn parts_with_different_orders_all_refuse_to_start() {
-    let fixture = Fixture::started(&Layout::small(PAIR));
-    for ran in in_three_parts(fixture.path(), |part| format!("--rate 1000 --seconds {}", 1 + part / 2), || {})
+    let harness = Harness::started(&Layout::small(PAIR));
+    for ran in in_three_parts(harness.path(), |part| format!("--rate 1000 --seconds {}", 1 + part / 2), || {})
     {
         ran.fails_with("the parts must agree");
     }
@@ -77,9 +78,9 @@ fn parts_with_different_orders_all_refuse_to_start() {
 
 #[test]
 fn a_part_that_cannot_go_on_ends_the_others_with_its_reason() {
-    let fixture = Fixture::started(&Layout::small(PAIR));
+    let harness = Harness::started(&Layout::small(PAIR));
     let options = |part| format!("--rate 1000 --seconds 1 --history {}", ["h0", "nowhere/h1", "h2"][part]);
-    for ran in in_three_parts(fixture.path(), options, || {}) {
+    for ran in in_three_parts(harness.path(), options, || {}) {
         ran.fails_with("part 1 failed: cannot create nowhere/h1");
     }
 }

@@ -6,9 +6,10 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use local::Layout;
+use local::harness::Harness;
 use rustix::process::Signal;
 
-use crate::support::{BINARY, Background, Fixture, PAIR, clockwork, decide, states, status_when};
+use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, decide, states, status_when};
 
 const NODE: &str = "clockwork-node@.service";
 const ARBITER: &str = "clockwork-arbiter.service";
@@ -60,9 +61,9 @@ fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() 
 
 #[test]
 fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
-    let fixture = Fixture::laid_out(&Layout::small(PAIR));
-    let etc = fixture.path();
-    fixture.run("certificate issue edge --role issuer --host 127.0.0.1").exits(0);
+    let harness = Harness::laid_out(&Layout::small(PAIR));
+    let etc = harness.path();
+    harness.run("certificate issue edge --role issuer --host 127.0.0.1").exits(0);
     let mut edge = start(EDGE, "", etc);
     let [_first, mut second] = ["r0s0", "r1s0"].map(|name| start(NODE, name, etc));
     let mut arbiter = start(ARBITER, "", etc);

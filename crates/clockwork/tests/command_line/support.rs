@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use config::{FILE_VARIABLE, IDENTITY_VARIABLE};
-use local::{Layout, LocalCluster};
+use local::Layout;
+use local::harness::Harness;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tempfile::TempDir;
-use wire::{Grid, NodeId, NodeSet};
+use wire::{Grid, NodeId};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_clockwork");
 pub const PAIR: Grid = Grid { replicas: 2, shards: 1 };
@@ -227,41 +227,45 @@ impl CheckedLoad {
     }
 }
 
-/// A small cluster in a folder of its own.
-pub struct Fixture {
-    pub local: LocalCluster,
-    folder: TempDir,
+/// What the tests of commands add to the harness: small clusters, and commands run in a cluster's folder.
+pub trait CommandLine {
+    fn laid_out(layout: &Layout) -> Self;
+    /// A cluster whose nodes all serve, and that has no accounts.
+    fn started(layout: &Layout) -> Self;
+    /// Two serving replicas, on which account 1 has 1,000.
+    fn serving() -> Self;
+    /// The cluster that a restore has made in `folder`, once all its nodes serve.
+    fn restored(folder: &Path) -> Self;
+    /// A signal takes a moment to reach every thread of the processes that are running.
+    fn wait_until_paused(&self);
+    fn run(&self, line: &str) -> Ran;
+    fn decide(&self, request: &str) -> Ran;
+    /// Returns once the traffic has begun. Its accounts must not exist yet.
+    fn checked_load(&self, seconds: u32) -> CheckedLoad;
+    fn balance(&self) -> Value;
 }
 
-impl Fixture {
-    pub fn laid_out(layout: &Layout) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        Self { local: LocalCluster::create(Path::new(BINARY), folder.path(), layout).unwrap(), folder }
+impl CommandLine for Harness {
+    fn laid_out(layout: &Layout) -> Self {
+        Self::create(Path::new(BINARY), &env::temp_dir(), "test", layout).unwrap().with_timeout(PATIENCE)
     }
 
-    /// A cluster whose nodes all serve, and that has no accounts.
-    pub fn started(layout: &Layout) -> Self {
-        let mut fixture = Self::laid_out(layout);
-        fixture.local.start_all().unwrap();
-        fixture.wait_until_serving(fixture.local.cluster().grid.nodes());
-        fixture
+    fn started(layout: &Layout) -> Self {
+        in_service(Self::laid_out(layout))
     }
 
-    /// Two serving replicas, on which account 1 has 1,000.
-    pub fn serving() -> Self {
-        let fixture = Self::started(&Layout::small(PAIR));
-        fixture.decide("open --account 1 --balance 1000").exits(0);
-        fixture
+    fn serving() -> Self {
+        let harness = Self::started(&Layout::small(PAIR));
+        harness.decide("open --account 1 --balance 1000").exits(0);
+        harness
     }
 
-    #[track_caller]
-    pub fn wait_until_serving(&mut self, nodes: NodeSet) {
-        self.local.wait_until_serving(nodes, PATIENCE).unwrap();
+    fn restored(folder: &Path) -> Self {
+        in_service(Self::resume(Path::new(BINARY), folder).unwrap().with_timeout(PATIENCE))
     }
 
-    /// A signal takes a moment to reach every thread of the processes that are running.
-    pub fn wait_until_paused(&self) {
-        for pid in self.local.processes().filter_map(|process| self.local.pid(process)) {
+    fn wait_until_paused(&self) {
+        for pid in self.local().processes().filter_map(|process| self.local().pid(process)) {
             let is_stopped = |task: fs::DirEntry| {
                 fs::read_to_string(task.path().join("status"))
                     .is_ok_and(|status| status.contains("(stopped)"))
@@ -271,20 +275,15 @@ impl Fixture {
         }
     }
 
-    pub fn path(&self) -> &Path {
-        self.folder.path()
-    }
-
-    pub fn run(&self, line: &str) -> Ran {
+    fn run(&self, line: &str) -> Ran {
         clockwork(self.path(), line)
     }
 
-    pub fn decide(&self, request: &str) -> Ran {
+    fn decide(&self, request: &str) -> Ran {
         decide(self.path(), request)
     }
 
-    /// Returns once the traffic has begun. Its accounts must not exist yet.
-    pub fn checked_load(&self, seconds: u32) -> CheckedLoad {
+    fn checked_load(&self, seconds: u32) -> CheckedLoad {
         let line = format!(
             "load {} --gateways 4 --rate 5000 --seconds {seconds} --history history",
             CheckedLoad::LEDGER
@@ -294,17 +293,13 @@ impl Fixture {
         CheckedLoad { load, folder: self.path().into() }
     }
 
-    pub fn balance(&self) -> Value {
+    fn balance(&self) -> Value {
         self.decide("balance --account 1").exits(0).json()["balance"].clone()
     }
 }
 
-impl Drop for Fixture {
-    fn drop(&mut self) {
-        if thread::panicking() {
-            for process in self.local.processes() {
-                eprintln!("---- {}\n{}", self.local.name(process), self.local.log(process));
-            }
-        }
-    }
+fn in_service(mut harness: Harness) -> Harness {
+    harness.start_all().unwrap();
+    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
+    harness
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::Trial;
+use super::Harness;
 use super::wiretap::{COUNTER, altered, forged};
 
 /// How soon a thread notices that the detour is gone.
@@ -20,15 +20,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// What becomes of datagrams, in both directions.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Meddling {
+pub enum Meddling {
     /// Each is lost with this probability.
     Lose(f64),
     /// Each is passed on, and also altered, forged, replayed, reflected, and sent from other addresses.
     Tamper,
 }
 
-/// It lasts as long as the trial.
-pub(crate) struct Detour {
+/// It lasts as long as the harness.
+pub struct Detour {
     socket: UdpSocket,
     node: SocketAddr,
     /// On another host than the gateways', and on another port of theirs.
@@ -42,7 +42,7 @@ struct State {
     saw_plaintext: bool,
 }
 
-impl Trial {
+impl Harness {
     /// Starts the load afresh, with a detour on its way to the node.
     pub fn divert_load(&mut self, name: &str, meddling: Meddling) -> Result<Arc<Detour>> {
         let node = self.node(name);
@@ -72,6 +72,7 @@ impl Trial {
         Ok(detour)
     }
 
+    /// Changes what the detour does to gateways' datagrams.
     pub fn meddle(&mut self, detour: &Detour, meddling: Meddling) {
         detour.state().meddling = meddling;
         self.note_fault(format_args!("gateways' datagrams meet with {meddling:?}"));

@@ -1,22 +1,21 @@
 //! One rate on a fresh system with a fresh seed, with every answer checked.
 
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use check::{HistoryFile, Record};
 use clap::ValueEnum;
 use load::traffic::Mix;
-use load::{Accounts, Generated, Load, Plan, Source, Stage, Wait};
+use load::{Accounts, Generated, Plan, Source, Stage, Wait};
 use tempfile::{NamedTempFile, TempDir};
 
 use super::system::{Cost, System};
 use super::{Args, Peer, csv};
 
 const WARMING: Duration = Duration::from_secs(2);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 const TARGET_MS: f64 = 10.0;
 /// A history on the disk would slow down the peer's syncs.
 const MEMORY_FOLDER: &str = "/dev/shm";
@@ -28,11 +27,12 @@ pub enum Fault {
     Kill,
 }
 
+/// One system's row in the table.
 #[derive(Clone, Copy)]
-pub struct Trial<'a> {
+pub struct Comparison<'a> {
     pub args: &'a Args,
     pub peer: Peer,
-    pub is_stopped: &'a AtomicBool,
+    pub is_stopped: &'a Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -67,7 +67,7 @@ impl fmt::Display for Finding {
     }
 }
 
-impl Trial<'_> {
+impl Comparison<'_> {
     pub fn name(&self) -> String {
         match self.peer {
             Peer::Clockwork => format!("clockwork {}x{}", self.args.replicas, self.args.shards),
@@ -78,7 +78,7 @@ impl Trial<'_> {
     pub fn run(&self, rate: u32, fault: Fault) -> anyhow::Result<Finding> {
         let folder = TempDir::with_prefix_in("clockwork-peers-", &self.args.dir)?;
         let history = NamedTempFile::with_prefix_in("clockwork-peers-", MEMORY_FOLDER)?;
-        let mut system = System::start(self.peer, self.args, folder.path())?;
+        let mut system = System::start(self.peer, self.args, folder.path(), Arc::clone(self.is_stopped))?;
         let measured = self.measure(&mut system, rate, fault, &history);
         let finding = measured
             .map_err(|error| anyhow!("{} at {rate}/s: {error:#}\n{}", self.name(), system.last_words()))?;
@@ -117,21 +117,21 @@ impl Trial<'_> {
         };
         let traffic = Generated::new(rate.into(), WARMING + length, rand::random());
         let source = Source::Generated(Generated { mix: Mix::Authorize, ..traffic });
-        let load = Load::start(system.cluster(), plan, source)?;
-        self.wait_until(system, || load.is_finished() || load.progress().stage >= Stage::Loading)?;
+        system.harness.start_load_with(plan, source)?;
+        system.wait_until(|harness| harness.has_load_reached(Stage::Loading))?;
 
         let began = Instant::now();
-        self.wait_until(system, || began.elapsed() >= WARMING)?;
+        system.wait_until(|_| began.elapsed() >= WARMING)?;
         let before = system.usage()?;
         if fault == Fault::Kill {
-            self.wait_until(system, || began.elapsed() >= WARMING + length / 3)?;
+            system.wait_until(|_| began.elapsed() >= WARMING + length / 3)?;
             system.kill_one()?;
         }
-        self.wait_until(system, || began.elapsed() >= WARMING + length)?;
+        system.wait_until(|_| began.elapsed() >= WARMING + length)?;
         let cost = system.usage()?.since(&before);
-        self.wait_until(system, || load.is_finished())?;
+        system.wait_until(|harness| !harness.is_loading())?;
 
-        let report = load.wait()?;
+        let report = system.harness.finish_load()?;
         ensure!(report.failures.is_empty(), report.failures.join("; "));
         let span = report.summary.timeline.span(WARMING..WARMING + length);
         Ok(Finding {
@@ -143,14 +143,5 @@ impl Trial<'_> {
             late_ms: span.late_p99_ms,
             cost,
         })
-    }
-
-    fn wait_until(&self, system: &mut System, is_over: impl Fn() -> bool) -> anyhow::Result<()> {
-        while !is_over() {
-            ensure!(!self.is_stopped.load(Ordering::Relaxed), "stopped before the end");
-            system.check_running()?;
-            thread::sleep(BETWEEN_LOOKS);
-        }
-        Ok(())
     }
 }

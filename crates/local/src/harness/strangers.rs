@@ -11,11 +11,11 @@ use node::{PEER_TERMS, PeerCall, PeerReply};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::Trial;
+use super::Harness;
 
 const LENGTHS: [usize; 12] = [0, 1, 3, 4, 8, 17, 40, 64, 200, 1_400, 9_000, 60_000];
 
-impl Trial {
+impl Harness {
     /// Sends random bytes, zeros and ones to every port of every process.
     pub fn send_garbage_everywhere(&mut self) -> Result<()> {
         self.note_fault("send garbage to every port");
@@ -49,7 +49,10 @@ impl Trial {
             ensure!(sealer.seal(&bytes, &mut envelope), "a new key seals nothing");
             socket.send_to(&envelope, frames)?;
         }
-        self.wait("the garbage reaches the decoder", |trial| Ok(trial.report(to)?.datagrams.malformed > 0))
+        self.wait(
+            "the garbage reaches the decoder",
+            |harness| Ok(harness.report(to)?.datagrams.malformed > 0),
+        )
     }
 
     fn send_datagrams(&self, socket: &UdpSocket, to: SocketAddr) -> Result<()> {

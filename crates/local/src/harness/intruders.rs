@@ -16,12 +16,12 @@ use trust::{Authority, Folder, Identity, Role};
 use wire::gateway::{Outbox, Tag, ToNode, VERSION};
 use wire::{AccountId, ClusterId, Kind, Request, RequestId};
 
-use super::Trial;
+use super::Harness;
 use super::waits::PATIENCE;
 
 const ROLES: [Role; 3] = [Role::Issuer, Role::Operator, Role::Node];
 
-impl Trial {
+impl Harness {
     /// Has the cluster's own authority certify an issuer, an operator and a node of `cluster`. Returns their files.
     pub fn certify_intruders(&self, cluster: ClusterId, expires: SystemTime) -> Result<Vec<PathBuf>> {
         let folder = &self.cluster().certificates.folder;
@@ -67,7 +67,7 @@ impl Trial {
         (0..count).map(|_| connect(address)).collect()
     }
 
-    /// Demands that no log has a private key, or the number of an account that the story has used.
+    /// Demands that no log has a private key, or the number of an account that the scenario has used.
     pub(super) fn expect_no_secret_in_logs(&self) -> Result<()> {
         let mut secrets = vec!["PRIVATE KEY".to_owned()];
         for AccountId(number) in self.witnesses() {

@@ -10,21 +10,21 @@ use config::{Draft, Override};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::Trial;
+use super::Harness;
 
 const KEPT_DATAGRAMS: usize = 200;
 /// An envelope begins with its key's number, and then its counter.
 pub(super) const COUNTER: std::ops::Range<usize> = 8..16;
 
 /// Dropping it cuts the link.
-pub(crate) struct Wiretap {
+pub struct Wiretap {
     socket: UdpSocket,
     receiver: SocketAddr,
     findings: Mutex<Findings>,
 }
 
 #[derive(Default)]
-pub(crate) struct Findings {
+pub struct Findings {
     /// How many datagrams the sender has sent.
     pub passed_on: u64,
     /// Whether one showed the cluster's ID, which each has in its header.
@@ -32,7 +32,7 @@ pub(crate) struct Findings {
     kept: Vec<Vec<u8>>,
 }
 
-impl Trial {
+impl Harness {
     /// Starts `from` with a cluster file that sends its frames for `to` through a wiretap.
     pub fn start_tapped(&mut self, from: &str, to: &str) -> Result<Arc<Wiretap>> {
         let socket = UdpSocket::bind("127.0.0.1:0")?;

@@ -1,6 +1,6 @@
-//! The gateways' side of a trial: the load and its histories, and a gateway of the story's own.
+//! The gateways' side of a scenario: the load and its histories, and a gateway of the scenario's own.
 //!
-//! The story's gateway keeps a few *witness* accounts in every shard, which the load never touches. Rewriting
+//! The scenario's gateway keeps a few *witness* accounts in every shard, which the load never touches. Rewriting
 //! their profiles proves that each shard decides; reading them first proves that the last rewrite survived.
 
 use std::path::PathBuf;
@@ -10,15 +10,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use check::{HistoryFile, Record, Terms};
 use client::{Client, Credentials, Decision, Endpoints, Pending, Reply};
+use load::traffic::Mix;
 use load::{Arrival, Detail, Generated, Load, Plan, Source};
-use wire::{AccountId, Kind, NodeId, RequestId, ShardMap};
+use wire::{AccountId, HashKey, Kind, NodeId, RequestId, ShardMap};
 
-use super::Trial;
+use super::Harness;
 use super::detour::Detour;
 use super::waits::PATIENCE;
 
 const WITNESSES_PER_SHARD: usize = 2;
-/// How long the story's gateway tries a request before it looks at the processes again.
+/// How long the scenario's gateway tries a request before it looks at the processes again.
 const ATTEMPT: Duration = Duration::from_millis(500);
 /// A shard that must not serve is watched at least this long, so that a slow host does not pass for a refusal.
 const LEAST_SILENCE: Duration = Duration::from_millis(1_400);
@@ -26,9 +27,35 @@ const MOST_RETRIES: usize = 20_000;
 /// A longer history gets no second opinion.
 const SMALL_HISTORY: u64 = 200_000;
 
+/// The load that runs throughout a chaos scenario.
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    /// Requests a second.
+    pub rate: u32,
+    /// The kinds of request.
+    pub mix: Mix,
+    /// The accounts that it opens and uses.
+    pub accounts: load::Accounts,
+    /// How long a gateway tries a request before it is unknown.
+    pub deadline: Duration,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        let accounts =
+            load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
+        Self { rate: 4_000, mix: Mix::All, accounts, deadline: Duration::from_secs(2) }
+    }
+}
+
+/// The key with which a scenario's cluster must be laid out. So the seed decides which shard has each account, and a
+/// run can be repeated.
+pub fn hash_key(seed: u64) -> HashKey {
+    HashKey::derived_from(&seed.to_le_bytes())
+}
+
 #[derive(Default)]
 pub(super) struct Traffic {
-    load: Option<Load>,
     histories: Vec<PathBuf>,
     client: Option<Client>,
     /// How many times the witnesses' profiles have been written.
@@ -37,19 +64,19 @@ pub(super) struct Traffic {
     pub detour: Option<(NodeId, Arc<Detour>)>,
 }
 
-impl Trial {
-    /// Waits until every shard decides the story's own requests, and the load's are being decided too.
+impl Harness {
+    /// Waits until every shard decides the scenario's own requests, and the load's are being decided too.
     pub fn expect_service(&mut self) -> Result<()> {
         self.question_witnesses()?;
-        let enough = self.counts().decided + u64::from(self.setup.rate / 10);
-        self.wait("the load is served", |trial| Ok(trial.counts().decided >= enough))?;
+        let enough = self.counts().decided + u64::from(self.workload.rate / 10);
+        self.wait("the load is served", |harness| Ok(harness.counts().decided >= enough))?;
         self.note("requests are served");
         Ok(())
     }
 
     /// Demands that the node's shard decides nothing for a while.
     pub fn expect_no_service(&mut self, name: &str) -> Result<()> {
-        let shard = self.setup.grid.shard_of(self.node(name));
+        let shard = self.cluster().grid.shard_of(self.node(name));
         let witness =
             self.witnesses().into_iter().find(|&account| self.shard_map().shard_for(account) == shard);
         let failure_timeout = self.cluster().settings.slot() * self.cluster().tuning.crash_after;
@@ -66,7 +93,7 @@ impl Trial {
     /// itself: each balance, each profile, and the first answer to each request, position included.
     pub fn prove_alone(&mut self, name: &str) -> Result<()> {
         self.wait_until_serving(name)?;
-        let (grid, node) = (self.setup.grid, self.node(name));
+        let (grid, node) = (self.cluster().grid, self.node(name));
         let others = grid.copies_of(grid.shard_of(node)).without(node);
         self.kill_and_fail_over(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>())?;
         self.expect_service()?;
@@ -84,13 +111,13 @@ impl Trial {
 
     /// What has become of the present load's requests.
     pub fn counts(&self) -> load::Counts {
-        self.traffic.load.as_ref().expect("a story runs under load").progress().counts
+        self.load.as_ref().expect("a scenario runs under load").progress().counts
     }
 
     /// A storm of retries can fill the machine's disk well within a wait.
     pub(super) fn expect_modest_history(&self) -> Result<()> {
-        let most =
-            (u64::from(self.setup.rate) * 2 * PATIENCE.as_secs() * size_of::<Record>() as u64).max(1 << 30);
+        let most = (u64::from(self.workload.rate) * 2 * PATIENCE.as_secs() * size_of::<Record>() as u64)
+            .max(1 << 30);
         let latest = self.traffic.histories.last().and_then(|path| path.metadata().ok());
         ensure!(latest.is_none_or(|it| it.len() <= most), "the history has grown beyond {most} bytes");
         Ok(())
@@ -101,16 +128,19 @@ impl Trial {
         let history = self.folder.join(format!("{number}.history"));
         let plan = Plan {
             history: Some(history.clone()),
-            verify_profiles: self.setup.accounts.count,
-            deadline: self.setup.deadline,
+            verify_profiles: self.workload.accounts.count,
+            deadline: self.workload.deadline,
             wait: PATIENCE,
             settle: PATIENCE,
-            ..Plan::new(self.setup.accounts, (self.setup.rate / 4_000).max(2 * self.setup.grid.size() as u32))
+            ..Plan::new(
+                self.workload.accounts,
+                (self.workload.rate / 4_000).max(2 * self.cluster().grid.size() as u32),
+            )
         };
         let until_stopped = Duration::from_secs(3_600);
         let generated =
-            Generated::new(self.setup.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
-        let generated = Generated { mix: self.setup.mix, ..generated };
+            Generated::new(self.workload.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
+        let generated = Generated { mix: self.workload.mix, ..generated };
         let mut cluster = self.cluster().clone();
         if let Some((node, detour)) = &self.traffic.detour {
             cluster.file = None;
@@ -122,14 +152,14 @@ impl Trial {
             self.look_for_deaths()?;
             return load.wait().map(drop).context("the load did not start");
         }
-        self.traffic.load = Some(load);
+        self.load = Some(load);
         self.traffic.histories.push(history);
         Ok(())
     }
 
     /// Ends the load, which then settles its unknowns and reads every balance and profile.
     pub(super) fn stop_load(&mut self) -> Result<()> {
-        let Some(load) = self.traffic.load.take() else { return Ok(()) };
+        let Some(load) = self.load.take() else { return Ok(()) };
         load.stop();
         let failures = self.wait_for_load(load)?;
         self.look_for_deaths()?;
@@ -140,7 +170,7 @@ impl Trial {
     /// After a failure the cluster is gone, and the load would spend minutes trying to settle. It only
     /// finishes its history, in which unknowns then stay unsettled.
     pub(super) fn abandon_load(&mut self) -> Result<()> {
-        let Some(load) = self.traffic.load.take() else { return Ok(()) };
+        let Some(load) = self.load.take() else { return Ok(()) };
         load.abandon();
         let failures = self.wait_for_load(load)?;
         ensure!(failures.is_empty(), "{}", failures.join("; "));
@@ -160,7 +190,7 @@ impl Trial {
         let files = self.history_files()?;
         let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
 
-        let terms = Terms { retry_window: self.retry_window(), ..self.setup.accounts.terms() };
+        let terms = Terms { retry_window: self.retry_window(), ..self.workload.accounts.terms() };
 
         let report = self.check.insert(check::check_all(&histories, &terms)?);
         ensure!(report.is_clean(), "{report}");
@@ -205,16 +235,16 @@ impl Trial {
     pub(super) fn witnesses(&self) -> Vec<AccountId> {
         const FIRST: u64 = 0x7717_0000_0000_0000;
         let in_shard = |shard| self.shard_map().accounts_of(shard, FIRST).take(WITNESSES_PER_SHARD);
-        self.setup.grid.shard_ids().flat_map(in_shard).collect()
+        self.cluster().grid.shard_ids().flat_map(in_shard).collect()
     }
 
     fn shard_map(&self) -> ShardMap {
-        ShardMap::new(crate::setup::hash_key(self.seed), self.setup.grid.shards)
+        ShardMap::new(hash_key(self.seed), self.cluster().grid.shards)
     }
 
     fn question_witnesses(&mut self) -> Result<()> {
         const WHAT: &str = "every shard decides";
-        let (writings, bytes) = (self.traffic.writings, self.setup.accounts.profile_bytes.into());
+        let (writings, bytes) = (self.traffic.writings, self.workload.accounts.profile_bytes.into());
         let profile =
             |account: AccountId, writing: u64| load::profile(AccountId(account.0 ^ writing << 32), bytes);
         let witnesses = self.witnesses();

@@ -1,13 +1,15 @@
-//! The cluster and its load while they run, and what they leave behind.
+//! One benchmark while it runs on the harness, and what it leaves behind.
 
 use std::ops::Range;
 use std::path::Path;
-use std::thread;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
-use load::{Load, Plan, Progress, Source, Span, Stage};
-use local::{Keeper, Layout, LocalCluster, Process};
+use anyhow::Result;
+use load::{Plan, Progress, Source, Span, Stage};
+use local::harness::Harness;
+use local::{Keeper, Layout};
 use tempfile::TempDir;
 use wire::NodeSet;
 
@@ -19,25 +21,20 @@ use crate::setup::Setup;
 use crate::units::Count;
 use crate::usage::Usage;
 
-const TIME_TO_START: Duration = Duration::from_secs(60);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 const BETWEEN_LINES: Duration = Duration::from_secs(10);
 const PROFILES_VERIFIED: u32 = 100_000;
 
-pub(crate) struct Trial<'a> {
+pub(crate) struct Measurement<'a> {
     pub setup: &'a Setup,
-    pub local: LocalCluster,
-    folder: TempDir,
-    is_stopped: &'a dyn Fn() -> bool,
+    pub harness: Harness,
     sampler: Option<Sampler>,
-    load: Option<Load>,
     /// When the load began, to within a tenth of a second.
     began: Instant,
     opening: Duration,
     told_at: Instant,
 }
 
-/// What a trial leaves behind.
+/// What a measurement leaves behind.
 pub(crate) struct Run {
     pub load: load::Report,
     pub samples: Vec<Sample>,
@@ -61,39 +58,23 @@ impl Run {
     }
 }
 
-impl<'a> Trial<'a> {
-    pub fn new(
-        args: &Args,
-        setup: &'a Setup,
-        binary: &Path,
-        is_stopped: &'a dyn Fn() -> bool,
-    ) -> Result<Self> {
-        let folder = TempDir::with_prefix_in("clockwork-bench-", args.parent())?;
-        let layout = Layout::filling(setup.grid, host::usable_memory(), folder.path())?
+impl<'a> Measurement<'a> {
+    pub fn new(args: &Args, setup: &'a Setup, binary: &Path, interrupt: Arc<AtomicBool>) -> Result<Self> {
+        let layout = Layout::filling(setup.grid, host::usable_memory(), &args.parent())?
             .hashed_with(setup.hash_key())
             .set("touch_id_memory", setup.takes_ids_quickly())
             .with(&args.overrides);
         let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };
-        let local = LocalCluster::create(binary, folder.path(), &layout.kept_by(keeper))?;
-        let (began, opening) = (Instant::now(), Duration::ZERO);
-        Ok(Self {
-            setup,
-            local,
-            folder,
-            is_stopped,
-            sampler: None,
-            load: None,
-            began,
-            opening,
-            told_at: began,
-        })
+        let harness = Harness::create(binary, &args.parent(), "bench", &layout.kept_by(keeper))?;
+        let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
+        Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
     }
 
     /// Starts the cluster, and returns when its accounts are open and the load has begun.
     pub fn start(&mut self, history: &History) -> Result<()> {
         let setup = self.setup;
-        self.local.start_all()?;
-        self.local.wait_until_serving(setup.grid.nodes(), TIME_TO_START)?;
+        self.harness.start_all()?;
+        self.harness.wait_until_in_service(setup.grid.nodes())?;
         let plan = Plan {
             threads: setup.threads,
             history: Some(history.path()),
@@ -105,7 +86,7 @@ impl<'a> Trial<'a> {
             ..Plan::new(setup.accounts(), setup.gateways)
         };
         let source = Source::Steps(setup.traffic(setup.scenario.overtime()));
-        self.load = Some(Load::start(self.local.cluster(), plan, source)?);
+        self.harness.start_load_with(plan, source)?;
         self.wait_for_stage(Stage::Opening)?;
         let opening_began = Instant::now();
         self.wait_for_stage(Stage::Resting)?;
@@ -115,16 +96,14 @@ impl<'a> Trial<'a> {
 
         let shortest = setup.steps.iter().map(|step| step.measured.end - step.measured.start).min();
         let period = (shortest.unwrap_or_default() / 60).clamp(load::TICK, Duration::from_secs(1));
-        self.sampler = Some(Sampler::start(self.local.cluster().clone(), period)?);
+        self.sampler = Some(Sampler::start(self.harness.cluster().clone(), period)?);
         self.start_nodes(setup.grid.nodes())
     }
 
     fn wait_for_stage(&mut self, stage: Stage) -> Result<()> {
-        while self.load.as_ref().is_some_and(|load| load.progress().stage < stage) {
-            if !self.is_loading() {
-                return self.finish_load().map(drop);
-            }
-            self.nap()?;
+        self.wait(|harness| Ok(harness.has_load_reached(stage)))?;
+        if self.harness.load_progress().is_some_and(|progress| progress.stage < stage) {
+            self.harness.finish_load()?;
         }
         Ok(())
     }
@@ -132,15 +111,15 @@ impl<'a> Trial<'a> {
     /// Starts those that are not running, and has all of them sampled.
     pub fn start_nodes(&mut self, nodes: NodeSet) -> Result<()> {
         for node in nodes.iter() {
-            self.local.start(node)?;
-            let pid = self.local.pid(node).expect("it has just been started");
+            self.harness.start(node)?;
+            let pid = self.harness.local().pid(node).expect("it has just been started");
             self.sampler().follow(node, pid);
         }
         Ok(())
     }
 
     pub fn sampler(&self) -> &Sampler {
-        self.sampler.as_ref().expect("the trial has started")
+        self.sampler.as_ref().expect("the measurement has started")
     }
 
     /// About when so much of the measured time will have passed.
@@ -149,41 +128,25 @@ impl<'a> Trial<'a> {
     }
 
     pub fn sleep_until(&mut self, instant: Instant) -> Result<()> {
-        while Instant::now() < instant {
-            self.nap()?;
-        }
-        Ok(())
+        self.wait(|_| Ok(Instant::now() >= instant))
     }
 
-    /// Sleeps a moment. It fails if a process has ended by itself, or the user has had enough.
-    pub fn nap(&mut self) -> Result<()> {
-        thread::sleep(BETWEEN_LOOKS);
-        ensure!(!(self.is_stopped)(), "stopped before the end");
-        if let Some(&(process, exit)) = self.local.reap().first() {
-            bail!(self.local.ending(process, exit));
-        }
-        if let Some(load) = self.load.as_ref().filter(|_| self.told_at.elapsed() >= BETWEEN_LINES) {
-            let Progress { stage, done, .. } = load.progress();
-            eprintln!("{}: {}", stage.label(), Count(done as f64));
-            self.told_at = Instant::now();
-        }
-        Ok(())
-    }
-
-    pub fn is_loading(&self) -> bool {
-        self.load.as_ref().is_some_and(|load| !load.is_finished())
-    }
-
-    pub fn stop_load(&self) {
-        self.load.iter().for_each(Load::stop);
+    /// Waits until `is_so`, and tells now and then how far the load has got.
+    pub fn wait(&mut self, mut is_so: impl FnMut(&mut Harness) -> Result<bool>) -> Result<()> {
+        self.harness.wait_without_timeout(|harness| {
+            let is_due = self.told_at.elapsed() >= BETWEEN_LINES;
+            if let Some(Progress { stage, done, .. }) = is_due.then(|| harness.load_progress()).flatten() {
+                eprintln!("{}: {}", stage.label(), Count(done as f64));
+                self.told_at = Instant::now();
+            }
+            is_so(harness)
+        })
     }
 
     /// Waits until the load has ended, settled its unknowns and read the accounts.
     pub fn finish_load(&mut self) -> Result<load::Report> {
-        while self.is_loading() {
-            self.nap()?;
-        }
-        self.load.take().expect("a trial has one load").wait().context("the load did not start")
+        self.wait(|harness| Ok(!harness.is_loading()))?;
+        self.harness.finish_load()
     }
 
     /// Waits for the load's end, and ends the sampling.
@@ -200,19 +163,19 @@ impl<'a> Trial<'a> {
             samples: self.sampler.take().map(Sampler::finish).unwrap_or_default(),
             origin: origin.unwrap_or(self.began),
             opening: self.opening,
-            retry_window: Duration::from_millis(self.local.cluster().settings.retry_window_millis),
+            retry_window: Duration::from_millis(self.harness.cluster().settings.retry_window_millis),
         }
     }
 
     /// Ends every process and removes the nodes' data. The folder has the logs.
     pub fn end(mut self) -> TempDir {
-        self.stop_load();
-        self.local.kill_all();
+        self.harness.ask_load_to_stop();
+        self.harness.kill_everything();
         for node in self.setup.grid.nodes().iter() {
-            if let Err(error) = self.local.wipe(Process::Node(node)) {
+            if let Err(error) = self.harness.wipe(node) {
                 eprintln!("{error}");
             }
         }
-        self.folder
+        self.harness.into_folder().expect("the harness made its own folder")
     }
 }

@@ -1,11 +1,11 @@
-//! What a story needs to drain nodes, and to follow an operator's changes to the cluster file.
+//! What a scenario needs to drain nodes, and to follow an operator's changes to the cluster file.
 
 use anyhow::{Result, ensure};
 use wire::NodeId;
 
-use super::Trial;
+use super::Harness;
 
-impl Trial {
+impl Harness {
     /// Waits until the node has handed over and ended well.
     pub fn expect_drained(&mut self, name: &str) -> Result<()> {
         let exit = self.wait_until_ended(name)?;
@@ -21,8 +21,6 @@ impl Trial {
 
     /// Takes up the nodes that the file has now.
     pub fn reread_cluster_file(&mut self) -> Result<()> {
-        self.local.reread()?;
-        self.setup.grid = self.cluster().grid;
-        Ok(())
+        Ok(self.local.reread()?)
     }
 }

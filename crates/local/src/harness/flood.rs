@@ -6,13 +6,13 @@ use anyhow::{Result, ensure};
 use client::Pending;
 use wire::{AccountId, Kind, Outcome, Request};
 
-use super::Trial;
+use super::Harness;
 
 /// The flooder keeps so many bytes of requests unanswered, or as many requests as a client takes.
 const BYTES_IN_FLIGHT: usize = 32 << 20;
 const MOST_IN_FLIGHT: usize = 60_000;
 
-impl Trial {
+impl Harness {
     /// Sends `count` requests of this kind and payload for one of the load's accounts, and demands that one at least
     /// ends as `expected`. The others may be refused or unknown: a flooder is promised nothing.
     pub fn flood(&mut self, count: usize, kind: Kind, payload: &[u8], expected: Outcome) -> Result<()> {

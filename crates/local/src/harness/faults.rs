@@ -1,96 +1,20 @@
-//! What a story can do to processes, links and clocks.
+//! Faults of links, clocks and disks, which a running node injects when it is told to.
 
-use std::path::Path;
-use std::thread;
+use crate::Process;
 use std::time::Duration;
 
 use anyhow::Result;
 use layers::{ClockFaults, Faults, NetworkFaults};
-use local::Process;
 use storage::DiskFault;
 use wire::{NodeId, NodeSet};
 
-use super::{Life, Trial};
+use super::Harness;
 
-impl Trial {
-    /// Sends SIGKILL.
-    pub fn kill(&mut self, name: &str) {
-        self.kill_together(&[name]);
-    }
-
-    /// Sends SIGKILL to all of them at once.
-    pub fn kill_together(&mut self, names: &[impl AsRef<str>]) {
-        let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
-        self.note_fault(format_args!("kill {}", names.join(", ")));
-        let processes: Vec<_> = names.iter().map(|name| self.process(name)).collect();
-        self.local.kill_together(processes);
-    }
-
-    /// Sends SIGKILL to the arbiter and every node.
-    pub fn kill_everything(&mut self) {
-        self.note_fault("kill everything");
-        self.local.kill_all();
-    }
-
-    /// Sends SIGTERM.
-    pub fn terminate(&mut self, name: &str) {
-        self.note_fault(format_args!("terminate {name}"));
-        let process = self.process(name);
-        self.life(process).is_terminated = true;
-        self.local.terminate(process);
-    }
-
-    /// Starts the process, unless it is running.
-    pub fn start(&mut self, name: &str) -> Result<()> {
-        self.note(format_args!("start {name}"));
-        self.start_process(self.process(name))
-    }
-
-    pub(super) fn start_process(&mut self, process: Process) -> Result<()> {
-        self.start_process_from(process, &self.local.file())
-    }
-
-    pub(super) fn start_process_from(&mut self, process: Process, file: &Path) -> Result<()> {
-        if self.local.pid(process).is_none() {
-            self.lives.insert(process, Life { log_start: self.local.log(process).len(), ..Life::default() });
-            self.local.start_from(process, file)?;
-        }
-        Ok(())
-    }
-
-    /// Sends SIGSTOP.
-    pub fn freeze(&mut self, name: &str) {
-        self.note_fault(format_args!("freeze {name}"));
-        self.set_frozen(self.process(name), true);
-    }
-
-    /// Sends SIGCONT.
-    pub fn thaw(&mut self, name: &str) {
-        self.note(format_args!("thaw {name}"));
-        self.set_frozen(self.process(name), false);
-    }
-
-    /// Freezes the process for a while.
-    pub fn pause(&mut self, name: &str, millis: u64) {
-        self.note_fault(format_args!("pause {name} for {millis} ms"));
-        self.set_frozen(self.process(name), true);
-        thread::sleep(Duration::from_millis(millis));
-        self.set_frozen(self.process(name), false);
-    }
-
-    pub(super) fn set_frozen(&mut self, process: Process, is_frozen: bool) {
-        if is_frozen {
-            self.local.pause(process)
-        } else {
-            self.local.unpause(process)
-        }
-        self.life(process).is_frozen = is_frozen;
-    }
-
+impl Harness {
     /// Cuts the node off from all other nodes, both ways. It still reaches gateways and the arbiter.
     pub fn partition(&mut self, name: &str) -> Result<()> {
         self.note_fault(format_args!("cut {name} off from the other nodes"));
-        let others = self.setup.grid.nodes().without(self.node(name));
+        let others = self.cluster().grid.nodes().without(self.node(name));
         self.change_faults(self.node(name), |faults| {
             faults.network.cut_to = others;
             faults.network.cut_from = others;
@@ -104,6 +28,7 @@ impl Trial {
         self.change_faults(self.node(from), |faults| faults.network.cut_to = faults.network.cut_to.with(to))
     }
 
+    /// Keeps the node from calling the arbiter.
     pub fn cut_from_arbiter(&mut self, name: &str) -> Result<()> {
         self.note_fault(format_args!("cut {name} off from the arbiter"));
         self.change_faults(self.node(name), |faults| faults.network.cut_arbiter = true)
@@ -162,6 +87,7 @@ impl Trial {
         })
     }
 
+    /// Makes the node's disk fail, hang or slow down.
     pub fn break_disk(&mut self, name: &str, fault: DiskFault) -> Result<()> {
         self.note_fault(format_args!("give the disk of {name} the fault {fault:?}"));
         self.set_disk_fault(self.node(name), fault)
@@ -170,7 +96,7 @@ impl Trial {
     /// Ends every fault, and starts every process that is down. Nothing else helps the cluster back.
     pub fn heal(&mut self) -> Result<()> {
         self.note("heal everything");
-        self.heal_only(self.local.processes().collect(), self.setup.grid.nodes())
+        self.heal_only(self.local.processes().collect(), self.cluster().grid.nodes())
     }
 
     /// Gets `processes` running again, and ends the network, clock and disk faults of `nodes`.
@@ -212,6 +138,6 @@ impl Trial {
     /// Repeats `call` until it works, as the node may be just starting. A dead or frozen node is passed over.
     fn tell(&mut self, node: NodeId, call: impl Fn(&config::Cluster) -> bool) -> Result<()> {
         let what = format!("{} takes a change of its faults", self.local.name(node));
-        self.wait(&what, |trial| Ok(!trial.is_awake(node) || call(trial.cluster())))
+        self.wait(&what, |harness| Ok(!harness.is_awake(node) || call(harness.cluster())))
     }
 }

@@ -11,13 +11,12 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use wire::NodeSet;
 
-use super::Trial;
-use super::waits::PATIENCE;
+use super::Harness;
 
 /// Time for the nodes to act on the last replies of an arbiter that has just been killed.
 const LAST_REPLIES_MILLIS: u64 = 100;
 
-impl Trial {
+impl Harness {
     /// Injects `fault` while the nodes in `names` are members, and waits until other replicas have taken over from
     /// them. The fault must leave those nodes unable to evict anybody. Their disks may then be destroyed.
     pub fn fail_over(
@@ -27,24 +26,24 @@ impl Trial {
     ) -> Result<()> {
         let victims = names.iter().fold(NodeSet::EMPTY, |nodes, name| nodes.with(self.node(name.as_ref())));
         let names = names.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(", ");
-        self.despite_false_evictions(|trial| {
-            let running: Vec<_> = trial.local.processes().filter(|&it| trial.is_awake(it)).collect();
-            let running_victims = victims.filter(|node| trial.is_awake(node));
-            trial.wait(&format!("{names} and another replica are members"), |trial| {
+        self.despite_false_evictions(|harness| {
+            let running: Vec<_> = harness.local.processes().filter(|&it| harness.is_awake(it)).collect();
+            let running_victims = victims.filter(|node| harness.is_awake(node));
+            harness.wait(&format!("{names} and another replica are members"), |harness| {
                 let is_ready =
-                    |members| trial.can_spare(victims, members) && (running_victims - members).is_empty();
-                Ok(trial.members().is_some_and(is_ready))
+                    |members| harness.can_spare(victims, members) && (running_victims - members).is_empty();
+                Ok(harness.members().is_some_and(is_ready))
             })?;
-            fault(trial)?;
-            let has_failed_over = trial.wait_for(&format!("the record leaves out {names}"), |trial| {
-                let Some(members) = trial.members() else { return Ok(None) };
+            fault(harness)?;
+            let has_failed_over = harness.wait_for(&format!("the record leaves out {names}"), |harness| {
+                let Some(members) = harness.members() else { return Ok(None) };
                 let is_done = (members & victims).is_empty();
-                Ok((is_done || !trial.can_spare(victims, members)).then_some(is_done))
+                Ok((is_done || !harness.can_spare(victims, members)).then_some(is_done))
             })?;
             if has_failed_over {
-                trial.note(format_args!("the record leaves out {names}"));
+                harness.note(format_args!("the record leaves out {names}"));
             } else {
-                trial.heal_only(running, victims)?;
+                harness.heal_only(running, victims)?;
             }
             Ok(has_failed_over)
         })
@@ -55,16 +54,16 @@ impl Trial {
         if names.is_empty() {
             return Ok(());
         }
-        self.fail_over(names, |trial| {
-            trial.kill_together(names);
+        self.fail_over(names, |harness| {
+            harness.kill_together(names.iter().map(AsRef::as_ref));
             Ok(())
         })
     }
 
     /// Sends SIGSTOP to a member, and waits until another replica has taken over.
     pub fn freeze_and_fail_over(&mut self, name: &str) -> Result<()> {
-        self.fail_over(&[name], |trial| {
-            trial.freeze(name);
+        self.fail_over(&[name], |harness| {
+            harness.freeze(name);
             Ok(())
         })
     }
@@ -73,14 +72,14 @@ impl Trial {
     ///
     /// A node seals its epoch before it proposes the next. So if all still serve afterwards, there is no later record.
     pub fn kill_arbiter_while_all_serve(&mut self) -> Result<()> {
-        self.despite_false_evictions(|trial| {
-            trial.wait_until_all_serve()?;
-            trial.note_fault("kill the arbiter");
-            trial.local.kill_together(trial.local.arbiters());
-            trial.let_run(LAST_REPLIES_MILLIS)?;
-            let do_all_serve = trial.statuses_if_all_serve().is_some();
+        self.despite_false_evictions(|harness| {
+            harness.wait_until_all_serve()?;
+            harness.note_fault("kill the arbiter");
+            harness.local.kill_together(harness.local.arbiters());
+            harness.let_run(LAST_REPLIES_MILLIS)?;
+            let do_all_serve = harness.statuses_if_all_serve().is_some();
             if !do_all_serve {
-                trial.heal_only(trial.local.arbiters().collect(), NodeSet::EMPTY)?;
+                harness.heal_only(harness.local.arbiters().collect(), NodeSet::EMPTY)?;
             }
             Ok(do_all_serve)
         })
@@ -92,14 +91,17 @@ impl Trial {
         while !inject(self)? {
             self.note("a false eviction came just before that fault, so it is injected again");
             self.timeline.faults_repeated += 1;
-            ensure!(started.elapsed() < PATIENCE, "a false eviction came before every attempt at the fault");
+            ensure!(
+                started.elapsed() < self.timeout,
+                "a false eviction came before every attempt at the fault"
+            );
         }
         Ok(())
     }
 
     /// Whether each shard of `victims` has a running member that is not one of them.
     fn can_spare(&self, victims: NodeSet, members: NodeSet) -> bool {
-        let (grid, others) = (self.setup.grid, (members - victims).filter(|node| self.is_awake(node)));
+        let (grid, others) = (self.cluster().grid, (members - victims).filter(|node| self.is_awake(node)));
         victims.iter().all(|victim| !(grid.copies_of(grid.shard_of(victim)) & others).is_empty())
     }
 }

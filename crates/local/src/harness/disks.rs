@@ -1,4 +1,4 @@
-//! What a story can do to data folders, and find in them.
+//! What a scenario can do to data folders, and find in them.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -10,27 +10,24 @@ use anyhow::{Context, Result, ensure};
 use storage::LogPosition;
 use storage::inspect::{self, LogReport, Standing, Verify};
 
-use super::Trial;
+use super::Harness;
 
 const SECTOR: usize = 512;
 
 /// The kinds of file in a data folder.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum DataFile {
+pub enum DataFile {
+    /// Says whose folder it is.
     Identity,
+    /// Lists the parts of the checkpoint.
     Manifest,
+    /// The write-ahead log.
     Log,
     /// The oldest part of the checkpoint, which holds what never changes, so no later checkpoint replaces it.
     Part,
 }
 
-impl Trial {
-    /// Kills the process and removes its data folder.
-    pub fn wipe(&mut self, name: &str) -> Result<()> {
-        self.note_fault(format_args!("wipe {name}"));
-        Ok(self.local.wipe(self.process(name))?)
-    }
-
+impl Harness {
     /// Copies the process's data folder aside, as a snapshot of its disk would. It is frozen meanwhile.
     pub fn save_disk(&mut self, name: &str) -> Result<()> {
         self.note(format_args!("save the disk of {name}"));
@@ -76,6 +73,7 @@ impl Trial {
         Ok(file.sync_data()?)
     }
 
+    /// Removes one file from a dead node's data folder.
     pub fn remove_file(&mut self, name: &str, kind: DataFile) -> Result<()> {
         self.note_fault(format_args!("remove a file from the disk of {name}: {kind:?}"));
         Ok(fs::remove_file(self.path_of(name, kind)?)?)
@@ -88,7 +86,7 @@ impl Trial {
 
     /// What `clockwork inspect` prints for the node's data folder.
     pub fn run_inspect(&self, name: &str, options: &[&str]) -> Result<String> {
-        self.run(Command::new(&self.binary).arg("inspect").arg(self.data_dir(name)).args(options))
+        self.output_of(Command::new(&self.binary).arg("inspect").arg(self.data_dir(name)).args(options))
     }
 
     /// The size of the node's files.
@@ -99,7 +97,7 @@ impl Trial {
     /// No folder is damaged, and wherever two copies have the same committed slot they have the same digest,
     /// which covers the whole order before it.
     pub(super) fn expect_disks_agree(&self) -> Result<()> {
-        let (grid, mut digests) = (self.setup.grid, BTreeMap::new());
+        let (grid, mut digests) = (self.cluster().grid, BTreeMap::new());
         for node in grid.nodes().iter() {
             let (name, mut points) = (self.local.name(node), Vec::new());
             let report =

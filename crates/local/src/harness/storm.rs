@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use client::{Client, Pending, Reply};
 use wire::{AccountId, RequestId};
 
-use super::Trial;
+use super::Harness;
 
 const GATEWAYS: usize = 4;
 /// So many payments are open, and each is sent once a deadline: 80,000 attempts a second.
@@ -26,7 +26,7 @@ const QUIET_DEADLINE: Duration = Duration::from_secs(2);
 const QUIET_ANSWERS_IN_A_ROW: usize = 10;
 
 /// All of its gateways, and the quiet one, have the same home node.
-pub(crate) struct Storm {
+pub struct Storm {
     gateways: Vec<Client>,
     account: AccountId,
     /// Each open payment's last attempt, oldest first.
@@ -64,7 +64,7 @@ impl Storm {
     }
 }
 
-impl Trial {
+impl Harness {
     /// Connects the storm's gateways. It blows only while one of the verbs below waits.
     pub fn gather_storm(&self) -> Result<Storm> {
         let connect = |_| Ok(self.connect_as_issuer()?.with_timeout(DEADLINE));

@@ -1,4 +1,4 @@
-//! What happened when: the story's steps, each node's states, and what the gateways saw.
+//! What happened when: the scenario's steps, each node's states, and what the gateways saw.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,25 +14,34 @@ const LOOK_EVERY: Duration = Duration::from_millis(40);
 
 /// Times count from the start of the run.
 #[derive(Debug, Default)]
-pub(crate) struct Timeline {
+pub struct Timeline {
+    /// How long the run took, without the check of its histories.
     pub length: Duration,
+    /// The faults and remarks, in order.
     pub steps: Vec<Step>,
     /// How often a fault was injected again because a false eviction had come first.
     pub faults_repeated: u32,
+    /// What the load saw in each tenth of a second.
     pub ticks: Vec<(Duration, load::Figures)>,
     /// Each node's name, and the changes that it went through.
     pub nodes: Vec<(String, Vec<Sighting>)>,
 }
 
+/// One step of a run.
 #[derive(Debug)]
-pub(crate) struct Step {
+pub struct Step {
+    /// When it was taken.
     pub at: Duration,
+    /// What was done or seen.
     pub what: String,
+    /// Whether it was a fault, and not a remark.
     pub is_fault: bool,
 }
 
+/// A node's state and epoch, when either had changed.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Sighting {
+pub struct Sighting {
+    /// When the node was first seen so.
     pub at: Duration,
     /// `None` if it did not answer.
     pub seen: Option<(State, Epoch)>,
@@ -40,7 +49,7 @@ pub(crate) struct Sighting {
 
 /// The start of a run, by the wall clock, because that is what the load's figures are dated by.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Origin(SystemTime);
+pub(super) struct Origin(SystemTime);
 
 impl Origin {
     pub fn now() -> Self {
@@ -57,7 +66,7 @@ impl Origin {
 }
 
 /// Asks each node for its state again and again, on a thread each, since a frozen node keeps its caller waiting.
-pub(crate) struct Watch {
+pub(super) struct Watch {
     stop: Arc<AtomicBool>,
     threads: Vec<(String, JoinHandle<Vec<Sighting>>)>,
 }
