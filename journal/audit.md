@@ -1,6 +1,6 @@
 # The outside audit
 
-The auditor wrote none of the system. The tool ([audit/](../audit/README.md)) was written from the requirements and the
+The auditor wrote none of the system. The tool ([testing/audit/](../testing/audit/README.md)) was written from the requirements and the
 public documents, and uses none of the project's checking code.
 
 **Result, at 9a3e172: no answer was lost, doubled or contradicted.** The whole audit was run once on that commit, with fresh seeds.
@@ -225,7 +225,7 @@ reason given in finding 7 for the missed forgery is unproven: the audit lets an 
     machines, where a swap won just as a partition began, and its reply came 10 s later. The epoch began with the proposal's time, and holds that had
     expired up to 10 s before still counted. The replay objected on 32 accounts, and with a lag of 10.5 s allowed it explains the whole record, so nothing else was
     wrong. gateways.md says that ledger time "can lag for a moment", and not by how much; load.md gives its error as 5 s.
-    `audit/run.py swap_answered` makes it happen on one machine, by freezing the arbiter between a survivor's seal and its proposal. The survivor
+    `testing/audit/run.py swap_answered` makes it happen on one machine, by freezing the arbiter between a survivor's seal and its proposal. The survivor
     serves for about 215 ms before it seals again for the time. **After 65 s, valid requests, and retries of unknown ones, are refused as `invalid`,**
     which tells a gateway to fix itself, and the load tool leaves those unknowns unsettled.
     **Closed** by 4ece70d: both stories fail at 3fe05ae, and pass unchanged at b448772.

@@ -5,7 +5,7 @@ no encryption. Confirmations and results wait for the next slot's frame.
 
 Later versions are timed against it, alternately and at least three times each, by one command that both have:
 
-    cargo build --release && bench/staircase
+    cargo build --release && testing/harness/scripts/staircase
 
 It gives each of several rates a fresh two-replica cluster, 2,000 gateways, 10 million accounts and a fresh seed,
 checks every answer, and prints the highest rate whose p99 stayed within 10 ms.

@@ -7,43 +7,43 @@ Every real bug that a test, the simulator, a fuzzer or an audit found: what it w
 These tables cover the bugs up to `54921b7` that lost data, gave a wrong answer or stopped progress. Later entries name their own tests.
 [scripted-scenarios.md](scripted-scenarios.md) says why and how they were made.
 
-**In the simulator.** Every run of the tests plays each [scenario](../crates/sim/scenarios/README.md) with and without its fix.
+**In the simulator.** Every run of the tests plays each [scenario](../testing/sim/scenarios/README.md) with and without its fix.
 † marks a fix whose code has since been replaced; there the same mistake is planted in the code that replaced it.
 
 | Bug | Scenario | With the fix reverted |
 | --- | --- | --- |
-| A disk that was too old could still pass for good | [rolled-back-disk-meets-stale-replica](../crates/sim/scenarios/rolled-back-disk-meets-stale-replica.txt) | An epoch is cut below an answered slot. |
-| Disks that were too old could catch up to the cut | [rolled-back-disks-catch-up-to-the-cut](../crates/sim/scenarios/rolled-back-disks-catch-up-to-the-cut.txt) | The same. |
-| A damaged folder could rebuild itself empty | [damaged-folder-rebuilds-itself-empty](../crates/sim/scenarios/damaged-folder-rebuilds-itself-empty.txt) | The same. |
-| A forgotten cut could drop answered entries | [forgotten-cut](../crates/sim/scenarios/forgotten-cut.txt) | The replica never serves again. |
-| A node wiped a good disk on the word of a rotten one | [good-disk-wiped-for-a-corrupt-one](../crates/sim/scenarios/good-disk-wiped-for-a-corrupt-one.txt) | The shard never decides again. |
-| A checkpoint from a later epoch | [checkpoint-from-a-later-epoch](../crates/sim/scenarios/checkpoint-from-a-later-epoch.txt) | The joiner installs it. |
-| A new cluster began with whichever node was first | [new-cluster-on-one-disk](../crates/sim/scenarios/new-cluster-on-one-disk.txt) | The first epoch has one replica. |
-| One machine's clock could carry ledger time days ahead | [lone-survivors-clocks-jump](../crates/sim/scenarios/lone-survivors-clocks-jump.txt) | A slot is closed days ahead of what two machines have said. |
-| An epoch could begin a whole outage behind † | [epoch-begins-an-outage-behind](../crates/sim/scenarios/epoch-begins-an-outage-behind.txt), [machine-wakes-an-outage-behind](../crates/sim/scenarios/machine-wakes-an-outage-behind.txt) | New IDs are refused as invalid. |
-| Three slot clocks could leapfrog for ever † | [slot-clocks-leapfrog](../crates/sim/scenarios/slot-clocks-leapfrog.txt) | Ledger time runs ahead of the wall clocks. |
-| A joiner's clock could stay skewed for good † | [joiner-clock-stays-ahead](../crates/sim/scenarios/joiner-clock-stays-ahead.txt) | The joiner is not admitted. |
-| An overloaded link looked like a skewed clock | [queue-looks-like-skew](../crates/sim/scenarios/queue-looks-like-skew.txt) | A healthy node declares itself unhealthy. |
-| A starved node made its healthy sibling look skewed | [starved-node-blames-its-peer](../crates/sim/scenarios/starved-node-blames-its-peer.txt) | The same. |
-| A hung disk made its healthy sibling unfit too | [hung-disk-blames-its-peer](../crates/sim/scenarios/hung-disk-blames-its-peer.txt) | The hung replica is never evicted. |
-| A node that went deaf had the healthy ones evicted | [deaf-node-evicts-a-healthy-one](../crates/sim/scenarios/deaf-node-evicts-a-healthy-one.txt) | A healthy node is evicted. |
-| A path that dropped only long datagrams | [path-drops-only-long-datagrams](../crates/sim/scenarios/path-drops-only-long-datagrams.txt) | The node behind it is never evicted. |
-| A link that had hung kept the cluster sealed † | [broken-path-is-never-tried-again](../crates/sim/scenarios/broken-path-is-never-tried-again.txt) | Nothing is decided after the path is mended. |
-| K losses in a row could starve a link | [losses-in-step-with-retransmissions](../crates/sim/scenarios/losses-in-step-with-retransmissions.txt) | Answers do not come within 12 slots. |
-| A repair could be too large for the receiver's buffer | [retransmission-too-large-for-the-buffer](../crates/sim/scenarios/retransmission-too-large-for-the-buffer.txt) | Answers never come. |
-| A lane with small frames could queue half a minute of work | [queue-outlasts-every-deadline](../crates/sim/scenarios/queue-outlasts-every-deadline.txt) | A new payment is not decided within 5 s. |
-| A backlog could change epochs for ever | [backlog-changes-epochs-for-ever](../crates/sim/scenarios/backlog-changes-epochs-for-ever.txt) | Nothing is decided. |
-| Bad nodes took turns | [bad-nodes-take-turns](../crates/sim/scenarios/bad-nodes-take-turns.txt) | More than 30 epochs in 4 s. |
-| The first fix for that | [members-disagree-about-a-back-off](../crates/sim/scenarios/members-disagree-about-a-back-off.txt) | An epoch leaves out the joiner that it was sealed for. |
-| Returning replicas stalled the cluster | [an-epoch-for-each-joiner](../crates/sim/scenarios/an-epoch-for-each-joiner.txt) | More than two epochs for one replica's return. |
-| A drained node could not come back | [drained-node-cannot-return](../crates/sim/scenarios/drained-node-cannot-return.txt) | It is not admitted within 10 s. |
-| A joiner on a slow machine could be kept out for ever | [slow-joiner-is-never-waited-for](../crates/sim/scenarios/slow-joiner-is-never-waited-for.txt), [joiner-discards-its-calls-at-each-epoch](../crates/sim/scenarios/joiner-discards-its-calls-at-each-epoch.txt) | It is never admitted; it never catches up. |
-| A busy joiner was not waited for | [busy-joiner-is-not-waited-for](../crates/sim/scenarios/busy-joiner-is-not-waited-for.txt) | It says "not ready". The missed admission itself is not reproduced. |
-| A joiner could win and lose the same ground for ever | [joiner-wins-and-loses-the-same-ground](../crates/sim/scenarios/joiner-wins-and-loses-the-same-ground.txt) | It is not admitted within 30 s. |
-| A copy that outlasted its source's log | [copy-outlasts-its-sources-log](../crates/sim/scenarios/copy-outlasts-its-sources-log.txt) | It is not admitted within 60 s. |
-| Small checkpoint parts slowed a joiner, twice | [joiner-fetches-less-than-a-frame](../crates/sim/scenarios/joiner-fetches-less-than-a-frame.txt), [small-parts-slow-a-joiner](../crates/sim/scenarios/small-parts-slow-a-joiner.txt) | The joiner has to slow the shard. |
-| One joiner kept all of its source's garbage | [joiner-keeps-all-garbage](../crates/sim/scenarios/joiner-keeps-all-garbage.txt) | The folder outgrows four checkpoints. |
-| Checkpoints without a gap were never cleared up | [checkpoints-without-a-gap](../crates/sim/scenarios/checkpoints-without-a-gap.txt) | The same. |
+| A disk that was too old could still pass for good | [rolled-back-disk-meets-stale-replica](../testing/sim/scenarios/rolled-back-disk-meets-stale-replica.txt) | An epoch is cut below an answered slot. |
+| Disks that were too old could catch up to the cut | [rolled-back-disks-catch-up-to-the-cut](../testing/sim/scenarios/rolled-back-disks-catch-up-to-the-cut.txt) | The same. |
+| A damaged folder could rebuild itself empty | [damaged-folder-rebuilds-itself-empty](../testing/sim/scenarios/damaged-folder-rebuilds-itself-empty.txt) | The same. |
+| A forgotten cut could drop answered entries | [forgotten-cut](../testing/sim/scenarios/forgotten-cut.txt) | The replica never serves again. |
+| A node wiped a good disk on the word of a rotten one | [good-disk-wiped-for-a-corrupt-one](../testing/sim/scenarios/good-disk-wiped-for-a-corrupt-one.txt) | The shard never decides again. |
+| A checkpoint from a later epoch | [checkpoint-from-a-later-epoch](../testing/sim/scenarios/checkpoint-from-a-later-epoch.txt) | The joiner installs it. |
+| A new cluster began with whichever node was first | [new-cluster-on-one-disk](../testing/sim/scenarios/new-cluster-on-one-disk.txt) | The first epoch has one replica. |
+| One machine's clock could carry ledger time days ahead | [lone-survivors-clocks-jump](../testing/sim/scenarios/lone-survivors-clocks-jump.txt) | A slot is closed days ahead of what two machines have said. |
+| An epoch could begin a whole outage behind † | [epoch-begins-an-outage-behind](../testing/sim/scenarios/epoch-begins-an-outage-behind.txt), [machine-wakes-an-outage-behind](../testing/sim/scenarios/machine-wakes-an-outage-behind.txt) | New IDs are refused as invalid. |
+| Three slot clocks could leapfrog for ever † | [slot-clocks-leapfrog](../testing/sim/scenarios/slot-clocks-leapfrog.txt) | Ledger time runs ahead of the wall clocks. |
+| A joiner's clock could stay skewed for good † | [joiner-clock-stays-ahead](../testing/sim/scenarios/joiner-clock-stays-ahead.txt) | The joiner is not admitted. |
+| An overloaded link looked like a skewed clock | [queue-looks-like-skew](../testing/sim/scenarios/queue-looks-like-skew.txt) | A healthy node declares itself unhealthy. |
+| A starved node made its healthy sibling look skewed | [starved-node-blames-its-peer](../testing/sim/scenarios/starved-node-blames-its-peer.txt) | The same. |
+| A hung disk made its healthy sibling unfit too | [hung-disk-blames-its-peer](../testing/sim/scenarios/hung-disk-blames-its-peer.txt) | The hung replica is never evicted. |
+| A node that went deaf had the healthy ones evicted | [deaf-node-evicts-a-healthy-one](../testing/sim/scenarios/deaf-node-evicts-a-healthy-one.txt) | A healthy node is evicted. |
+| A path that dropped only long datagrams | [path-drops-only-long-datagrams](../testing/sim/scenarios/path-drops-only-long-datagrams.txt) | The node behind it is never evicted. |
+| A link that had hung kept the cluster sealed † | [broken-path-is-never-tried-again](../testing/sim/scenarios/broken-path-is-never-tried-again.txt) | Nothing is decided after the path is mended. |
+| K losses in a row could starve a link | [losses-in-step-with-retransmissions](../testing/sim/scenarios/losses-in-step-with-retransmissions.txt) | Answers do not come within 12 slots. |
+| A repair could be too large for the receiver's buffer | [retransmission-too-large-for-the-buffer](../testing/sim/scenarios/retransmission-too-large-for-the-buffer.txt) | Answers never come. |
+| A lane with small frames could queue half a minute of work | [queue-outlasts-every-deadline](../testing/sim/scenarios/queue-outlasts-every-deadline.txt) | A new payment is not decided within 5 s. |
+| A backlog could change epochs for ever | [backlog-changes-epochs-for-ever](../testing/sim/scenarios/backlog-changes-epochs-for-ever.txt) | Nothing is decided. |
+| Bad nodes took turns | [bad-nodes-take-turns](../testing/sim/scenarios/bad-nodes-take-turns.txt) | More than 30 epochs in 4 s. |
+| The first fix for that | [members-disagree-about-a-back-off](../testing/sim/scenarios/members-disagree-about-a-back-off.txt) | An epoch leaves out the joiner that it was sealed for. |
+| Returning replicas stalled the cluster | [an-epoch-for-each-joiner](../testing/sim/scenarios/an-epoch-for-each-joiner.txt) | More than two epochs for one replica's return. |
+| A drained node could not come back | [drained-node-cannot-return](../testing/sim/scenarios/drained-node-cannot-return.txt) | It is not admitted within 10 s. |
+| A joiner on a slow machine could be kept out for ever | [slow-joiner-is-never-waited-for](../testing/sim/scenarios/slow-joiner-is-never-waited-for.txt), [joiner-discards-its-calls-at-each-epoch](../testing/sim/scenarios/joiner-discards-its-calls-at-each-epoch.txt) | It is never admitted; it never catches up. |
+| A busy joiner was not waited for | [busy-joiner-is-not-waited-for](../testing/sim/scenarios/busy-joiner-is-not-waited-for.txt) | It says "not ready". The missed admission itself is not reproduced. |
+| A joiner could win and lose the same ground for ever | [joiner-wins-and-loses-the-same-ground](../testing/sim/scenarios/joiner-wins-and-loses-the-same-ground.txt) | It is not admitted within 30 s. |
+| A copy that outlasted its source's log | [copy-outlasts-its-sources-log](../testing/sim/scenarios/copy-outlasts-its-sources-log.txt) | It is not admitted within 60 s. |
+| Small checkpoint parts slowed a joiner, twice | [joiner-fetches-less-than-a-frame](../testing/sim/scenarios/joiner-fetches-less-than-a-frame.txt), [small-parts-slow-a-joiner](../testing/sim/scenarios/small-parts-slow-a-joiner.txt) | The joiner has to slow the shard. |
+| One joiner kept all of its source's garbage | [joiner-keeps-all-garbage](../testing/sim/scenarios/joiner-keeps-all-garbage.txt) | The folder outgrows four checkpoints. |
+| Checkpoints without a gap were never cleared up | [checkpoints-without-a-gap](../testing/sim/scenarios/checkpoints-without-a-gap.txt) | The same. |
 
 **Outside it.** Each fix was reverted once, by hand, at `54921b7`, and its test passed with it and failed without. Nothing repeats that check.
 ‡ marks a test that had to be written or extended, because the old one passed without the fix. A name may be shortened, and works as a filter.
@@ -70,8 +70,8 @@ These tables cover the bugs up to `54921b7` that lost data, gave a wrong answer 
 | A stranger could hold up a node's health check | net: `others_are_answered_while_one_is_slow_to_read` | The test hangs. |
 | Those who may only read could crowd a node | node: `backups_cannot_leave_a_joiner_without_room` | A joiner gets no call. Only this limit of the three was reverted. |
 | An advice could repeat a capture or a partial reversal | edge: `a_request_that_comes_again_as_an_advice` | The advice gets another ID. |
-| A late ISO 8583 reversal left its hold standing | tests/doors: `a_reversal_that_overtakes_a_hold_of_any_age` | The hold is approved. |
-| A web page could read accounts | tests/doors: `no_web_page_reads_an_account` | It gets the balance. |
+| A late ISO 8583 reversal left its hold standing | testing/end_to_end: `a_reversal_that_overtakes_a_hold_of_any_age` | The hold is approved. |
+| A web page could read accounts | testing/end_to_end: `no_web_page_reads_an_account` | It gets the balance. |
 | An unread log could stop the arbiter and a failover | clockwork: `a_log_that_nobody_reads` | The cluster never serves. |
 | A cluster of wiped nodes waited without saying why; `accept-loss` reported a success that never came | clockwork: `a_shard_with_no_disk_left` | No reason is given; the command does not refuse. |
 | `accept-loss` forked a shard that was serving | clockwork: `a_copy_that_runs_is_not_given_up` | The command does not refuse. |
@@ -86,7 +86,7 @@ These tables cover the bugs up to `54921b7` that lost data, gave a wrong answer 
 
 | Bug | Why |
 | --- | --- |
-| Losses within the bound could make a clock look skewed | [losses-look-like-skew](../crates/sim/scenarios/losses-look-like-skew.txt) holds the promise, but the allowance that failed is gone, so no revert shows that it would catch the bug. |
+| Losses within the bound could make a clock look skewed | [losses-look-like-skew](../testing/sim/scenarios/losses-look-like-skew.txt) holds the promise, but the allowance that failed is gone, so no revert shows that it would catch the bug. |
 | A gateway looked for a new standby at the node that had just failed | The client's tests of connections pass without the fix. The bug cost a few milliseconds without a standby. |
 | A copy delayed every answer; opening accounts outran the checkpoint; thousands of handshakes on one thread | They are matters of real processor and disk time, and only benchmarks show them. |
 | A command printed its answer, and then aborted | It needs a preloaded library that slows `exit`. |
@@ -606,12 +606,12 @@ found it, and a node's port for gateways had the same flaw with issuers and back
 
 Found by an outside audit. An entry was applied whole, however long that took, and a frame of short reads could ask for 61 MB of profiles. The epoch that the
 silence ended was followed by one that logged the same commands again. Work now stops after half a slot, frames count their answers, and repeated resending
-backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`, the tests in `protocol/src/lane.rs` and the chaos scenario `flood_of_long_answers` hold this.
+backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`, the tests in `protocol/src/ordering/lane.rs` and the chaos scenario `flood_of_long_answers` hold this.
 
 ## A flooder got other gateways refused
 
 Found by the same audit. Admission shared out a count of requests, while the sequencer filled by bytes and refused whoever came next. Both now count
-[one cost](bursts.md), and invalid requests are refused before they take any. `door/tests/loopback/bad_gateways.rs` and the chaos scenario `flood_of_long_requests` hold this.
+[one cost](bursts.md), and invalid requests are refused before they take any. `router/tests/loopback/bad_gateways.rs` and the chaos scenario `flood_of_long_requests` hold this.
 
 ## One machine's clock could carry ledger time days ahead
 

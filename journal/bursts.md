@@ -28,7 +28,7 @@ Only the last was built.
 ## The decision
 
 **Cost** (`Request::cost`) is a request's bytes plus its longest answer, in units of one authorization. Admission, the sequencer's queue and frames all
-count it. `protocol/src/in_flight.rs` derives both limits in one place, so that the fair one is never the larger. It also admits no more than the
+count it. `protocol/src/ordering/in_flight.rs` derives both limits in one place, so that the fair one is never the larger. It also admits no more than the
 frames carry in 150 ms. Whether a request is valid is defined once too (`Request::is_valid`), and is checked before admission.
 
 **Time.** The driver gives `Node::advance` a function that says whether half a slot has passed. The protocol still has no clock of its own, and the

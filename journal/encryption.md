@@ -9,7 +9,7 @@ twice as slowly from one minute to the next. Only figures from one run should be
 
 ## What it costs
 
-`cargo run --release -p clockwork-trust --example cost`: both ends together, no sockets, nine runs each.
+`cargo run --release -p clockwork-tls --example cost`: both ends together, no sockets, nine runs each.
 
 | | Best | Median | Worst |
 | --- | --- | --- | --- |
@@ -83,7 +83,7 @@ cargo-deny took 3 min 45 s of CPU to install, even unoptimised, so `cargo xtask 
 
 ## The cost to the whole system
 
-`bench/staircase` on a quiet 32-core machine, two replicas of one shard, 4 million accounts, 6 s a run, every answer checked.
+`testing/harness/scripts/staircase` on a quiet 32-core machine, two replicas of one shard, 4 million accounts, 6 s a run, every answer checked.
 The last commit without encryption (`1c13d60`) and `7ef30ea` ran alternately, three times each. The later one also applies
 commands about 15% faster, which hides perhaps 0.2 cores of the cost at 3 million a second.
 

@@ -22,9 +22,9 @@ a benchmark or in the test of a command.
 | --- | --- |
 | `chaos` | The scenarios, their setups, and the report. |
 | `bench` | Sampling, and the sizing and check of a history that may not fit in memory. |
-| `bench/peers` | The servers of etcd and PostgreSQL. |
+| `testing/baselines` | The servers of etcd and PostgreSQL. |
 | The command-line tests | Running a command and asserting on its output. Their load goes through `clockwork load` and `clockwork check`, which are under test. |
-| `tests/doors` | Nothing: it runs `clockwork dev`, as a user would. |
+| `testing/end_to_end` | Nothing: it runs `clockwork dev`, as a user would. |
 
 Only the harness may signal or start a process, so it always knows whether one that has ended was meant to. No check changed. A
 benchmark now reports a crashed node as chaos does, with the last six lines of its log in place of one.

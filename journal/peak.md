@@ -22,7 +22,7 @@ We first blamed an uneven share of gateways. But the disk has one queue, and cor
 completions. A core thread that we moved by hand was 64% and 56% busy on other cores. On core 31 it was 97% busy in one
 try, with p99 up from 9 to 39 ms, and 58% in another; we take it that a checkpoint ran only in the first. A saturated thread
 never sleeps, so the scheduler never places it again. Nodes and the load tool now keep their busy threads off that core
-(`host/src/interrupts.rs`).
+(`net/src/host/interrupts.rs`).
 
 The same samples showed all core threads at 80 to 85% for stretches, against 60% otherwise. A checkpoint may take four tenths
 of each slot, and took them even while a burst was waiting. It now gets only spare time, until the log is half full. The two
@@ -100,7 +100,7 @@ The staircase (seed 2248579937) had 2 s of warming and 10 s at each rate. **The 
 | 4.5 | 23.9, 64.2, 79.2, 121 | 4.5 | 10.6 | 7.7 |
 | 5 | 83.9, -, -, 225 | 7.4 | 10.3 | 9.2 |
 
-`bench/staircase` ran before it, about 48 s a run. Each cell has the waits, and then the cores.
+`testing/harness/scripts/staircase` ran before it, about 48 s a run. Each cell has the waits, and then the cores.
 
 | | Host | 0.5M/s | 1M/s | 2M/s | 3M/s |
 | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Setting up the peers
 
 Kestrel runs five-way consensus groups. To say what Clockwork gains, they must be measured doing the same job, and
-set up so that somebody who likes them would agree. `bench/peers/README.md` says how they are set up now.
+set up so that somebody who likes them would agree. `testing/baselines/README.md` says how they are set up now.
 
 **The figures before "On a quiet machine" are from small trials on a busy one**: 1 to 20 s, at the lowest priority,
 at a load average of 40 to 90 on 32 cores. They chose the first settings, and compare nothing.
@@ -176,8 +176,8 @@ Raft and Clockwork took turns at each rate. Each cell is p50/p99 (late), cores, 
 Failover had been mended since, and the load tool now takes a thread for each 35,000 requests a second instead of
 100,000. On a fresh VM of the same kind, Raft, 3x1 and 2x2 took turns, twice over:
 
-    bench/peers/run PEER --accounts 4000000 --rates 500000,2000000,3000000 --kills 0
-    bench/peers/run PEER --accounts 4000000 --rates 1000000 --kills 1
+    testing/baselines/run PEER --accounts 4000000 --rates 500000,2000000,3000000 --kills 0
+    testing/baselines/run PEER --accounts 4000000 --rates 1000000 --kills 1
 
 These are all 30 trials, and every check was clean. The cells are as above. The host held back the vCPUs for 6.4 s in
 all during Raft's first round, and for 0.6 to 2.0 s in each of the other five, which took about 65 s each.

@@ -20,7 +20,7 @@ protocol, and needs tests that say what must still hold, in terms that outlast t
 
 ## The decision
 
-[The guide](../crates/sim/scenarios/README.md) describes the scripts, and [bugs.md](bugs.md#what-pins-each-bug) lists them.
+[The guide](../testing/sim/scenarios/README.md) describes the scripts, and [bugs.md](bugs.md#what-pins-each-bug) lists them.
 
 - A fix is reverted by a planted bug, which release builds do not contain. So the test also fails on the day that a script stops reaching its bug.
   The price is one more condition in the protocol's code for each fix.

@@ -10,14 +10,14 @@ use anyhow::{Context, ensure};
 
 use crate::{cargo, finish, root};
 
-const CORPORA: &str = "crates/fuzzing/corpus";
+const CORPORA: &str = "testing/fuzz/corpus";
 /// Holds the fuzzer, and a folder for each target.
-const SCRATCH: &str = "fuzz/target";
+const SCRATCH: &str = "testing/fuzz/libfuzzer/target";
 const OPTIONS: [&str; 4] = ["-use_counters=0", "-max_len=512", "-len_control=0", "-timeout=20"];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Run only this target, which is a file's name in crates/fuzzing/corpus. May be repeated.
+    /// Run only this target, which is a file's name in testing/fuzz/corpus. May be repeated.
     #[arg(long)]
     target: Vec<String>,
     /// How long to run. The targets run at once, on a core each.
@@ -39,7 +39,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let errors = runs.into_iter().filter_map(|run| run.join().expect("a run does not panic").err());
         errors.inspect(|error| eprintln!("{error:#}")).count()
     });
-    ensure!(failures == 0, "{failures} failed; copy each input into crates/fuzzing/found, and fix its bug");
+    ensure!(failures == 0, "{failures} failed; copy each input into testing/fuzz/found, and fix its bug");
     Ok(())
 }
 
@@ -48,12 +48,19 @@ fn build() -> anyhow::Result<PathBuf> {
         finish(cargo().args(["install", "cargo-fuzz", "--locked"]))?;
     }
     // So that it is the shipped version of each library that is fuzzed.
-    fs::copy(root().join("Cargo.lock"), root().join("fuzz/Cargo.lock"))?;
+    fs::copy(root().join("Cargo.lock"), root().join("testing/fuzz/libfuzzer/Cargo.lock"))?;
     let host = Command::new("rustc").args(["--print", "host-tuple"]).output()?.stdout;
     let host = String::from_utf8(host)?.trim().to_owned();
     // Sanitizers need a nightly compiler. Tracing comparisons halves the speed, and edits gain little by it.
     let build = ["fuzz", "build", "--sanitizer=none", "--no-trace-compares", "--codegen-units=16"];
-    finish(cargo().args(build).args(["--target", &host]).arg("--target-dir").arg(root().join(SCRATCH)))?;
+    finish(
+        cargo()
+            .args(build)
+            .args(["--fuzz-dir", "testing/fuzz/libfuzzer"])
+            .args(["--target", &host])
+            .arg("--target-dir")
+            .arg(root().join(SCRATCH)),
+    )?;
     Ok(root().join(SCRATCH).join(host).join("release/fuzz"))
 }
 

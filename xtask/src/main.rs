@@ -46,9 +46,11 @@ fn main() -> anyhow::Result<ExitCode> {
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }
-        Task::Model { args } => {
-            finish(cargo().args(["run", "--release", "--package", "clockwork-model", "--"]).args(args))
-        }
+        Task::Model { args } => finish(
+            cargo()
+                .args(["run", "--release", "--package", "clockwork-sim", "--bin", "model", "--"])
+                .args(args),
+        ),
         Task::Fuzz(args) => fuzz::run(&args),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -9,7 +9,7 @@ use anyhow::Context;
 
 use crate::{debian, finish, root};
 
-const REQUIREMENTS: &str = "tests/doors/requirements.txt";
+const REQUIREMENTS: &str = "testing/end_to_end/requirements.txt";
 
 /// A virtual environment under `target`.
 pub struct Python(PathBuf);

@@ -90,7 +90,7 @@ fn test_doors(python: &Python, filter: Option<&str>, tally: &mut Tally) -> anyho
     let keyword = filter.unwrap_or_default().replace("::", " and ");
     pytest
         .args(["-m", "pytest", "-k", keyword.trim_end_matches(" and ")])
-        .current_dir(root().join("tests/doors"));
+        .current_dir(root().join("testing/end_to_end"));
     pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
     pytest.envs([debian::PROMTOOL.obtain()?, debian::CHROMIUM.obtain()?]);
     tally.run_excusing(pytest.env("PYTHONDONTWRITEBYTECODE", "1"), filter.map(|_| NO_TEST_MATCHED))

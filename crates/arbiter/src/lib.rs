@@ -19,8 +19,8 @@ use std::time::Duration;
 pub use built_in::serve;
 use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
-use trust::{Credentials, TrustError};
-use wire::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, HashKey, Record, UnixTime};
+use tls::{Credentials, TrustError};
+use types::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, HashKey, Record, UnixTime};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);

@@ -2,7 +2,7 @@
 //! read.
 
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Record};
+use types::{Digest, Record};
 
 pub(crate) const FORMAT: u32 = 3;
 
@@ -42,14 +42,14 @@ fn intact_contents(bytes: &[u8]) -> Option<Contents<serde_json::Value>> {
 
 #[cfg(test)]
 mod tests {
-    use wire::{ClusterId, Settings};
+    use types::{ClusterId, Settings};
 
     use super::*;
 
     #[test]
     fn no_flipped_bit_and_no_truncation_goes_unseen() {
         let intact =
-            encode(&Record::genesis(ClusterId(u64::MAX), Settings::default(), wire::HashKey::new([1; 16])))
+            encode(&Record::genesis(ClusterId(u64::MAX), Settings::default(), types::HashKey::new([1; 16])))
                 .into_bytes();
         assert!(decode(&intact).is_ok());
         for bit in 0..intact.len() * 8 {

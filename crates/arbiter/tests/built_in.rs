@@ -8,8 +8,8 @@ use std::time::Duration;
 use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
-use trust::Authority;
-use wire::{ArbiterRequest, ClusterId, Epoch, Grid, Record};
+use tls::Authority;
+use types::{ArbiterRequest, ClusterId, Epoch, Grid, Record};
 
 fn lay_out() -> (TempDir, Cluster) {
     let folder = tempfile::tempdir().unwrap();
@@ -23,7 +23,7 @@ fn lay_out() -> (TempDir, Cluster) {
 
 fn connect_as(name: &str, cluster: &Cluster) -> Box<dyn Arbiter> {
     let folder = &cluster.certificates.folder;
-    connect(cluster, trust::Credentials::load(folder, &folder.holder(name)).unwrap())
+    connect(cluster, tls::Credentials::load(folder, &folder.holder(name)).unwrap())
 }
 
 fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
@@ -39,7 +39,7 @@ fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
 fn record(cluster: &Cluster, epoch: u64) -> Record {
     Record {
         epoch: Epoch(epoch),
-        ..Record::genesis(cluster.id, cluster.settings, wire::HashKey::new([1; 16]))
+        ..Record::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]))
     }
 }
 
@@ -71,7 +71,7 @@ fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
 #[test]
 fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let (_folder, cluster) = lay_out();
-    initialize(&cluster, wire::HashKey::new([1; 16])).unwrap();
+    initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
     let server = start(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
     while !server.is_finished() {

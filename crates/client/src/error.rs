@@ -2,8 +2,8 @@
 
 use std::io;
 
-use wire::gateway::Reason;
-use wire::{Grid, Malformed, NodeId};
+use types::gateway::Reason;
+use types::{Grid, Malformed, NodeId};
 
 /// Why a client could not start.
 #[derive(Debug, thiserror::Error)]

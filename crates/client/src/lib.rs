@@ -41,8 +41,8 @@ pub use error::{Error, Trouble};
 pub use gateway::{Action, ConnectionId, Gateway, Options};
 pub use handle::{Client, Pending};
 pub use reply::{Completion, Decision, Reply};
-pub use trust::{Credentials, Folder, Role, TrustError};
-pub use wire::{
+pub use tls::{Credentials, Folder, Role, TrustError};
+pub use types::{
     AccountId, ClusterId, Grid, Instruction, Kind, NodeId, OpenHold, Outcome, Position, Request, RequestId,
     Statement,
 };

@@ -1,6 +1,6 @@
 //! How a request ended, after all of its attempts.
 
-use wire::{Answer, Class, NodeId, Outcome, Position, Statement};
+use types::{Answer, Class, NodeId, Outcome, Position, Statement};
 
 /// The end of one request, in the flat form that a history records.
 #[derive(Clone, Debug, PartialEq, Eq)]

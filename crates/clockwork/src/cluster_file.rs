@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use config::{Cluster, ConfigError};
-use wire::NodeSet;
+use types::NodeSet;
 
 /// Where the cluster file is, and whom to speak as.
 #[derive(Debug, clap::Args)]

@@ -2,7 +2,7 @@
 
 use client::feed::{Reach, Refusal, Sources};
 use config::Cluster;
-use wire::{NodeId, NodeSet};
+use types::{NodeId, NodeSet};
 
 use crate::survey::survey;
 

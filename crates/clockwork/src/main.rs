@@ -59,7 +59,7 @@ enum Command {
     /// Inject clock, network and disk faults into running nodes
     Fault(fault::Args),
     /// Run a cluster of its own under load and faults, and check every answer
-    Chaos(chaos::command::Args),
+    Chaos(harness::chaos::command::Args),
     /// Measure a cluster of its own under load and a fault, and check the answers
     Bench(bench::Args),
     /// Measure one edge in front of a cluster of its own, and check the answers
@@ -96,7 +96,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     if let Command::Load(_) | Command::Bench(_) = command {
         // The load's page faults would be counted as the cluster's waits.
-        host::keep_freed_memory();
+        net::host::keep_freed_memory();
     }
     match command {
         Command::Demo => demo::run(),
@@ -116,7 +116,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Merge(args) => load::merge::run(&args),
         Command::Check(args) => check::command::run(args),
         Command::Fault(args) => fault::run(&args),
-        Command::Chaos(args) => chaos::command::run(args),
+        Command::Chaos(args) => harness::chaos::command::run(args),
         Command::Bench(args) => bench::run(&args),
         Command::BenchEdge(args) => bench_edge::run(&args),
         Command::Backup(args) => backup::run(&args),

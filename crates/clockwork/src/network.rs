@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use config::Override;
-use wire::{Grid, Settings, Tuning};
+use types::{Grid, Settings, Tuning};
 
 /// A node sends each peer a frame in every slot. Beyond this many nodes, halving that gains what the wait loses.
 const MOST_NODES_FOR_SHORT_SLOTS: usize = 8;

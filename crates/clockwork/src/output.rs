@@ -35,8 +35,8 @@ pub fn size(bytes: u64) -> String {
 }
 
 /// A ledger time, in UTC.
-pub fn date(time: wire::UnixTime) -> String {
-    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + (time - wire::UnixTime(0))).to_string()
+pub fn date(time: types::UnixTime) -> String {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + (time - types::UnixTime(0))).to_string()
 }
 
 /// A count with its thousands apart.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use config::{Address, Cluster};
-use wire::{NodeId, NodeSet};
+use types::{NodeId, NodeSet};
 
 pub struct Placement<'a> {
     cluster: &'a Cluster,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bytesize::{ByteSize, KIB, MIB};
 use config::{Cluster, Override, Size};
-use wire::{Grid, Settings};
+use types::{Grid, Settings};
 
 use crate::output::{count, size};
 

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use wire::{NodeId, NodeSet};
+use types::{NodeId, NodeSet};
 
 /// Each node with what `ask` returned for it, lowest first.
 pub fn survey<T: Send>(nodes: NodeSet, ask: impl Fn(NodeId) -> T + Sync) -> Vec<(NodeId, T)> {

@@ -3,8 +3,8 @@
 use std::num::NonZero;
 use std::process::ExitCode;
 
-use chaos::{Options, Scenario, Verdict};
 use check::{Promise, Report};
+use harness::chaos::{Options, Scenario, Verdict};
 use libtest_mimic::{Arguments, Trial};
 
 /// A slice of the random mix. Add the seed of every run that has failed.
@@ -60,5 +60,5 @@ fn must_fail(name: &str, scenario: &'static Scenario, is_right: fn(&str, &Report
 
 fn run(scenario: &Scenario, seed: u64) -> anyhow::Result<Verdict> {
     let (binary, parent) = (env!("CARGO_BIN_EXE_clockwork").into(), env!("CARGO_TARGET_TMPDIR").into());
-    chaos::run(scenario, &Options { binary, parent, seed, rate: None })
+    harness::chaos::run(scenario, &Options { binary, parent, seed, rate: None })
 }

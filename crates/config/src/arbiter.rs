@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use serde::Deserialize;
-use trust::{EtcdFiles, Folder};
+use tls::{EtcdFiles, Folder};
 
 use crate::resolve::data_dir;
 use crate::{Address, Mistake};

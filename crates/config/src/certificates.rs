@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use trust::{Credentials, Folder, Identity, Role, TrustError};
-use wire::NodeId;
+use tls::{Credentials, Folder, Identity, Role, TrustError};
+use types::NodeId;
 
 use crate::{Cluster, Etcd};
 

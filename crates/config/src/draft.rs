@@ -6,7 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use toml::{Table, Value};
-use wire::{ClusterId, Grid, NodeId};
+use types::{ClusterId, Grid, NodeId};
 
 use crate::edit::edit;
 use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use wire::{Settings, Tuning};
+use types::{Settings, Tuning};
 
 use crate::arbiter::ArbiterTable;
 use crate::{Address, Mistake, NodeConfig, Size};
@@ -131,7 +131,7 @@ pub(crate) struct NodeTable {
     pub metrics: Address,
     pub data_dir: Option<PathBuf>,
     #[serde(default)]
-    pub faults: layers::Faults,
+    pub faults: types::fault_injection::Faults,
 }
 
 /// Puts an error of the TOML parser on one line, with the line of `text` that it is about.

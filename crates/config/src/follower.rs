@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use wire::Grid;
+use types::Grid;
 
 use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
 

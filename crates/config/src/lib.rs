@@ -23,7 +23,7 @@ pub use draft::{Draft, Override};
 pub use follower::Follower;
 pub use resolve::{disk_for, grid};
 pub use size::Size;
-use wire::{ClusterId, Grid, NodeId, Settings, Tuning};
+use types::{ClusterId, Grid, NodeId, Settings, Tuning};
 
 /// The environment variable that names the cluster file when a command is not given one.
 pub const FILE_VARIABLE: &str = "CLOCKWORK_CLUSTER";
@@ -89,7 +89,7 @@ pub struct NodeConfig {
     /// Its log and checkpoints. The path is absolute.
     pub data_dir: PathBuf,
     /// The faults that it starts with.
-    pub faults: layers::Faults,
+    pub faults: types::fault_injection::Faults,
 }
 
 impl NodeConfig {

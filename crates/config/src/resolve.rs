@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use bytesize::{GIB, KIB, MIB, TIB};
-use trust::Folder;
-use wire::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
+use tls::Folder;
+use types::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
 use crate::file::File;
 use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};

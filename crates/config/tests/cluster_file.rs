@@ -4,14 +4,14 @@ use std::fs;
 use std::path::Path;
 
 use clockwork_config::{Address, Cluster, Draft, Override};
-use wire::Grid;
+use types::Grid;
 
 const MIB: u64 = 1 << 20;
 
 fn draft(replicas: u8, shards: u8, overrides: &[&str]) -> Draft {
     let at = |port| Address::new("127.0.0.1", port).unwrap();
     let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
-    let ports = |node: wire::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + u16::from(node.0) * 10 + port));
+    let ports = |node: types::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + u16::from(node.0) * 10 + port));
     Draft::new(Grid { replicas, shards }, &at(7000), ports).with(&overrides)
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use client::Outcome;
-use meter::{Exposition, Resolution, SharedHistogram};
+use net::metrics::{Exposition, Resolution, SharedHistogram};
 
 use crate::Door;
 

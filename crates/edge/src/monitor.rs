@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use client::Client;
-use meter::Exposition;
 use net::http::{self, Response};
+use net::metrics::Exposition;
 use tokio::runtime::Handle;
 
 use crate::Edge;

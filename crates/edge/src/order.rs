@@ -1,9 +1,9 @@
 //! What either door makes of its input.
 
-use wire::{AccountId, Instruction, Kind, Request, RequestId};
+use types::{AccountId, Instruction, Kind, Request, RequestId};
 
 /// How long a hold lasts unless its caller says otherwise: a week.
-pub(crate) const HOLD_SECONDS: u32 = 7 * wire::SECONDS_IN_A_DAY;
+pub(crate) const HOLD_SECONDS: u32 = 7 * types::SECONDS_IN_A_DAY;
 
 /// A request that owns its payload.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,9 +8,9 @@ use std::{fmt, io, thread};
 use client::{Client, Credentials};
 use net::{Lobby, LobbyLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
+use tls::Session;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use trust::Session;
 
 use crate::caller::Caller;
 use crate::closing::Closing;

@@ -9,9 +9,9 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use tls::Session;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use trust::Session;
 
 /// The most that is decrypted or encrypted in one step, and so the bound on either buffer.
 const PIECE_BYTES: usize = 16 << 10;

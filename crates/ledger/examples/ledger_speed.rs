@@ -18,7 +18,7 @@ use clockwork_ledger::{Image, Ledger, Loader, Memory, Part, SnapshotStep};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
-use wire::{
+use types::{
     AccountId, Entry, Epoch, HashKey, Kind, NodeId, Point, Request, RequestId, Settings, ShardId, UnixTime,
 };
 

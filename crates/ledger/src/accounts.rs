@@ -5,8 +5,8 @@
 
 use std::num::Wrapping;
 
-use wire::packed::{pack, unpack, unzigzag, zigzag};
-use wire::{AccountId, HashKey, Malformed, Reader};
+use types::packed::{pack, unpack, unzigzag, zigzag};
+use types::{AccountId, HashKey, Malformed, Reader};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 

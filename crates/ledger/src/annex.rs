@@ -3,8 +3,8 @@
 //! An annex is part of its account. It changes only while the account's row is being edited, and a snapshot writes
 //! it right after the row. So it needs no cursor, part or digest of its own.
 
-use wire::packed::{pack, unpack};
-use wire::{AccountId, Malformed, NO_CAP, Reader, RequestId, Statement};
+use types::packed::{pack, unpack};
+use types::{AccountId, Malformed, NO_CAP, Reader, RequestId, Statement};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;

@@ -7,7 +7,7 @@
 //! Time acts on an account when the account is next looked at: a [`Card`] is made only after its expired holds have
 //! been given back and its day has been turned. So no answer depends on how far the shard's sweep has come.
 
-use wire::{Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
+use types::{Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_A_DAY, Statement};
 
 use crate::accounts::Account;
 use crate::annex::{Annexes, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};

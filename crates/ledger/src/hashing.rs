@@ -3,7 +3,7 @@
 //! The hashes decide when a table splits, and so when memory is full and the horizon moves. All replicas must
 //! therefore use one key, and the log in a backup of format 1 must be replayed with the unkeyed hashes of its time.
 
-use wire::{HashKey, HashUse, Request};
+use types::{HashKey, HashUse, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Where a key goes in a hash table.

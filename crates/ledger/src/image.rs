@@ -1,7 +1,7 @@
 //! What a snapshot gives out.
 
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Epoch, Point};
+use types::{Digest, Epoch, Point};
 
 /// One step of a snapshot.
 #[derive(Debug)]

@@ -9,7 +9,7 @@
 //! the number of segments depends on which keys a table has and not on their order. A table that is rebuilt
 //! from a checkpoint therefore runs out of room at the same command as the one that was there all along.
 
-use wire::HashKey;
+use types::HashKey;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::group::{GROUP_CELLS, Group};

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::planted::Bug;
-use wire::{AccountId, Digest, Entry, Epoch, HashKey, NodeId, Point, Requests, Settings, ShardId, Slot};
+use types::planted::Bug;
+use types::{AccountId, Digest, Entry, Epoch, HashKey, NodeId, Point, Requests, Settings, ShardId, Slot};
 
 use crate::image::{Sums, Totals};
 use crate::index::SEARCH_LINES;

@@ -1,6 +1,6 @@
 //! Builds a ledger from an image and its parts, trusting neither.
 
-use wire::{AccountId, Digest, HashKey, Malformed, Reader, Settings, ShardId};
+use types::{AccountId, Digest, HashKey, Malformed, Reader, Settings, ShardId};
 
 use crate::accounts::AccountKey;
 use crate::image::Sums;

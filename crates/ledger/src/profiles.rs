@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use wire::{AccountId, Malformed, Request};
+use types::{AccountId, Malformed, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::{FromBytes, IntoBytes};
 

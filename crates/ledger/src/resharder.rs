@@ -9,7 +9,7 @@
 //! The result depends on nothing but the old shards, their order and the arguments, so the copies of a new shard
 //! can be built on separate machines and still have one digest.
 
-use wire::{AccountId, Epoch, HashKey, Point, Reader, Settings, ShardId, UnixTime};
+use types::{AccountId, Epoch, HashKey, Point, Reader, Settings, ShardId, UnixTime};
 
 use crate::accounts::{Account, AccountKey};
 use crate::remembered::{Detail, Memo};

@@ -6,7 +6,7 @@
 //! The main job, an authorization on an account with neither holds nor controls, has a short way of its own.
 //! Whatever else moves money is decided by a [`Card`].
 
-use wire::{
+use types::{
     AccountId, Answer, HashKey, Instruction, Kind, Outcome, Position, Request, RequestId, Settings, ShardId,
 };
 

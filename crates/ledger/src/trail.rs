@@ -3,8 +3,8 @@
 //! The ledger's thread has no time to spare, so it keeps only the answers that it has made anyway, and notes the
 //! little that they do not tell. Another thread joins those to the entry's commands.
 
-use wire::feed::{BlockWriter, Change, FeedPosition, Head};
-use wire::{
+use types::feed::{BlockWriter, Change, FeedPosition, Head};
+use types::{
     AccountId, Class, Entry, Instruction, Kind, Outcome, Point, Position, Request, RequestId, Requests,
     Results, ShardId, Slot,
 };

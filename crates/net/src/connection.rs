@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trust::{Credentials, Identity, Session};
+use tls::{Credentials, Identity, Session};
 
 use crate::{NetError, Terms, TimedStream, greeting};
 

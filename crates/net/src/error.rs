@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use trust::SessionError;
+use tls::SessionError;
 
 use crate::Service;
 use crate::greeting::VERSION;

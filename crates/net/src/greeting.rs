@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use trust::Role;
+use tls::Role;
 
 use crate::NetError;
 

@@ -8,12 +8,15 @@
 mod connection;
 mod error;
 pub mod greeting;
+pub mod host;
 pub mod http;
 mod link;
 mod lobby;
+pub mod metrics;
 mod quota;
 mod server;
 mod timed_stream;
+pub mod udp;
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trust::{Credentials, Identity};
+use tls::{Credentials, Identity};
 
 use crate::{Connection, NetError, Terms};
 

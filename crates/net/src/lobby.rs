@@ -14,7 +14,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
-use trust::{Credentials, Session, SessionError};
+use tls::{Credentials, Session, SessionError};
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use trust::Role;
+use tls::Role;
 
 /// Counts one port's connections by role. Only the thread that accepts them uses it.
 #[derive(Debug)]

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trust::{Credentials, Role, Session};
+use tls::{Credentials, Role, Session};
 
 use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, TimedStream, descriptor_limit, greeting};
 

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use clockwork_net::{Connection, Link, NetError, Server, Service, Terms};
-use trust::fixture::{CLUSTER, Fixture};
-use trust::{Identity, Role};
+use tls::fixture::{CLUSTER, Fixture};
+use tls::{Identity, Role};
 
 const TERMS: Terms =
     Terms { service: Service::Arbiter, message_bytes: 1024, timeout: Duration::from_secs(30) };

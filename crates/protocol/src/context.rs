@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use storage::Job;
-use wire::planted::Bug;
-use wire::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId};
+use types::planted::Bug;
+use types::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId};
 
 use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, Now, TransferRequest};
 

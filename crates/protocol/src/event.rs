@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Epoch, Grid, NodeId, NodeSet, ShardId, Slot};
+use types::{Digest, Epoch, Grid, NodeId, NodeSet, ShardId, Slot};
 
 /// One or more nodes, with the grid that gives them their names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

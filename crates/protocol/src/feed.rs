@@ -8,12 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledger::Ledger;
 use storage::{FeedRepair, Job};
-use wire::feed::Scrubbed;
-use wire::planted::Bug;
-use wire::{Moment, NodeId, NodeSet, Slot};
+use types::feed::Scrubbed;
+use types::planted::Bug;
+use types::{Moment, NodeId, NodeSet, Slot};
 
 use crate::context::{Context, Pace};
-use crate::join::choose_source;
+use crate::recovery::join::choose_source;
 use crate::{CallId, Event, TransferReply, TransferRequest};
 
 /// Trails are gathered for this many slots, which makes for fewer and larger writes.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::Ledger;
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, Job, PartId};
-use wire::{
+use types::{
     ArbiterRequest, ClusterId, Entry, Epoch, Grid, HashKey, Moment, NodeId, Point, Settings, Slot, Tuning,
     UnixTime,
 };

@@ -8,46 +8,35 @@
 //!
 //! | To follow | Read |
 //! | --- | --- |
-//! | A request | `lane`, `open`, `link`, `merge`, `copy` |
-//! | A failover | `peers`, `watch`, `node/membership`, `node/succession`, [`plan`], [`trim`] |
-//! | A node that comes back | `node/transfers`, `join`, `checkpoints` |
+//! | A request | `ordering/lane`, `ordering/open`, `transport/link`, `ordering/merge`, `ordering/copy` |
+//! | A failover | `membership/peers`, `membership/watch`, `node/membership`, `node/succession`, [`plan`], [`trim`] |
+//! | A node that comes back | `node/transfers`, `recovery/join`, `recovery/checkpoints` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
-//! | A backup | `lender` |
+//! | A backup | `recovery/lender` |
 //! | The feed | `feed` |
-//! | Time | `clock`, `peer_clock`, `node/time` |
+//! | Time | `clock`, `clock/peer_clock`, `node/time` |
 //! | Copies that disagree | `node/alarms` |
 //! | An operator's steps after a disaster | [`recover`] |
 
-mod checkpoints;
 mod clock;
 mod context;
-mod copy;
-pub mod datagram;
 mod event;
 mod feed;
-mod in_flight;
 mod io;
-mod join;
-mod lane;
-mod lender;
-mod liaison;
-mod link;
-mod merge;
+mod membership;
 mod node;
-mod open;
-mod paths;
-mod peer_clock;
-mod peers;
-pub mod plan;
+mod ordering;
 pub mod recover;
+mod recovery;
 mod status;
-pub mod trim;
-mod watch;
-mod withheld;
+mod transport;
 
 pub use event::{Cause, Disagreement, Drain, Event, Fatal, Hindrance, Names, Reason, Stuck, Unfit};
-pub use in_flight::admission_limit;
 pub use io::{Action, CallId, Config, LoanRequest, Now, Stretch, TransferReply, TransferRequest};
+pub use membership::peers::Heard;
+pub use membership::plan;
+pub use membership::trim;
 pub use node::Node;
-pub use peers::Heard;
+pub use ordering::in_flight::admission_limit;
 pub use status::{CheckpointStatus, Counters, Progress, Stage, State, Status};
+pub use transport::datagram;

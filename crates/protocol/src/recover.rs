@@ -11,11 +11,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::planted::Bug;
-use wire::{Epoch, NodeId, NodeSet, Record, ShardId, Slot};
+use types::planted::Bug;
+use types::{Epoch, NodeId, NodeSet, Record, ShardId, Slot};
 
 use crate::Stuck;
-use crate::datagram::Standing;
+use crate::transport::datagram::Standing;
 
 /// What one node tells the operator, all as of one instant. See [`Node::testify`](crate::Node::testify).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

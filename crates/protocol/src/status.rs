@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Epoch, NodeId, NodeSet, Point, Slot, UnixTime};
+use types::{Digest, Epoch, NodeId, NodeSet, Point, Slot, UnixTime};
 
 use crate::{Drain, Stuck, Unfit};
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::{ClusterId, NodeId, ShardId};
+use types::{ClusterId, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::{Buffer, PAGE};

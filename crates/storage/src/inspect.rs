@@ -7,7 +7,7 @@ use std::path::Path;
 
 use ledger::{Ledger, Memory};
 use serde::Serialize;
-use wire::{Digest, Entry, Epoch, Point, Record};
+use types::{Digest, Entry, Epoch, Point, Record};
 
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, ROOT};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledger::{Part, PartKey, Trail};
-use wire::feed::Scrubbed;
-use wire::{Entry, Epoch, Record, Slot};
+use types::feed::Scrubbed;
+use types::{Entry, Epoch, Record, Slot};
 
 use crate::{Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Reader, Record};
+use types::{Epoch, Reader, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;

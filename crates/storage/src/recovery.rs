@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledger::{Ledger, LoadError, Loader, Memory};
-use wire::{Entry, Epoch, HashKey, Record, Settings, ShardId};
+use types::{Entry, Epoch, HashKey, Record, Settings, ShardId};
 
 use crate::error::ReadError;
 use crate::folder::Folder;

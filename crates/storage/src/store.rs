@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledger::Memory;
-use wire::feed::{Call, Frontier, Reply};
-use wire::planted::Bug;
-use wire::{Digest, Record, Requests, Settings, Tuning};
+use types::feed::{Call, Frontier, Reply};
+use types::planted::Bug;
+use types::{Digest, Record, Requests, Settings, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};

@@ -2,8 +2,8 @@
 
 use config::Address;
 use net::Link;
-use trust::{Credentials, Identity, Role};
-use wire::{ArbiterRequest, ClusterId, Record};
+use tls::{Credentials, Identity, Role};
+use types::{ArbiterRequest, ClusterId, Record};
 
 use super::message::{Call, Reply, TERMS};
 use crate::{Arbiter, ArbiterError, Report};

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use wire::{ClusterId, Record};
+use types::{ClusterId, Record};
 
 use crate::ArbiterError;
 use crate::stored::{self, Unreadable};
@@ -97,14 +97,14 @@ fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Record>, Ar
 
 #[cfg(test)]
 mod tests {
-    use wire::{Incarnation, NodeId, Settings};
+    use types::{Incarnation, NodeId, Settings};
 
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId(u64::MAX);
 
     fn stored_in(path: &Path) -> Record {
-        let mut record = Record::genesis(CLUSTER, Settings::default(), wire::HashKey::new([1; 16]));
+        let mut record = Record::genesis(CLUSTER, Settings::default(), types::HashKey::new([1; 16]));
         record.members.insert(NodeId(1), Incarnation(u64::MAX - 1));
         Folder::open(path, CLUSTER).unwrap().store(record.clone()).unwrap();
         record

@@ -2,8 +2,8 @@
 
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
-use trust::{Identity, Role};
-use wire::{ArbiterRequest, Record, UnixTime};
+use tls::{Identity, Role};
+use types::{ArbiterRequest, Record, UnixTime};
 
 use crate::CALL_TIMEOUT;
 

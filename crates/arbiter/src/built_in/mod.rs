@@ -8,7 +8,7 @@ mod server;
 pub(crate) use client::BuiltIn;
 use config::Cluster;
 pub use server::serve;
-use wire::Record;
+use types::Record;
 
 use crate::ArbiterError;
 

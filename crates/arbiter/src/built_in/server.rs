@@ -8,8 +8,8 @@ use std::{process, thread};
 
 use config::Cluster;
 use net::Server;
-use trust::{Identity, Role};
-use wire::{ClusterId, Grid, Record, UnixTime};
+use tls::{Identity, Role};
+use types::{ClusterId, Grid, Record, UnixTime};
 
 use super::folder::Folder;
 use super::message::{Call, Reply, TERMS};

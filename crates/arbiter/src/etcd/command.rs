@@ -4,7 +4,7 @@ use std::env;
 use std::process::Command;
 
 use config::{Address, Cluster, EtcdMember, EtcdUrl};
-use trust::EtcdFiles;
+use tls::EtcdFiles;
 
 use crate::ArbiterError;
 

@@ -5,12 +5,12 @@ use std::time::{Instant, SystemTime};
 
 use net::{NetError, TimedStream};
 use serde_json::Value;
-use trust::EtcdStream;
+use tls::EtcdStream;
+use types::UnixTime;
 use ureq_proto::client::state::RecvResponse;
 use ureq_proto::client::{Call, RecvResponseResult, SendRequestResult};
 use ureq_proto::http::header::{CONTENT_LENGTH, CONTENT_TYPE, DATE};
 use ureq_proto::http::{self, Request};
-use wire::UnixTime;
 
 use super::MemberError;
 

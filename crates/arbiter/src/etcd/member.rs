@@ -8,7 +8,7 @@ use std::{io, thread};
 
 use config::EtcdUrl;
 use net::{NetError, TimedStream};
-use trust::{EtcdCredentials, EtcdFiles};
+use tls::{EtcdCredentials, EtcdFiles};
 
 use super::MemberError;
 use super::http::{Response, Stream};

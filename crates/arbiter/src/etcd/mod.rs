@@ -25,9 +25,9 @@ use config::{Cluster, EtcdUrl};
 use crossbeam_channel::{Sender, bounded};
 pub use member::MemberStatus;
 use net::NetError;
+use tls::TrustError;
 pub use transaction::Key;
-use trust::TrustError;
-use wire::{ArbiterRequest, Record, UnixTime};
+use types::{ArbiterRequest, Record, UnixTime};
 
 use self::http::Response;
 use self::member::Member;

@@ -9,7 +9,7 @@ use std::fmt;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use wire::{ClusterId, Epoch, Record};
+use types::{ClusterId, Epoch, Record};
 
 use super::MemberError;
 use crate::{ArbiterError, stored};

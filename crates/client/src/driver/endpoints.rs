@@ -12,8 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use trust::{Credentials, Identity, Session, SessionError};
-use wire::{ClusterId, Grid, NodeId};
+use tls::{Credentials, Identity, Session, SessionError};
+use types::{ClusterId, Grid, NodeId};
 
 use crate::Error;
 

@@ -14,11 +14,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, mem};
 
+use datagram::Way;
 use mio::{Events, Poll, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use shortcut::Way;
-use trust::SessionError;
-use wire::{Grid, Moment, NodeId, NodeSet, Request, RequestId, UnixTime};
+use tls::SessionError;
+use types::{Grid, Moment, NodeId, NodeSet, Request, RequestId, UnixTime};
 
 pub use self::endpoints::Endpoints;
 use self::path::Buffers;

@@ -3,13 +3,13 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use datagram::{Pilot, Way};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use shortcut::socket::Arrivals;
-use shortcut::{Pilot, Way};
-use trust::GatewayKeys;
-use wire::gateway::{MAX_MESSAGE_BYTES, Outbox};
-use wire::{Malformed, Moment};
+use net::udp::Arrivals;
+use tls::GatewayKeys;
+use types::gateway::{MAX_MESSAGE_BYTES, Outbox};
+use types::{Malformed, Moment};
 
 /// Nearly always one datagram waits. Room for a few shows that in the same call.
 const DATAGRAMS_AT_ONCE: usize = 4;

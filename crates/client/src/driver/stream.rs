@@ -4,13 +4,13 @@ use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use datagram::{Streamed, Way};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use shortcut::{Streamed, Way};
-use trust::{Session, SessionError};
-use wire::gateway::{Framed, Inbox, Outbox};
-use wire::{Malformed, Moment};
+use tls::{Session, SessionError};
+use types::gateway::{Framed, Inbox, Outbox};
+use types::{Malformed, Moment};
 
 use super::path::{Buffers, Path};
 

@@ -5,9 +5,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use net::{Link, NetError, Terms};
-use trust::Identity;
-use wire::feed::{Call, Reply};
-use wire::{Malformed, ShardId, Slot};
+use tls::Identity;
+use types::feed::{Call, Reply};
+use types::{Malformed, ShardId, Slot};
 
 use super::{FeedError, Sources};
 

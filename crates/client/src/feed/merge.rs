@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use wire::feed::{Block, Change, FeedPosition, Page, Stamp};
-use wire::planted::Bug;
-use wire::{ClusterId, Malformed, Point, Position, ShardId, Slot};
+use types::feed::{Block, Change, FeedPosition, Page, Stamp};
+use types::planted::Bug;
+use types::{ClusterId, Malformed, Point, Position, ShardId, Slot};
 
 /// How far one shard has been fetched, from whichever of its copies.
 #[derive(Clone, Copy, Debug)]

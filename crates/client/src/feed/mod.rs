@@ -33,10 +33,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use trust::Credentials;
-use wire::feed::{Call, Reply};
-pub use wire::feed::{Change, FeedPosition, Reach, Stamp};
-use wire::{ClusterId, Grid, Malformed, NodeId, ShardId, Slot};
+use tls::Credentials;
+use types::feed::{Call, Reply};
+pub use types::feed::{Change, FeedPosition, Reach, Stamp};
+use types::{ClusterId, Grid, Malformed, NodeId, ShardId, Slot};
 
 use self::copies::Copies;
 pub use self::copies::Refusal;
@@ -342,8 +342,8 @@ fn fetch(
 
 #[cfg(test)]
 mod tests {
-    use wire::feed::{BlockWriter, Head, Page};
-    use wire::{Epoch, Point, UnixTime};
+    use types::feed::{BlockWriter, Head, Page};
+    use types::{Epoch, Point, UnixTime};
 
     use super::*;
 

@@ -14,8 +14,8 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::Moment;
-use wire::gateway::Tag;
+use types::Moment;
+use types::gateway::Tag;
 
 /// A cluster that is slow for long gets no more than one ping from each gateway in this time.
 const PING_GAP: Duration = Duration::from_millis(250);

@@ -10,8 +10,8 @@ use std::mem;
 use std::time::Duration;
 
 use rand::Rng;
-use wire::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Tag, ToGateway, ToNode, VERSION};
-use wire::{Answer, ClusterId, Malformed, Moment, NodeId, Request};
+use types::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Tag, ToGateway, ToNode, VERSION};
+use types::{Answer, ClusterId, Malformed, Moment, NodeId, Request};
 
 use super::ConnectionId;
 use super::backoff::Backoff;

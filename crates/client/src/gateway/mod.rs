@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use wire::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
+use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
 
 use self::link::Link;
 use self::requests::Requests;

@@ -9,8 +9,10 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use wire::gateway::Tag;
-use wire::{AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, NodeSet, Outcome, Request, RequestId};
+use types::gateway::Tag;
+use types::{
+    AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, NodeSet, Outcome, Request, RequestId,
+};
 
 use super::NEVER;
 use crate::Completion;

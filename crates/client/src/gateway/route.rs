@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wire::{Grid, Moment, NodeId, NodeSet, ShardId};
+use types::{Grid, Moment, NodeId, NodeSet, ShardId};
 
 use super::NEVER;
 use super::backoff::Backoff;

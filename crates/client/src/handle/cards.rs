@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{AccountId, Instruction, Kind, RequestId};
+use types::{AccountId, Instruction, Kind, RequestId};
 
 use super::{Client, Pending};
 

@@ -7,7 +7,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use wire::{AccountId, Kind, Request, RequestId};
+use types::{AccountId, Kind, Request, RequestId};
 
 pub use self::pending::Pending;
 use self::worker::{Job, Worker};

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
-use wire::{Moment, Outcome, Request};
+use types::{Moment, Outcome, Request};
 
 use crate::{Completion, Driver, Endpoints, Error, GatewayIndex, Options, Reply, Waker};
 

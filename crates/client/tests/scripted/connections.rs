@@ -1,8 +1,8 @@
 //! Which nodes a gateway uses, and when it sends.
 
 use clockwork_client::{Options, Trouble};
-use wire::gateway::{Tag, ToGateway};
-use wire::{Answer, Grid, Moment, NodeId, Outcome};
+use types::gateway::{Tag, ToGateway};
+use types::{Answer, Grid, Moment, NodeId, Outcome};
 
 use crate::world::{World, millis};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clockwork_client::Trouble;
-use wire::{NodeId, Outcome};
+use types::{NodeId, Outcome};
 
 use crate::world::{World, millis};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use clockwork_client::Options;
-use wire::{Grid, NodeId, Outcome, UnixTime};
+use types::{Grid, NodeId, Outcome, UnixTime};
 
 use crate::world::{World, millis};
 

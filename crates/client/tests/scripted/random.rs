@@ -7,8 +7,8 @@ use clockwork_client::Options;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use wire::gateway::ToGateway;
-use wire::{Class, Grid, Moment, Outcome};
+use types::gateway::ToGateway;
+use types::{Class, Grid, Moment, Outcome};
 
 use crate::world::{World, millis};
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use clockwork_client::{Action, Completion, ConnectionId, Gateway, Options};
-use wire::gateway::{Inbox, Outbox, Tag, ToGateway, ToNode};
-use wire::{AccountId, Answer, ClusterId, Grid, Kind, Malformed, Moment, Outcome, Request, RequestId};
+use types::gateway::{Inbox, Outbox, Tag, ToGateway, ToNode};
+use types::{AccountId, Answer, ClusterId, Grid, Kind, Malformed, Moment, Outcome, Request, RequestId};
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)

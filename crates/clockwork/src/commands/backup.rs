@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use backup::{Backup, Manifest, Place, Rebuilt};
+use admin::backup::{Backup, Manifest, Place, Rebuilt};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -35,7 +35,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if let Some(place) = &args.to {
         anyhow::ensure!(args.rate >= ByteSize::kib(1), "--rate is in bytes a second; give one such as 64MiB");
-        let manifest = backup::take(&args.cluster.load()?, &Place::at(place)?, args.rate.0)?;
+        let manifest = admin::backup::take(&args.cluster.load()?, &Place::at(place)?, args.rate.0)?;
         let advice = format!("To prove that it can be restored, run `clockwork backup --verify {place}`.");
         report(&manifest, &[], &advice, args.json);
     }

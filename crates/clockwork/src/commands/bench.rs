@@ -10,7 +10,7 @@ use crate::stop::Stop;
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
-    bench: bench::Args,
+    bench: harness::bench::Args,
     /// Print every figure and the time line as one line of JSON. The summary then goes to standard error
     #[arg(long)]
     json: bool,
@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_signals()?;
-    let report = bench::run(&args.bench, &env::current_exe()?, stop.flag())?;
+    let report = harness::bench::run(&args.bench, &env::current_exe()?, stop.flag())?;
     if args.json {
         say!("{}", serde_json::to_string(&report)?);
         eprintln!("{report}");

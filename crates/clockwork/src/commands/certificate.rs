@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use trust::{Authority, DEFAULT_LIFETIME, Identity, Issued, Role};
+use tls::{Authority, DEFAULT_LIFETIME, Identity, Issued, Role};
 
 use crate::cluster_file::ClusterFile;
 use crate::output::{say, table};

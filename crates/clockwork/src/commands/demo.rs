@@ -7,9 +7,9 @@ use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
 use client::{Client, Decision, Pending, Reply};
+use harness::{Layout, LocalCluster};
 use load::{Accounts, Generated, Load, Plan, Source, Stage};
-use local::{Layout, LocalCluster};
-use wire::{AccountId, Grid, NodeId, NodeSet, RequestId};
+use types::{AccountId, Grid, NodeId, NodeSet, RequestId};
 
 use super::request::connect;
 use crate::output::{count, one_sentence, say};

@@ -9,8 +9,8 @@ use std::{env, fs, thread};
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, EtcdUrl, Override};
 use edge::http::Key;
-use local::{Keeper, Layout, LocalCluster, LocalEdge, Process};
-use wire::{RequestId, ShardId};
+use harness::{Keeper, Layout, LocalCluster, LocalEdge, Process};
+use types::{RequestId, ShardId};
 
 use crate::output::{say, say_budgets, table};
 use crate::stop::Stop;
@@ -87,11 +87,11 @@ impl Args {
     }
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
-        let cores = host::usable_cores();
+        let cores = net::host::usable_cores();
         let grid =
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::filling(grid, host::usable_memory(), &self.dir)?;
+        let layout = Layout::filling(grid, net::host::usable_memory(), &self.dir)?;
         let layout = layout.with_feed().with(&self.overrides());
         let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
@@ -99,7 +99,7 @@ impl Args {
 
     fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
         let local = LocalCluster::resume(binary, &self.dir, &self.overrides())?;
-        let wire::Grid { replicas, shards } = local.cluster().grid;
+        let types::Grid { replicas, shards } = local.cluster().grid;
         ensure!(
             self.replicas.is_none_or(|asked| asked == replicas)
                 && self.shards.is_none_or(|asked| asked == shards),

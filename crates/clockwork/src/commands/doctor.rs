@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use admin::doctor::{Advice, Baseline, Examination, Findings, LinkFindings, Spread, millis};
 use config::Cluster;
-use doctor::{Advice, Baseline, Examination, Findings, LinkFindings, Spread, millis};
 use serde_json::json;
-use wire::{NodeId, Settings, Tuning};
+use types::{NodeId, Settings, Tuning};
 
 use crate::cluster_file::ClusterFile;
 use crate::network;

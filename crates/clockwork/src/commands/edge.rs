@@ -52,7 +52,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         matches!(holder.role(), Role::Gateway | Role::Issuer),
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
-    host::raise_descriptor_limit();
+    net::host::raise_descriptor_limit();
     let bind = |(door, address): (_, Option<_>)| Some(Port::bind(door, address?, args.tls));
     let doors = [(Door::Http, args.http), (Door::Iso8583, args.iso8583)];
     let ports = doors.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;

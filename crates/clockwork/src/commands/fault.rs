@@ -4,10 +4,10 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use config::Cluster;
-use layers::{ClockFaults, Faults, NetworkFaults};
-use node::admin;
+use server::admin;
 use storage::DiskFault;
-use wire::{NodeId, NodeSet};
+use types::fault_injection::{ClockFaults, Faults, NetworkFaults};
+use types::{NodeId, NodeSet};
 
 use crate::cluster_file::{ClusterFile, select};
 use crate::output::say;

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use admin::import::{Flaw, Import, Line, Observer, Pass, Sender, Tally};
 use anyhow::ensure;
 use client::Role;
-use import::{Flaw, Import, Line, Observer, Pass, Sender, Tally};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::request::connect;

@@ -7,8 +7,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, Override};
-use trust::{Authority, DEFAULT_LIFETIME, Role};
-use wire::{Epoch, HashKey, Record};
+use tls::{Authority, DEFAULT_LIFETIME, Role};
+use types::{Epoch, HashKey, Record};
 
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -225,7 +225,7 @@ fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
 
 /// Fails if a node that answers has seen a later epoch than the `first`.
 pub fn ensure_no_node_is_past(cluster: &Cluster, first: Epoch) -> anyhow::Result<()> {
-    for (node, record) in survey(cluster.grid.nodes(), |node| node::admin::record(cluster, node)) {
+    for (node, record) in survey(cluster.grid.nodes(), |node| server::admin::record(cluster, node)) {
         if let Ok(Some(Record { epoch, .. })) = record {
             ensure!(
                 epoch <= first,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
-use wire::{Digest, Entry, Grid, Point, Position, Record, Request, Requests, ShardId, Slot};
+use types::{Digest, Entry, Grid, Point, Position, Record, Request, Requests, ShardId, Slot};
 
 use crate::output::{count, say, size};
 

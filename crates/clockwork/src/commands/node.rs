@@ -5,7 +5,7 @@ use std::process::{Command, ExitCode};
 use std::{env, io};
 
 use anyhow::Context;
-use node::admin::Afterward;
+use server::admin::Afterward;
 
 use crate::cluster_file::ClusterFile;
 use crate::stop::Stop;
@@ -26,9 +26,9 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_termination()?;
     // Asked now, because by the time of a restart a new release may have taken this one's path.
-    let (program, scheduling) = (env::current_exe()?, host::Scheduling::current());
+    let (program, scheduling) = (env::current_exe()?, net::host::Scheduling::current());
     let cluster = args.cluster.load()?;
-    match node::run(&cluster, cluster.find(&args.name)?, || stop.is_asked())? {
+    match server::run(&cluster, cluster.find(&args.name)?, || stop.is_asked())? {
         Afterward::Exit => Ok(ExitCode::SUCCESS),
         Afterward::Restart => {
             scheduling.restore();

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, fs};
 
+use admin::backup::{Backup, Place, Rebuilt};
 use anyhow::{Context, bail, ensure};
 use arbiter::ArbiterError;
-use backup::{Backup, Place, Rebuilt};
 use config::{Cluster, Override};
-use local::{Keeper, Layout, LocalCluster};
-use trust::Role;
-use wire::Epoch;
+use harness::{Keeper, Layout, LocalCluster};
+use tls::Role;
+use types::Epoch;
 
 use super::backup::report;
 use crate::cluster_file::{ClusterFile, names, select};
@@ -91,7 +91,7 @@ impl Args {
     fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
         let old = backup.manifest().settings;
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
-        let layout = Layout::filling(grid, host::usable_memory(), folder)?
+        let layout = Layout::filling(grid, net::host::usable_memory(), folder)?
             .with_feed()
             .set("retry_window_millis", old.retry_window_millis)
             .with(&self.overrides)

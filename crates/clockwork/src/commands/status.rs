@@ -6,11 +6,11 @@ use std::thread;
 use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
 use config::{Cluster, EtcdMember};
-use node::admin::{self, AdminError, NodeReport};
 use protocol::{Progress, State, Status};
 use serde_json::{Value, json};
-use trust::{Credentials, Role};
-use wire::{Epoch, NodeId, ShardId};
+use server::admin::{self, AdminError, NodeReport};
+use tls::{Credentials, Role};
+use types::{Epoch, NodeId, ShardId};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{count, say, size, table};

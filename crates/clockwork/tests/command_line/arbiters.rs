@@ -5,9 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
-use local::harness::Harness;
-use local::{Keeper, Layout};
-use wire::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, HashKey, Point, Record, Slot, UnixTime};
+use harness::rig::Harness;
+use harness::{Keeper, Layout};
+use types::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, HashKey, Point, Record, Slot, UnixTime};
 
 use crate::support::{CommandLine, PAIR, eventually};
 
@@ -26,7 +26,7 @@ fn start_again(harness: &mut Harness) {
 
 pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
     let folder = &cluster.certificates.folder;
-    arbiter::connect(cluster, trust::Credentials::load(folder, &folder.holder(name)).unwrap())
+    arbiter::connect(cluster, tls::Credentials::load(folder, &folder.holder(name)).unwrap())
 }
 
 /// `mark` tells rival records of one epoch apart.
@@ -115,7 +115,7 @@ on_both_backends! {
     }
 
     fn the_largest_record_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
-        let cuts = vec![Point { slot: Slot(u64::MAX), digest: wire::Digest::default().then(b"") }; Grid::MAX_NODES];
+        let cuts = vec![Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") }; Grid::MAX_NODES];
         let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Record::ENDED_KEPT];
         let (largest, mut caller) = (Record { ended, ..record(cluster, 1, 0) }, connect(cluster, "r0s0"));
         ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));

@@ -10,12 +10,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use check::{Class, HistoryFile, Record};
 use client::{Client, Decision, Endpoints, Options, Reply, Role};
 use config::Cluster;
-use local::harness::Harness;
-use local::{Keeper, Layout};
+use harness::rig::Harness;
+use harness::{Keeper, Layout};
 use net::Link;
-use node::{PEER_TERMS, PeerCall, PeerReply};
 use protocol::LoanRequest;
-use wire::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
+use server::{PEER_TERMS, PeerCall, PeerReply};
+use types::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually};
@@ -179,8 +179,8 @@ fn a_manifest_that_is_whole_but_untrue_does_not_verify() {
     harness.run(&format!("load {LEDGER} --gateways 2 --rate 2000 --seconds 1")).exits(0);
     harness.run("backup --to saved").exits(0);
     let path = harness.path().join("saved/manifest");
-    let honest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
-    let verify = |edit: fn(&mut backup::ShardFiles)| {
+    let honest = admin::backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
+    let verify = |edit: fn(&mut admin::backup::ShardFiles)| {
         let mut manifest = honest.clone();
         edit(&mut manifest.shards[0]);
         fs::write(&path, manifest.encode()).unwrap();
@@ -263,10 +263,10 @@ fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);
     let path = old.path().join("saved/manifest");
-    let manifest = backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
+    let manifest = admin::backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
     let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
     let time = now() + Duration::from_secs(20);
-    fs::write(&path, backup::Manifest { time, ..manifest }.encode()).unwrap();
+    fs::write(&path, admin::backup::Manifest { time, ..manifest }.encode()).unwrap();
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
     let restored = Harness::restored(&old.path().join("new"));
     assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");

@@ -4,7 +4,7 @@ use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs};
 
-use local::harness::Harness;
+use harness::rig::Harness;
 
 use crate::support::{CommandLine, clockwork_with, eventually};
 

@@ -3,8 +3,8 @@
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
-use local::harness::Harness;
-use local::{Layout, Process};
+use harness::rig::Harness;
+use harness::{Layout, Process};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork};
 
@@ -51,7 +51,7 @@ fn a_taken_port_is_named() {
 
 #[test]
 fn a_node_that_could_outgrow_its_machine_does_not_start() {
-    let too_much = host::usable_memory().next_multiple_of(1 << 20);
+    let too_much = net::host::usable_memory().next_multiple_of(1 << 20);
     let harness = Harness::laid_out(&Layout::small(PAIR).set("account_memory", too_much));
     harness.run("node --name r0s0").fails_with("account_memory and id_memory come to");
 }

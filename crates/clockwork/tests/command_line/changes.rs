@@ -5,12 +5,12 @@ use std::net::{TcpListener, TcpStream};
 use std::{fs, thread};
 
 use config::{Address, Cluster};
-use local::harness::Harness;
-use local::{Layout, LocalEdge, Process};
+use harness::rig::Harness;
+use harness::{Layout, LocalEdge, Process};
 use serde_json::{Value, json};
-use trust::{Identity, Role, Session};
-use wire::gateway::{self, Outbox, ToNode};
-use wire::{Digest, Grid};
+use tls::{Identity, Role, Session};
+use types::gateway::{self, Outbox, ToNode};
+use types::{Digest, Grid};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states};
 

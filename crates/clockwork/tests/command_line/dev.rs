@@ -65,6 +65,6 @@ fn no_process_outlives_a_dev_that_is_killed_outright() {
 #[test]
 fn a_new_cluster_that_cannot_start_ends_dev_with_the_reason() {
     let folder = tempfile::tempdir().unwrap();
-    let too_much = host::usable_memory().next_multiple_of(1 << 20);
+    let too_much = net::host::usable_memory().next_multiple_of(1 << 20);
     clockwork(folder.path(), &format!("{DEV} --set id_memory={too_much}")).fails_with("id_memory come to");
 }

@@ -5,11 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use local::harness::Harness;
-use local::{Layout, Process};
+use harness::rig::Harness;
+use harness::{Layout, Process};
 use serde_json::Value;
-use trust::Authority;
-use wire::{Grid, NodeId};
+use tls::Authority;
+use types::{Grid, NodeId};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
 
@@ -43,14 +43,14 @@ fn flip_a_bit(harness: &Harness, node: NodeId) {
 
 /// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's copies.
 fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
-    let key = wire::HashKey::new([1; 16]);
+    let key = types::HashKey::new([1; 16]);
     // A failover before the bit is noticed would leave only one copy, and nothing to compare it with.
     let harness =
         Harness::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
     harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
     harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
     let copies: Vec<_> = SQUARE
-        .copies_of(wire::ShardMap::new(key, SQUARE.shards).shard_for(wire::AccountId(CARD)))
+        .copies_of(types::ShardMap::new(key, SQUARE.shards).shard_for(types::AccountId(CARD)))
         .iter()
         .collect();
     flip_a_bit(&harness, copies[0]);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use rustix::process::Signal;
 use serde_json::Value;
 

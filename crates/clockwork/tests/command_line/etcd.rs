@@ -4,10 +4,10 @@ use std::fs;
 use std::process::{Child, Command};
 
 use config::{Backend, Cluster, Etcd};
-use local::harness::Harness;
-use local::{Keeper, Process};
+use harness::rig::Harness;
+use harness::{Keeper, Process};
 use serde_json::Value;
-use wire::{ArbiterRequest, ClusterId};
+use types::{ArbiterRequest, ClusterId};
 
 use crate::arbiters::{ask, connect, read, record, start, swap};
 use crate::support::{Background, CommandLine, clockwork, decide, eventually, status_when};

@@ -10,10 +10,10 @@ use std::thread;
 use std::time::Duration;
 
 use check::{Class, HistoryFile};
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use serde::Deserialize;
-use wire::{Grid, NodeId, NodeSet};
+use types::{Grid, NodeId, NodeSet};
 
 use crate::support::{
     Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
@@ -120,7 +120,8 @@ fn assert_equals_history(folder: &Path, feed: &[Line]) {
     let decided = history.records().iter().filter(|it| it.class() == Class::Decided && !it.kind.is_read());
     let answered: BTreeMap<_, _> = decided
         .map(|it| {
-            let names = (wire::Kind(it.kind.0).name().unwrap(), wire::Outcome(it.outcome.0).name().unwrap());
+            let names =
+                (types::Kind(it.kind.0).name().unwrap(), types::Outcome(it.outcome.0).name().unwrap());
             ((it.slot, it.place as i64), (it.account, format!("{:032x}", it.id()), names, it.balance))
         })
         .collect();
@@ -248,7 +249,7 @@ fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     harness.decide("open --account 5000 --balance 1").exits(0);
     let mut first = [0; 104];
     output.read_exact(&mut first).unwrap();
-    assert_eq!((&first[24..32], first[96]), (&5_000u64.to_le_bytes()[..], wire::Kind::OPEN.0));
+    assert_eq!((&first[24..32], first[96]), (&5_000u64.to_le_bytes()[..], types::Kind::OPEN.0));
 
     // The reader fetches a few pages ahead, so the feed must come round several times.
     load(harness.path(), "--rate 40000 --seconds 6");
@@ -328,7 +329,7 @@ fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced
     load(harness.path(), "--rate 10000 --seconds 3");
     corrupt_feed(&harness, R1S0);
     eventually("the scrub to find it", || {
-        let report = node::admin::status(harness.cluster(), R1S0).ok()?;
+        let report = server::admin::status(harness.cluster(), R1S0).ok()?;
         (report.status.counters.rot_found == 1 && !report.status.feed_has_gap).then_some(())
     });
     harness.kill(R0S0);
@@ -350,7 +351,7 @@ fn a_feed_that_is_damaged_on_every_copy_is_never_called_whole() {
         let ran = harness.run(command).exits(1);
         assert!((ran.stdout + &ran.stderr).contains(" a gap"), "{command}");
         eventually("the metric to show the gap", || {
-            node::admin::status(harness.cluster(), R0S0).ok()?.status.feed_has_gap.then_some(())
+            server::admin::status(harness.cluster(), R0S0).ok()?.status.feed_has_gap.then_some(())
         });
         harness.run("wait --seconds 0").fails_with("has a gap in its feed");
         harness.run("wait --seconds 90 --lose-older-feed").exits(0);

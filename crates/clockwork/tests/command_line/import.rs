@@ -4,8 +4,8 @@ use std::fmt::Write;
 use std::time::Duration;
 use std::{fs, thread};
 
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

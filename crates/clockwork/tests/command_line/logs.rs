@@ -1,9 +1,9 @@
 //! What the logs say of a change of epoch.
 
-use local::harness::Harness;
-use local::{Layout, Process};
+use harness::rig::Harness;
+use harness::{Layout, Process};
 use serde_json::Value;
-use wire::{Grid, NodeId};
+use types::{Grid, NodeId};
 
 use crate::support::{Background, CommandLine, R1S0, eventually};
 

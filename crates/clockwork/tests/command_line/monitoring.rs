@@ -4,10 +4,10 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 
-use local::harness::Harness;
-use local::{Layout, Process};
+use harness::rig::Harness;
+use harness::{Layout, Process};
 use rand::{RngCore, SeedableRng};
-use wire::{NodeId, NodeSet};
+use types::{NodeId, NodeSet};
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, eventually};
 

@@ -3,10 +3,10 @@
 use std::fs;
 
 use config::Cluster;
-use local::harness::Harness;
-use local::{Layout, Process};
+use harness::rig::Harness;
+use harness::{Layout, Process};
 use serde_json::{Value, json};
-use wire::{Grid, NodeId, NodeSet};
+use types::{Grid, NodeId, NodeSet};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
 

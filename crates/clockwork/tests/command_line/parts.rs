@@ -4,8 +4,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
 
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use serde_json::Value;
 
 use crate::support::{CommandLine, PAIR, R1S0, Ran, clockwork, eventually};

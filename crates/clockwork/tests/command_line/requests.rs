@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use local::harness::Harness;
+use harness::rig::Harness;
 
 use crate::support::{CommandLine, PAIR, R1S0, eventually, new_id};
 
@@ -66,7 +66,7 @@ fn a_refusal_has_an_exit_code_of_its_own() {
 fn a_request_whose_answer_never_came_is_settled_with_the_id_that_it_printed() {
     let mut harness = Harness::serving();
     // Nothing can commit past a hung sync, and with no arbiter nobody can be left out.
-    harness.kill(local::Process::Arbiter);
+    harness.kill(harness::Process::Arbiter);
     harness.run(&format!("fault disk {} hang-sync", harness.local().name(R1S0))).exits(0);
     let in_doubt = harness.run("authorize --account 1 --amount 1 --deadline-ms 500 --json").exits(5).json();
 

@@ -5,8 +5,8 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use rustix::process::Signal;
 
 use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, decide, states, status_when};

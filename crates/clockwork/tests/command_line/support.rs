@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use config::{FILE_VARIABLE, IDENTITY_VARIABLE};
-use local::Layout;
-use local::harness::Harness;
+use harness::Layout;
+use harness::rig::Harness;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use wire::{Grid, NodeId};
+use types::{Grid, NodeId};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_clockwork");
 pub const PAIR: Grid = Grid { replicas: 2, shards: 1 };
@@ -111,7 +111,7 @@ pub fn decide(folder: &Path, request: &str) -> Ran {
 
 pub fn new_id() -> String {
     let millis = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    format!("{:032x}", wire::RequestId::new(millis, rand::random()).0)
+    format!("{:032x}", types::RequestId::new(millis, rand::random()).0)
 }
 
 #[track_caller]

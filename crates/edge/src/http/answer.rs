@@ -4,8 +4,8 @@ use axum::Json;
 use axum::response::{IntoResponse, Response};
 use client::{Decision, Reply};
 use serde::Serialize;
+use types::{Kind, Outcome};
 use utoipa::ToSchema;
-use wire::{Kind, Outcome};
 
 use super::{Key, Problem};
 
@@ -143,7 +143,7 @@ impl Decided {
 impl Statement {
     fn new(decision: &Decision, with_holds: bool) -> Option<Self> {
         let statement = decision.statement()?;
-        let hold = |hold: &wire::OpenHold| OpenHold {
+        let hold = |hold: &types::OpenHold| OpenHold {
             id: Key(hold.id).to_string(),
             ulid: Key(hold.id).ulid().to_string(),
             remaining: integer(hold.remaining),

@@ -4,12 +4,12 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::Deserialize;
+use types::RequestId;
 use ulid::Ulid;
 use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{Object, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 use uuid::{Uuid, Variant};
-use wire::RequestId;
 
 const ADVICE: &str = "a key is a UUIDv7, a ULID or 32 hexadecimal digits, and begins with the present time";
 

@@ -1,8 +1,8 @@
 //! Everything that a caller can ask for, as a batch spells it.
 
 use serde::{Deserialize, Deserializer};
+use types::{AccountId, Instruction, Kind};
 use utoipa::ToSchema;
-use wire::{AccountId, Instruction, Kind};
 
 use super::input::{self, JsonObject};
 use super::value::{Account, Amount, Balance, Cap, Lifetime, Profile, TimeOfDay};

@@ -7,8 +7,8 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use types::{Class, Outcome};
 use utoipa::ToSchema;
-use wire::{Class, Outcome};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 

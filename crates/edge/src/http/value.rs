@@ -9,10 +9,10 @@ use std::str::FromStr;
 
 use serde::de::{self, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
+use types::{Request, SECONDS_IN_A_DAY};
 use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{Object, ObjectBuilder, OneOf, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
-use wire::{Request, SECONDS_IN_A_DAY};
 
 const LARGEST_EXACT: i128 = (1 << 53) - 1;
 

@@ -127,7 +127,7 @@ fn replaces_only_the_amount(value: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Kind, UnixTime};
+    use types::{Kind, UnixTime};
 
     use super::super::field::Shape;
     use super::super::{MessageType, Step, receive, sent_at};

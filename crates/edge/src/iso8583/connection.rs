@@ -8,7 +8,7 @@ use client::{Outcome, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::timeout;
-use wire::UnixTime;
+use types::UnixTime;
 
 use super::{Message, Step, receive};
 use crate::caller::Caller;

@@ -1,6 +1,6 @@
 //! What a message asks for.
 
-use wire::{AccountId, Instruction, Kind, UnixTime};
+use types::{AccountId, Instruction, Kind, UnixTime};
 
 use super::allowed::{PARTIAL_APPROVAL, Purpose};
 use super::field::Field;

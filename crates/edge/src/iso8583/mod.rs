@@ -12,7 +12,7 @@ mod message;
 mod origin;
 mod response;
 
-use wire::UnixTime;
+use types::UnixTime;
 
 pub(crate) use connection::converse;
 pub use field::Field;

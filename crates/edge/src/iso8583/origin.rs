@@ -8,7 +8,7 @@
 //! takes only IDs within minutes of now, so edges agree on that year even when their clocks are months apart.
 
 use time::{Date, Month, UtcDateTime};
-use wire::{RequestId, UnixTime};
+use types::{RequestId, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::field::Field;

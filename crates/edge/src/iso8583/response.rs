@@ -1,7 +1,7 @@
 //! How a reply reads in ISO 8583.
 
 use client::{Decision, Reply};
-use wire::{Outcome, Position};
+use types::{Outcome, Position};
 
 use super::field::Field;
 use super::meaning::Objection;
@@ -110,9 +110,9 @@ fn response_code(outcome: Outcome) -> &'static str {
         Outcome::TOO_MANY_HOLDS => "65",
         Outcome::ID_CONFLICT => "94",
         _ => match outcome.class() {
-            wire::Class::Decided => "05",
-            wire::Class::Unknown => "68",
-            wire::Class::Refused => "91",
+            types::Class::Decided => "05",
+            types::Class::Unknown => "68",
+            types::Class::Refused => "91",
         },
     }
 }

@@ -7,7 +7,7 @@
 //! the next minute. So a bucket gets its table only when it has enough IDs, and until then they are *strays*
 //! in one shared tree. That depends on how many IDs it has and not on their order, as a loader needs.
 
-use wire::{AccountId, HashKey, Malformed, RequestId};
+use types::{AccountId, HashKey, Malformed, RequestId};
 
 use crate::index::{Index, KeyHash, SEARCH_LINES, Table, Vacancy, power_of_two_within};
 use crate::region::{Address, prefetch_batch};

@@ -7,8 +7,8 @@
 //! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
 //! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8]`.
 
-use wire::packed::{pack, unpack, unzigzag, zigzag};
-use wire::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
+use types::packed::{pack, unpack, unzigzag, zigzag};
+use types::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
 
 use crate::annex::Day;
 

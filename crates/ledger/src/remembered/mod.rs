@@ -14,8 +14,8 @@ mod buckets;
 mod memo;
 mod pages;
 
-use wire::planted::Bug;
-use wire::{HashKey, Kind, Malformed, Outcome, Settings};
+use types::planted::Bug;
+use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
 use buckets::Buckets;
 pub use buckets::RequestKey;

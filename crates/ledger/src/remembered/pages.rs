@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::num::Wrapping;
 
-use wire::{Digest, Malformed, Reader};
+use types::{Digest, Malformed, Reader};
 
 use super::memo::{Memo, Origin};
 use crate::image::{STEP_BYTES, Sum};

@@ -1,7 +1,7 @@
 //! Inputs that were chosen to collide under XXH3, which the ledger once used without a key, are ordinary inputs.
 
 use clockwork_ledger::{Ledger, Memory};
-use wire::{HashKey, Instruction, Kind, Outcome, RequestId, Settings};
+use types::{HashKey, Instruction, Kind, Outcome, RequestId, Settings};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::{Ask, HASH_KEY, SHARD, START_MILLIS, Shard};

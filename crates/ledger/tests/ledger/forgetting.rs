@@ -1,6 +1,6 @@
 //! The horizon and the budget for IDs (Rule 12).
 
-use wire::{Kind, Outcome, RequestId, Settings};
+use types::{Kind, Outcome, RequestId, Settings};
 
 use crate::support::{Ask, START_MILLIS, Shard, tiny};
 

@@ -1,7 +1,7 @@
 //! Holds, partial approvals and controls, in the stories that a card network tells.
 
-use wire::Instruction::{self, *};
-use wire::{Kind, Outcome, RequestId, Settings, Statement};
+use types::Instruction::{self, *};
+use types::{Kind, Outcome, RequestId, Settings, Statement};
 
 use crate::support::{Ask, Shard, tiny};
 

@@ -3,7 +3,7 @@
 use clockwork_ledger::{Ledger, LoadError, Loader, Memory};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use wire::{Kind, Settings};
+use types::{Kind, Settings};
 
 use crate::support::{HASH_KEY, SHARD, Shard, tiny};
 

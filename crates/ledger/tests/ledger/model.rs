@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use wire::{Digest, Entry, Instruction, Kind, NodeId, Outcome, Position, RequestId, Settings};
+use types::{Digest, Entry, Instruction, Kind, NodeId, Outcome, Position, RequestId, Settings};
 
 use crate::naive_account::{Decided, NaiveAccount};
 use crate::support::{Ask, Reply, SHARD, Shard};

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Instruction, OpenHold, Outcome, RequestId, Statement};
+use types::{Instruction, OpenHold, Outcome, RequestId, Statement};
 
 const DAY_MILLIS: u64 = 86_400_000;
 

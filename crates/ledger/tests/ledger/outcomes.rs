@@ -1,6 +1,6 @@
 //! Each outcome, and what brings it about.
 
-use wire::{Kind, Outcome, RequestId, Settings};
+use types::{Kind, Outcome, RequestId, Settings};
 
 use crate::support::{Ask, Shard};
 

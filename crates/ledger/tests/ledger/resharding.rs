@@ -1,7 +1,7 @@
 //! Dealing the accounts of some shards out to others.
 
 use clockwork_ledger::{Memory, Misfit, Resharder};
-use wire::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
+use types::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
 
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 

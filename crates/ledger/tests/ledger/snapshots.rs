@@ -1,7 +1,7 @@
 //! What a snapshot writes, and when one is due.
 
 use clockwork_ledger::{Image, PartKey};
-use wire::{Kind, Outcome, Settings};
+use types::{Kind, Outcome, Settings};
 
 use crate::support::{Shard, tiny};
 

@@ -1,6 +1,6 @@
 //! Stopping within an entry when time runs out, which must change nothing.
 
-use wire::{Entry, Instruction, Kind, Settings};
+use types::{Entry, Instruction, Kind, Settings};
 
 use crate::support::{Ask, Shard};
 

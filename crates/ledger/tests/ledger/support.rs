@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
-use wire::{
+use types::{
     AccountId, Entry, Epoch, HashKey, Instruction, Kind, NodeId, Outcome, Point, Position, Request,
     RequestId, Requests, Results, Settings, ShardId, UnixTime,
 };
@@ -132,7 +132,7 @@ impl Shard {
         apply(&mut self.ledger, &mut |lane, bytes| {
             let mut results = Results::new(Position::new(entry.point.slot, lane, self.id, 0), bytes);
             for request in Requests::new(frames.next().unwrap().1) {
-                let wire::Answer { outcome, position, balance, payload } = results.take().unwrap();
+                let types::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 // Admission goes by these two, without asking a ledger.
                 assert!(request.encoded_len() + payload.len() <= request.cost() * Request::HEAD_BYTES);
                 assert!(request.is_valid() || outcome == Outcome::INVALID, "{request:?} got {outcome}");

@@ -1,6 +1,6 @@
 //! Undo at sizes that the random logs do not reach.
 
-use wire::{Kind, Outcome, Settings};
+use types::{Kind, Outcome, Settings};
 
 use crate::support::{Ask, Shard};
 

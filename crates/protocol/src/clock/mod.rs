@@ -10,14 +10,15 @@
 //!
 //! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
 
+pub(crate) mod peer_clock;
 mod slot_clock;
 mod wall_clocks;
 
 use std::time::Duration;
 
 pub use slot_clock::SlotClock;
+use types::{Moment, UnixTime};
 pub use wall_clocks::WallClocks;
-use wire::{Moment, UnixTime};
 
 /// No slot may be further than this ahead of what most wall clocks were heard to say.
 pub const MAX_LEAD: Duration = Duration::from_secs(5);

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use wire::planted::Bug;
-use wire::{Moment, UnixTime};
+use types::planted::Bug;
+use types::{Moment, UnixTime};
 
 use super::{Estimate, TOLERANCE, difference, reached_by_most, shifted};
 

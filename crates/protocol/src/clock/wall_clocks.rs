@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use wire::planted::Bug;
-use wire::{Moment, UnixTime};
+use types::planted::Bug;
+use types::{Moment, UnixTime};
 
 use super::{Estimate, MAX_LEAD, Reading, reached_by_most};
 

@@ -2,12 +2,12 @@
 //!
 //! Logs and results are compared on the path of every request, in `open` and `lane`. Whole states are compared here.
 
-use wire::planted::Bug;
-use wire::{NodeId, Point};
+use types::planted::Bug;
+use types::{NodeId, Point};
 
 use super::Node;
-use crate::datagram::Report;
-use crate::open::Divergence;
+use crate::ordering::open::Divergence;
+use crate::transport::datagram::Report;
 use crate::{Disagreement, Event};
 
 impl Node {

@@ -1,13 +1,13 @@
 //! Leaving on purpose: send the gateways elsewhere, seal, and be left out of the next epoch.
 //!
 //! It is an ordinary change of epoch, so no promise rests on anything here. The node says in its reports that it
-//! drains, and [`plan`](crate::plan) leaves it out if its shard can do without it. That is judged from the sealed
+//! drains, and [`plan`](crate::membership::plan) leaves it out if its shard can do without it. That is judged from the sealed
 //! reports and settled by one swap, so copies that drain at once cannot all go. This file only chooses the moment.
 
-use wire::{NodeId, NodeSet};
+use types::{NodeId, NodeSet};
 
 use super::Node;
-use crate::datagram::{Report, Standing};
+use crate::transport::datagram::{Report, Standing};
 use crate::{Drain, Event, Heard, Hindrance};
 
 /// Gateways get this many slots to repeat elsewhere what they had sent here, before the seal stalls everyone.

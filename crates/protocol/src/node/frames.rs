@@ -1,10 +1,10 @@
 //! Datagrams in and out.
 
-use wire::{Malformed, NodeId, NodeSet, Record, Slot};
+use types::{Malformed, NodeId, NodeSet, Record, Slot};
 
 use super::Node;
-use crate::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD};
-use crate::link::Link;
+use crate::transport::datagram::{Clocks, HEAD_OVERHEAD, Head, Header, PIECE_OVERHEAD};
+use crate::transport::link::Link;
 use crate::{Event, Now};
 
 /// In a wider grid, confirmations, results and repairs wait for the next slot's frame. Datagrams of their own to so

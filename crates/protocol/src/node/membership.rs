@@ -2,15 +2,15 @@
 //!
 //! Between the seal and the new record, `succession` proposes one.
 
-use wire::planted::Bug;
-use wire::{ArbiterReply, Grid, Record, ShardSet};
+use types::planted::Bug;
+use types::{ArbiterReply, Grid, Record, ShardSet};
 
 use super::succession::Succession;
 use super::{Holding, Node, Role};
-use crate::datagram::Standing;
-use crate::join::CatchUp;
-use crate::open::OpenEpoch;
-use crate::watch::Scene;
+use crate::membership::watch::Scene;
+use crate::ordering::open::OpenEpoch;
+use crate::recovery::join::CatchUp;
+use crate::transport::datagram::Standing;
 use crate::{Cause, Drain, Event, Fatal, Now, Reason};
 
 impl Node {

@@ -14,25 +14,25 @@ mod transfers;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
-use wire::planted::Bug;
-use wire::{
+use types::planted::Bug;
+use types::{
     Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId, ShardMap,
     ShardSet, Ticket,
 };
 
-use crate::checkpoints::SCRUB_READER;
 use crate::clock::{SlotClock, WallClocks};
 use crate::context::Context;
-use crate::copy::ShardCopy;
-use crate::datagram::{Report, Standing};
-use crate::join::{CatchUp, Rebuild, Setback, Source};
-use crate::lane::Lane;
-use crate::lender::Lender;
-use crate::liaison::Liaison;
-use crate::open::{Divergence, OpenEpoch};
-use crate::paths::Paths;
-use crate::peers::Peers;
-use crate::watch::Watch;
+use crate::membership::liaison::Liaison;
+use crate::membership::peers::Peers;
+use crate::membership::watch::Watch;
+use crate::ordering::copy::ShardCopy;
+use crate::ordering::lane::Lane;
+use crate::ordering::open::{Divergence, OpenEpoch};
+use crate::recovery::checkpoints::SCRUB_READER;
+use crate::recovery::join::{CatchUp, Rebuild, Setback, Source};
+use crate::recovery::lender::Lender;
+use crate::transport::datagram::{Report, Standing};
+use crate::transport::paths::Paths;
 use crate::{Action, CallId, Config, Drain, Event, Now};
 use succession::Succession;
 use time::Machine;

@@ -5,11 +5,11 @@
 //! once every member knows of it, and a removed one never again once any member has forgotten it. Rule 10 waits for
 //! the copies that the record names, known or not.
 
-use wire::Grid;
+use types::Grid;
 
 use super::Node;
 use crate::Event;
-use crate::datagram::Standing;
+use crate::transport::datagram::Standing;
 
 impl Node {
     /// Takes up another number of replicas. A node that is not in one of them drains.

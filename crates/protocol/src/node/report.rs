@@ -1,11 +1,11 @@
 //! What a node says of itself: to the other nodes, to gateways and to its operator.
 
-use wire::feed::{Frontier, Stamp};
-use wire::{Epoch, NodeSet, Point, Record};
+use types::feed::{Frontier, Stamp};
+use types::{Epoch, NodeSet, Point, Record};
 
 use super::{Holding, Node, Role};
-use crate::datagram::{Report, Standing};
 use crate::feed::Feed;
+use crate::transport::datagram::{Report, Standing};
 use crate::{Event, Heard, Now, Progress, State, Status, Unfit};
 
 impl Node {

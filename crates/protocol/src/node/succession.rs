@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use wire::planted::Bug;
-use wire::{ArbiterRequest, Epoch, Moment, NodeSet, Record};
+use types::planted::Bug;
+use types::{ArbiterRequest, Epoch, Moment, NodeSet, Record};
 
 use super::Node;
 use crate::context::Context;
-use crate::datagram::Standing;
-use crate::peers::Heard;
-use crate::plan::{Plan, View, plan};
+use crate::membership::peers::Heard;
+use crate::membership::plan::{Plan, View, plan};
+use crate::membership::watch::Watch;
 use crate::recover::{Consent, Testimony};
-use crate::watch::Watch;
+use crate::transport::datagram::Standing;
 use crate::{Cause, Event, Now, Stuck};
 
 /// The head start that a majority gets. It has to cover a slow seal, which takes no longer if slots are long, and

@@ -1,12 +1,12 @@
 //! Numbers from a peer or the arbiter that would overflow a node's arithmetic.
 
 use storage::{Done, Recovery};
-use wire::{
+use types::{
     ArbiterReply, ClusterId, Grid, HashKey, Moment, NodeId, Point, Record, Settings, Slot, Tuning, UnixTime,
 };
 
 use super::Node;
-use crate::datagram::{Header, Standing};
+use crate::transport::datagram::{Header, Standing};
 use crate::{Action, Config, Fatal, Now};
 
 const CLUSTER: ClusterId = ClusterId(7);

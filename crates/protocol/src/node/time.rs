@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
-use wire::planted::Bug;
-use wire::{Moment, NodeId, Record, Slot, UnixTime};
+use types::planted::Bug;
+use types::{Moment, NodeId, Record, Slot, UnixTime};
 
 use super::{Holding, Node, Role};
 use crate::Now;

@@ -1,12 +1,12 @@
 //! Calls for checkpoints, entries and the feed: who serves those that come in, and whom this node may ask.
 
-use wire::planted::Bug;
-use wire::{NodeId, NodeSet};
+use types::planted::Bug;
+use types::{NodeId, NodeSet};
 
 use super::{Holding, Node, Role};
-use crate::copy::ShardCopy;
-use crate::datagram::Standing;
-use crate::join::Rebuild;
+use crate::ordering::copy::ShardCopy;
+use crate::recovery::join::Rebuild;
+use crate::transport::datagram::Standing;
 use crate::{Action, CallId, Event, LoanRequest, Now, TransferReply, TransferRequest};
 
 impl Node {

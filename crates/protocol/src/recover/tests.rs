@@ -1,4 +1,4 @@
-use wire::{ArbiterReply, ClusterId, Grid, Incarnation, Moment, Point, Settings, Tuning, UnixTime};
+use types::{ArbiterReply, ClusterId, Grid, Incarnation, Moment, Point, Settings, Tuning, UnixTime};
 
 use super::*;
 use crate::{Config, Names, Node, Now};
@@ -9,7 +9,7 @@ const SHARD: ShardId = ShardId(0);
 fn record(epoch: u64) -> Record {
     Record {
         epoch: Epoch(epoch),
-        ..Record::genesis(ClusterId(7), Settings::default(), wire::HashKey::new([1; 16]))
+        ..Record::genesis(ClusterId(7), Settings::default(), types::HashKey::new([1; 16]))
     }
 }
 

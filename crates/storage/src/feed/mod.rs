@@ -14,7 +14,7 @@ mod shelf;
 use std::sync::{Mutex, MutexGuard};
 
 use ledger::Trail;
-use wire::Slot;
+use types::Slot;
 
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_window};

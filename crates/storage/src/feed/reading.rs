@@ -1,8 +1,8 @@
 //! Serving the feed's files to readers, and to a copy that has a gap. Neither can hold up the writer.
 
 use bytes::Bytes;
-use wire::Slot;
-use wire::feed::{Block, Call, Frontier, Page, Reach, Reply, Stamp};
+use types::Slot;
+use types::feed::{Block, Call, Frontier, Page, Reach, Reply, Stamp};
 
 use super::Feed;
 use super::segment::{Mark, Segment, read_window};

@@ -5,8 +5,8 @@
 //! have the whole feed between them, and what is left is an ordinary gap for another copy to fill.
 
 use bytes::Bytes;
-use wire::Slot;
-use wire::feed::Scrubbed;
+use types::Slot;
+use types::feed::Scrubbed;
 
 use super::Feed;
 use super::segment::{Segment, read_from_disk, sound_runs};

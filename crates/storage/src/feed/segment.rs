@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use wire::Slot;
-use wire::feed::Block;
+use types::Slot;
+use types::feed::Block;
 
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, NamedFile, REQUEST_BYTES};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use wire::Slot;
+use types::Slot;
 
 use super::segment::{Mark, Segment};
 

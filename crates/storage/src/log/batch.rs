@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wire::{Digest, Entry, Epoch, Malformed, Point, Reader, Record, Slot, UnixTime};
+use types::{Digest, Entry, Epoch, Malformed, Point, Reader, Record, Slot, UnixTime};
 
 use super::dense;
 use super::ring::{HEADER, PAYLOAD, Ring};

@@ -14,7 +14,7 @@
 //! The fields are the ID's low 80 bits, the account and the amount. The last two go without their leading zero
 //! bytes, and the head's low six bits say how many are left.
 
-use wire::{AccountId, Entry, Kind, Malformed, Reader, Request, RequestId, Requests};
+use types::{AccountId, Entry, Kind, Malformed, Reader, Request, RequestId, Requests};
 
 const SAME_TIME: u8 = 0;
 const NEAR_TIME: u8 = 1;
@@ -162,7 +162,7 @@ pub(super) fn decode(dense: &[u8]) -> Result<Vec<u8>, Malformed> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use wire::{Digest, Epoch, NodeId, Slot, UnixTime};
+    use types::{Digest, Epoch, NodeId, Slot, UnixTime};
 
     use super::*;
 

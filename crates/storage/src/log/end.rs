@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use wire::planted::Bug;
+use types::planted::Bug;
 
 use super::file::Sectors;
 use super::ring::{Found, whole_pages};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use wire::Entry;
+use types::Entry;
 
 use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector};
 use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};

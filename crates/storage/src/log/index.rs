@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use wire::{Entry, Slot};
+use types::{Entry, Slot};
 
 use super::LogPosition;
 

@@ -13,7 +13,7 @@ mod ring;
 
 use std::ops::Range;
 
-use wire::{Entry, Epoch, Point, Record, Slot};
+use types::{Entry, Epoch, Point, Record, Slot};
 
 pub(crate) use batch::Contents;
 pub use batch::{Batch, Synced};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use wire::{Entry, Point, Slot};
+use types::{Entry, Point, Slot};
 
 use super::index::Index;
 use super::{Log, LogPosition, Ring, Stored};

@@ -132,7 +132,7 @@ impl Ring {
 
     /// Where an intact sector says that it and its batch belong.
     fn claim(self, sector: &Sector) -> Option<(LogPosition, Range<LogPosition>)> {
-        let mut header = wire::Reader::new(sector);
+        let mut header = types::Reader::new(sector);
         if header.array() != Ok(self.checksum(sector)) {
             return None;
         }

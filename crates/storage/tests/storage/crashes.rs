@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use storage::{Checkpoint, Done, FileKind, Job, MemoryDisk, PartId, Recovery, StoreError};
-use wire::Point;
+use types::Point;
 
 use crate::rig::{LOG_BYTES, PAGE, Rig, intact, open, record, recover, snapshot};
 

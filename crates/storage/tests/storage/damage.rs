@@ -2,8 +2,8 @@
 
 use storage::inspect::{self, Verify};
 use storage::{Access, Disk, DiskFile, Done, FileKind, Job, MemoryDisk, PartId, Recovery};
-use wire::planted::{Bug, plant};
-use wire::{Point, Slot};
+use types::planted::{Bug, plant};
+use types::{Point, Slot};
 
 use crate::rig::{LOG_BYTES, PAGE, Rig, SECTOR, entry_after, intact, record, recover};
 
@@ -116,11 +116,11 @@ fn a_hole_longer_than_any_batch_is_damage_too() {
         let end = rig.state.log.end();
         let slot = end.slot.next();
         let body = vec![1; 1 << 20].into();
-        rig.state.log.append_entry(&wire::Entry::new(
+        rig.state.log.append_entry(&types::Entry::new(
             end.digest,
-            wire::Epoch(1),
+            types::Epoch(1),
             slot,
-            wire::UnixTime(0),
+            types::UnixTime(0),
             body,
         ));
         rig.sync().unwrap();

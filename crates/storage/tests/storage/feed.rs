@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledger::Memory;
 use storage::{Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
-use wire::feed::{Block, Call, Frontier, Reach, Reply, Stamp};
-use wire::{Slot, Tuning};
+use types::feed::{Block, Call, Frontier, Reach, Reply, Stamp};
+use types::{Slot, Tuning};
 
 use crate::rig::{IDENTITY, Rig, intact, record, recovery, settings};
 

@@ -9,7 +9,7 @@ use storage::inspect::{self, Verify};
 use storage::{
     Checkpoint, DiskFault, FileDisk, FileKind, Identity, Job, MemoryDisk, Recovery, Store, StoreError,
 };
-use wire::{ClusterId, NodeId, Settings, Slot, Tuning};
+use types::{ClusterId, NodeId, Settings, Slot, Tuning};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rig::{IDENTITY, LOG_BYTES, Rig, intact, open, record, recover, settings};

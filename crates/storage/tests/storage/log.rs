@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use storage::inspect::{self, Event, Standing, Verify};
 use storage::{Done, Job};
-use wire::{Epoch, Point, Slot};
+use types::{Epoch, Point, Slot};
 
 use crate::rig::{LOG_BYTES, Rig, entry_after, intact, record, recover, recovery, snapshot};
 

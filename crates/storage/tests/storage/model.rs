@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use storage::{Batch, Done, Job, MemoryDisk};
-use wire::{Entry, Point};
+use types::{Entry, Point};
 
 use crate::rig::{LOG_BYTES, Rig, entry_after, record};
 

@@ -7,7 +7,7 @@ use ledger::{Ledger, Memory, Part, SnapshotStep};
 use storage::{
     Checkpoint, Disk, Done, Identity, Job, MemoryDisk, PartId, Recovered, Recovery, Store, StoreError,
 };
-use wire::{
+use types::{
     AccountId, ClusterId, Entry, Epoch, Kind, NodeId, Point, Record, Request, RequestId, Settings, ShardId,
     Slot, Tuning, UnixTime,
 };
@@ -24,7 +24,7 @@ pub fn settings() -> Settings {
 pub fn record(epoch: u64) -> Record {
     Record {
         epoch: Epoch(epoch),
-        ..Record::genesis(IDENTITY.cluster, settings(), wire::HashKey::new([1; 16]))
+        ..Record::genesis(IDENTITY.cluster, settings(), types::HashKey::new([1; 16]))
     }
 }
 

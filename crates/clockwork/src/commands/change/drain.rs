@@ -4,10 +4,10 @@
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use node::admin::{self, AdminError, Afterward};
 use serde_json::json;
-use trust::Role;
-use wire::{NodeSet, Record};
+use server::admin::{self, AdminError, Afterward};
+use tls::Role;
+use types::{NodeSet, Record};
 
 use super::voice::{Voice, name_list};
 use super::wait::Patience;

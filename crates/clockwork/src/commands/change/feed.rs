@@ -6,8 +6,8 @@
 use anyhow::{Context, ensure};
 use client::feed::{Reach, Refusal, Sources};
 use config::Cluster;
-use trust::Role;
-use wire::NodeSet;
+use tls::Role;
+use types::NodeSet;
 
 use super::wait::Patience;
 use crate::feed_survey::FeedSurvey;
@@ -125,8 +125,8 @@ fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use wire::Slot;
-    use wire::feed::{Frontier, Stamp};
+    use types::Slot;
+    use types::feed::{Frontier, Stamp};
 
     use super::*;
 

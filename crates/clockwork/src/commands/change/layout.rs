@@ -9,8 +9,8 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use config::{Cluster, Draft, Override, Size};
 use serde_json::json;
-use trust::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
-use wire::{Grid, NodeSet};
+use tls::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
+use types::{Grid, NodeSet};
 
 use super::drain::{drain, expect_spare};
 use super::feed::OlderFeed;

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use node::admin::{self, Afterward};
 use serde_json::json;
-use wire::{NodeId, NodeSet};
+use server::admin::{self, Afterward};
+use types::{NodeId, NodeSet};
 
 use super::drain::{expect_spare, read_record};
 use super::voice::Voice;

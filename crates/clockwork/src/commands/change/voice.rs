@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use config::Cluster;
 use serde_json::Value;
-use wire::NodeSet;
+use types::NodeSet;
 
 use crate::output::say;
 

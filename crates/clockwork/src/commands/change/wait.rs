@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use node::admin::{self, NodeReport};
 use protocol::State;
 use serde_json::json;
+use server::admin::{self, NodeReport};
 
 use super::feed::OlderFeed;
 use super::voice::{Voice, name_list};

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use client::feed::{Change, FeedPosition};
-use wire::{ClusterId, Slot};
+use types::{ClusterId, Slot};
 
 use super::table::Table;
 

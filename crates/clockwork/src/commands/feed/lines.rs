@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use client::feed::Change;
 use serde::Serialize;
-use wire::RequestId;
+use types::RequestId;
 
 #[derive(Serialize)]
 struct Line<'a> {

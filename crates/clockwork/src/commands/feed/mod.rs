@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use client::feed::{Change, FeedPosition, FeedReader, Sources};
-use trust::Role;
-use wire::Slot;
+use tls::Role;
+use types::Slot;
 
 use self::files::{Files, Limits};
 use crate::cluster_file::ClusterFile;

@@ -12,7 +12,7 @@ use parquet::errors::Result;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use wire::RequestId;
+use types::RequestId;
 
 const SCHEMA: &str = "message change {
     required int64 slot;

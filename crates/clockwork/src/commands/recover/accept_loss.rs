@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use config::Cluster;
-use node::admin;
 use protocol::Stuck;
 use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting};
-use wire::{ShardId, Slot};
+use server::admin;
+use types::{ShardId, Slot};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;

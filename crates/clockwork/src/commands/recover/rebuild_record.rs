@@ -2,9 +2,9 @@
 
 use anyhow::{anyhow, bail};
 use config::{Backend, Cluster};
-use node::admin;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_record};
-use trust::Role;
+use server::admin;
+use tls::Role;
 
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::say;

@@ -1,7 +1,7 @@
 //! `clockwork hold`, `control` and `statement`.
 
 use serde_json::{Value, json};
-use wire::{Instruction, RequestId, SECONDS_IN_A_DAY, Statement};
+use types::{Instruction, RequestId, SECONDS_IN_A_DAY, Statement};
 
 use super::{EXIT_CODES, Retry, Target, id_text, parse_id};
 

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Cluster;
 use serde_json::json;
-use wire::{AccountId, Outcome, Request, RequestId, Statement};
+use types::{AccountId, Outcome, Request, RequestId, Statement};
 
 use crate::cluster_file::ClusterFile;
 use crate::output::say;

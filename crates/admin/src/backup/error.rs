@@ -1,0 +1,77 @@
+//! What can go wrong, and what to do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+use config::Size;
+use ledger::{Misfit, OutOfMemory};
+use storage::StoreError;
+use tls::{Identity, TrustError};
+use types::{ClusterId, ShardId, Slot};
+
+/// Why a backup could not be taken, verified or restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The place is neither a folder nor a bucket.
+    #[error("cannot keep a backup at {0}; give a folder, or s3://BUCKET/PREFIX")]
+    UnknownScheme(String),
+    /// A file of a folder could not be used.
+    #[error("cannot use {0}: {1}")]
+    Folder(PathBuf, io::Error),
+    /// A call to S3 failed, even after its retries.
+    #[error("cannot use {0}: {1}; check the bucket, and AWS_ENDPOINT, AWS_REGION and the keys")]
+    Bucket(String, String),
+    /// Backups are never mixed or overwritten.
+    #[error("{0} is not empty; give each backup a new folder or prefix")]
+    NotEmpty(String),
+    /// The certificate cannot be used.
+    #[error("{0}; `clockwork certificate issue backup --role backup` makes a certificate for backups")]
+    Certificate(#[from] TrustError),
+    /// The certificate has another role.
+    #[error("{0} may not copy the ledger; use a certificate with the role `backup`")]
+    WrongRole(Identity),
+    /// No node takes requests.
+    #[error("a backup needs a cluster that is serving: {0}")]
+    NotServing(#[from] client::Error),
+    /// A shard did not answer, for this reason.
+    #[error("shard {} cannot be backed up ({}); see `clockwork status`, and try again", .0.0, .1)]
+    ShardDown(ShardId, String),
+    /// The copy kept losing the race with the shard's log.
+    #[error("shard {} changes faster than it is copied; raise --rate, or use a faster place", .0.0)]
+    TooSlow(ShardId),
+    /// A copy's log does not go on from what was fetched.
+    #[error("shard {}'s log changed after slot {}, as it does if a loss is accepted; try again", .0.0, .1)]
+    Forked(ShardId, Slot),
+    /// There is no manifest.
+    #[error("{0} has no manifest, so it is no backup, or one that never finished")]
+    Unfinished(String),
+    /// The manifest is of another release.
+    #[error("the backup has format {0}, which this release cannot read; use the release that took it")]
+    OtherFormat(u32),
+    /// Something is missing, or is not what it was.
+    #[error("the backup is damaged: {0}; use another")]
+    Damaged(String),
+    /// This machine cannot hold one old shard.
+    #[error("shard {} of the backup takes over {} of memory; use a machine with more", .0.0, .1)]
+    TooLittleMemory(ShardId, Size),
+    /// The address space for a budget was refused.
+    #[error(transparent)]
+    OutOfMemory(#[from] OutOfMemory),
+    /// The new cluster's budgets are too small.
+    #[error("cannot make the new shard {}: {}", .0.0, .1)]
+    Misfit(ShardId, Misfit),
+    /// The old cluster's nodes could mix with the new one's.
+    #[error(
+        "the backup is of this very cluster, {0}; restore into a new one, from `clockwork init --no-record`"
+    )]
+    SameCluster(ClusterId),
+    /// A data folder already holds a shard.
+    #[error("{0} already holds a shard, and was left as it is; restore only into a new cluster")]
+    Occupied(PathBuf),
+    /// A data folder could not be written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// What was written to a data folder did not load again.
+    #[error("{0} does not read back as it was written; check that disk, empty the folder and try again")]
+    NotReadBack(PathBuf),
+}

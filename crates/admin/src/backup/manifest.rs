@@ -1,0 +1,143 @@
+//! The one file that says what a backup holds: `checksum u64 | magic | format u32 | contents (postcard)`.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use storage::{Checkpoint, PartId};
+use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, Slot, UnixTime};
+
+use crate::backup::{BackupError, Place};
+
+const FILE_NAME: &str = "manifest";
+const MAGIC: [u8; 8] = *b"CLKWBKUP";
+/// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
+pub(crate) const FORMAT: u32 = 2;
+/// The format before clusters had a hash key. It differs only in lacking the manifest's last field.
+const FORMAT_WITHOUT_KEY: u32 = 1;
+/// What a cluster file allows.
+const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The cluster that it was taken of.
+    pub cluster: ClusterId,
+    /// That cluster's settings, on which the effect of its log depends.
+    pub settings: Settings,
+    /// It holds every command up to and including this slot, and none after.
+    pub slot: Slot,
+    /// That slot's ledger time.
+    pub time: UnixTime,
+    /// By shard.
+    pub shards: Vec<ShardFiles>,
+    /// That cluster's secret, on which the effect of its log depends too.
+    pub hash_key: HashKey,
+}
+
+/// One shard of a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardFiles {
+    /// Its state at some earlier slot.
+    pub checkpoint: Checkpoint,
+    /// The log from there, in order. Each file is a list of entries.
+    pub segments: Vec<PartId>,
+    /// The last of those entries.
+    pub end: Point,
+    /// The slot of a checkpoint that a copy took during that log, and the digest of its whole state there.
+    pub witness: Option<Point>,
+}
+
+impl ShardFiles {
+    pub(crate) fn ids(&self) -> impl Iterator<Item = PartId> {
+        self.checkpoint.parts.iter().chain(&self.segments).copied()
+    }
+}
+
+impl Manifest {
+    /// The size of all the files that it lists.
+    pub fn bytes(&self) -> u64 {
+        self.shards.iter().flat_map(ShardFiles::ids).fold(0, |sum, id| sum.saturating_add(id.bytes()))
+    }
+
+    /// One replica of the old cluster.
+    pub(crate) fn grid(&self) -> Grid {
+        Grid { replicas: 1, shards: self.settings.shards }
+    }
+
+    /// Finishes the backup in `place`, whose other files have all been written.
+    pub(crate) fn write_to(&self, place: &Place) -> Result<(), BackupError> {
+        place.sync_names()?;
+        place.write(FILE_NAME, &self.encode().into())?;
+        place.sync_names()
+    }
+
+    pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
+        Self::decode(&place.read(FILE_NAME)?.ok_or_else(|| BackupError::Unfinished(place.to_string()))?)
+    }
+
+    /// The file's contents.
+    pub fn encode(&self) -> Vec<u8> {
+        let head = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
+        let rest = postcard::to_extend(self, head).expect("a manifest can be encoded");
+        [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
+    }
+
+    /// Reads a file that nobody has vouched for.
+    pub fn decode(file: &[u8]) -> Result<Self, BackupError> {
+        let garbled = || BackupError::Damaged(format!("its {FILE_NAME} is garbled"));
+        let mut reader = Reader::new(file);
+        let is_intact =
+            reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
+        let contents = match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
+            FORMAT => reader.rest().to_vec(),
+            FORMAT_WITHOUT_KEY => {
+                postcard::to_extend(&HashKey::NONE, reader.rest().to_vec()).expect("a key can be encoded")
+            }
+            other => return Err(BackupError::OtherFormat(other)),
+        };
+        postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)
+    }
+
+    fn is_plausible(&self) -> bool {
+        let Settings { shards, id_memory, account_memory, .. } = self.settings;
+        self.shards.len() == usize::from(shards)
+            && (1..=Grid::MAX_NODES).contains(&self.shards.len())
+            && [id_memory, account_memory].iter().all(|budget| BUDGETS.contains(budget))
+            && self.slot.0 < Slot::NEVER.0 / 2
+            && self.shards.iter().all(|shard| shard.checkpoint.is_consistent() && shard.end.slot <= self.slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_and_every_truncation_is_found() {
+        let shard = ShardFiles {
+            checkpoint: Checkpoint::empty(),
+            segments: vec![],
+            end: Point::default(),
+            witness: None,
+        };
+        let (cluster, settings) = (ClusterId(7), Settings::default());
+        let manifest = Manifest {
+            cluster,
+            settings,
+            slot: Slot(9),
+            time: UnixTime(11),
+            shards: vec![shard],
+            hash_key: HashKey::new([5; 16]),
+        };
+        let file = manifest.encode();
+        assert_eq!(Manifest::decode(&file).unwrap(), manifest);
+        for bit in 0..file.len() * 8 {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(
+                Manifest::decode(&flipped).is_err() && Manifest::decode(&file[..bit / 8]).is_err(),
+                "{bit}"
+            );
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! From a backup's files to each shard's ledger, trusting none of them.
+
+use std::thread;
+
+use config::Size;
+use ledger::{Ledger, LoadError, Loader, Memory, Stats};
+use serde::Serialize;
+use storage::Checkpoint;
+use types::{Digest, Malformed, ShardId};
+
+use crate::backup::files::{decode_segment, read_all};
+use crate::backup::{BackupError, Manifest, Place, ShardFiles};
+
+/// A finished backup, of which only the manifest has been checked.
+#[derive(Debug)]
+pub struct Backup {
+    place: Place,
+    manifest: Manifest,
+    pub(crate) memory: Memory,
+}
+
+/// What a shard turned out to hold.
+#[derive(Clone, Debug, Serialize)]
+pub struct Rebuilt {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its accounts and remembered requests.
+    #[serde(flatten)]
+    pub stats: Stats,
+}
+
+impl Backup {
+    /// Reads the manifest.
+    pub fn open(place: Place) -> Result<Self, BackupError> {
+        let manifest = Manifest::read_from(&place)?;
+        let (memory, warmer) = Memory::warmed();
+        thread::spawn(|| warmer.run());
+        Ok(Self { place, manifest, memory })
+    }
+
+    /// What it holds.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Rebuilds every shard in memory, one at a time, as a restore would.
+    pub fn verify(&self) -> Result<Vec<Rebuilt>, BackupError> {
+        let rebuilt = |shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() });
+        self.manifest.grid().shard_ids().map(rebuilt).collect()
+    }
+
+    /// The shard as it was at the backup's slot.
+    pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
+        let ShardFiles { checkpoint, segments, end, witness, .. } = &self.manifest.shards[shard.index()];
+        let mut ledger = self.load(shard, checkpoint)?;
+        let mut witnessed: Option<Digest> = None;
+        for segment in read_all(&self.place, shard, segments) {
+            for entry in decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))? {
+                if !entry.follows(ledger.applied()) {
+                    return Err(damaged(shard, "the log has a gap"));
+                }
+                ledger.apply(&entry, |_, _| {});
+                if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
+                    witnessed = Some(ledger.state_digest());
+                }
+            }
+        }
+        if ledger.applied() != *end {
+            Err(damaged(shard, "the log does not end where it did"))
+        } else if witnessed != witness.map(|witness| witness.digest) {
+            Err(damaged(shard, "the log does not lead to the state that the cluster had"))
+        } else {
+            Ok(ledger)
+        }
+    }
+
+    fn load(&self, shard: ShardId, checkpoint: &Checkpoint) -> Result<Ledger, BackupError> {
+        let bytes = checkpoint.bytes();
+        if bytes > net::host::usable_memory() {
+            return Err(BackupError::TooLittleMemory(shard, Size(bytes >> 20 << 20)));
+        }
+        tracing::info!("rebuilding shard {} of the backup", shard.0);
+        let failed = |error| match error {
+            LoadError::OutOfMemory(error) => error.into(),
+            LoadError::Malformed(Malformed(what)) => damaged(shard, what),
+        };
+        let settings = &self.manifest.settings;
+        let mut loader =
+            Loader::new(shard, settings, self.manifest.hash_key, &self.memory, &checkpoint.image)
+                .map_err(failed)?;
+        let parts = read_all(&self.place, shard, &checkpoint.parts);
+        for (&key, part) in checkpoint.image.parts.iter().zip(parts) {
+            loader.add(key, &part?).map_err(failed)?;
+        }
+        loader.finish().map_err(failed)
+    }
+}
+
+fn damaged(shard: ShardId, what: &str) -> BackupError {
+    BackupError::Damaged(format!("in shard {}, {what}", shard.0))
+}

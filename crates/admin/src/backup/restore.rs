@@ -1,0 +1,125 @@
+//! Making a new cluster out of a backup.
+//!
+//! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
+//! as epoch 2 began: the record names every node and has a cut for each shard, and each folder's log ends at that cut.
+//! Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never empty, and
+//! never from another backup. A node whose folder is empty copies from its sibling.
+//!
+//! The folders have the record of epoch 1. That is newer than an empty cluster's, so they refuse such an arbiter. And
+//! it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
+//!
+//! The record and the folders are functions of the backup and the cluster file alone. So each machine can restore
+//! its own node, in any order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use config::Cluster;
+use ledger::{Ledger, Resharder, SnapshotStep};
+use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
+use types::{Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Record, ShardId, ShardMap};
+
+use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
+
+const FOLDERS_EPOCH: Epoch = Epoch(1);
+
+impl Manifest {
+    /// The first record for the arbiter of `cluster`, if that is restored from this backup.
+    pub fn record_for(&self, cluster: &Cluster) -> Result<Record, BackupError> {
+        self.record_of(FOLDERS_EPOCH.next(), cluster)
+    }
+
+    fn record_of(&self, epoch: Epoch, cluster: &Cluster) -> Result<Record, BackupError> {
+        if cluster.id == self.cluster {
+            return Err(BackupError::SameCluster(cluster.id));
+        }
+        let origin = Digest(cluster.id.0).then(&self.encode());
+        let cut = |shard: ShardId| Point { slot: self.slot, digest: origin.then(&[shard.0]) };
+        let ended = |epoch| Ended { epoch: Epoch(epoch), cuts: cluster.grid.shard_ids().map(cut).collect() };
+        Ok(Record {
+            epoch,
+            members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
+            first_slot: self.slot.first_after_restore(cluster.id),
+            first_time: self.time + self.settings.slot(),
+            ended: (0..epoch.0).map(ended).collect(),
+            reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
+            ..Record::genesis(cluster.id, cluster.settings, self.next_hash_key())
+        })
+    }
+
+    /// The new cluster keeps the key, so accounts keep their buckets. If the old one had none, every machine must
+    /// still come to the same, and only those who hold the backup know its manifest.
+    fn next_hash_key(&self) -> HashKey {
+        if self.hash_key == HashKey::NONE { HashKey::derived_from(&self.encode()) } else { self.hash_key }
+    }
+}
+
+impl Backup {
+    /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
+    pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
+        let record = self.manifest().record_of(FOLDERS_EPOCH, cluster)?;
+        let mut restored = Vec::new();
+        for shard in cluster.grid.shard_ids() {
+            let copies = nodes & cluster.grid.copies_of(shard);
+            if copies.is_empty() {
+                continue;
+            }
+            let folders = copies.iter().map(|node| self.blank_folder(cluster, node));
+            let folders = folders.collect::<Result<Vec<_>, _>>()?;
+            let ledger = self.reshard(&record, shard)?;
+            restored.push(Rebuilt { shard, stats: ledger.stats() });
+            tracing::info!("writing the new shard {}", shard.0);
+            let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
+            for (node, folder) in copies.iter().zip(folders) {
+                // This loads the folder again, as its node will.
+                let install = Job::Install { checkpoint: checkpoint.clone(), record: record.clone() };
+                if !matches!(folder.run(install)?, Done::Recovered(Recovery::Intact(_))) {
+                    return Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone()));
+                }
+            }
+        }
+        Ok(restored)
+    }
+
+    fn blank_folder(&self, cluster: &Cluster, node: NodeId) -> Result<Store<FileDisk>, BackupError> {
+        let path = &cluster.node(node).data_dir;
+        let identity = Identity { cluster: cluster.id, node, shard: cluster.grid.shard_of(node) };
+        let memory = self.memory.clone();
+        let folder = Store::open(FileDisk::open(path)?, identity, cluster.settings, cluster.tuning, memory)?;
+        match folder.run(Job::Recover)? {
+            Done::Recovered(Recovery::Blank) => Ok(folder),
+            _ => Err(BackupError::Occupied(path.clone())),
+        }
+    }
+
+    pub(crate) fn reshard(&self, record: &Record, shard: ShardId) -> Result<Ledger, BackupError> {
+        let (map, cut, manifest) = (record.shard_map(), record.last_cut(shard), self.manifest());
+        let mut resharder =
+            Resharder::new(shard, &record.settings, record.hash_key, &self.memory, cut, manifest.time)?;
+        for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
+            resharder
+                .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
+                .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
+        }
+        Ok(resharder.finish())
+    }
+}
+
+fn write_parts(
+    mut ledger: Ledger,
+    part_bytes: usize,
+    folders: &[Store<FileDisk>],
+) -> Result<Checkpoint, BackupError> {
+    let mut written = BTreeMap::new();
+    ledger.begin_snapshot(part_bytes);
+    loop {
+        match ledger.poll_snapshot() {
+            SnapshotStep::Working => {}
+            SnapshotStep::Part(part) => {
+                written.insert(part.key, PartId::of(&part.bytes));
+                folders.iter().try_for_each(|folder| folder.run(Job::WritePart(part.clone())).map(drop))?;
+            }
+            SnapshotStep::Done(image) => return Ok(Checkpoint::empty().followed_by(image, &written).0),
+        }
+    }
+}

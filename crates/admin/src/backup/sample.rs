@@ -1,0 +1,172 @@
+//! A small backup of each format in `samples/`, made by the release that introduced it, which must go on restoring.
+//!
+//! Its checkpoints have every kind of part, its logs every kind of command, and its manifest the digest of the state
+//! that they led to then. So the test fails if a file's layout, what a command does or the choice of an account's
+//! shard changes. Then either undo that change, or raise [`FORMAT`], go on reading the old ones, and run
+//! `cargo test -p clockwork-admin -- --ignored`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use config::{Address, Draft, Override};
+use ledger::{Ledger, Memory, SnapshotStep};
+use storage::Checkpoint;
+use types::{
+    AccountId, ClusterId, Entry, Epoch, Grid, HashKey, Instruction, Kind, NodeId, Point, Position, Request,
+    RequestId, Results, Settings, ShardId, ShardMap, Slot, UnixTime,
+};
+
+use crate::backup::files::Writer;
+use crate::backup::manifest::FORMAT;
+use crate::backup::{Backup, Manifest, Place, ShardFiles};
+
+const GRID: Grid = Grid { replicas: 1, shards: 2 };
+/// The first half are opened before the checkpoint, and the rest after it.
+const ACCOUNTS: u64 = 12;
+const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
+const HASH_KEY: HashKey = HashKey::new(*b"a sample's key..");
+
+fn place(format: u32) -> Place {
+    Place::at(&format!("{}/samples/format-{format}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+#[test]
+fn backups_that_earlier_releases_took_still_restore() {
+    (1..=FORMAT).for_each(|format| restores(&Backup::open(place(format)).unwrap()));
+}
+
+fn restores(backup: &Backup) {
+    let (folder, address) = (tempfile::tempdir().unwrap(), |port| Address::new("127.0.0.1", port).unwrap());
+    let draft = Draft::new(GRID, &address(1), |node| {
+        [1, 2, 3, 4, 5].map(|port| address(u16::from(node.0) * 10 + 10 + port))
+    });
+    let sizes = ["account_memory", "id_memory", "log_bytes"].map(|key| Override::new(key, "1MiB"));
+    let cluster = draft.with(&sizes).check(&folder.path().join(config::FILE_NAME)).unwrap();
+
+    let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
+    assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
+    assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.remembered > 0));
+
+    let record = backup.manifest().record_for(&cluster).unwrap();
+    assert!(record.is_plausible());
+    for account in (1..=ACCOUNTS).map(AccountId) {
+        let mut ledger = backup.reshard(&record, record.shard_map().shard_for(account)).unwrap();
+        let mut body = Vec::new();
+        Entry::push_frame(&mut body, NodeId(0), &life_of(account, time_of(account.0)));
+        let retries = Entry::new(
+            ledger.applied().digest,
+            record.epoch,
+            record.first_slot,
+            record.first_time,
+            body.into(),
+        );
+        ledger.apply(&retries, |_, results| {
+            let mut results = Results::new(Position::default(), results);
+            while !results.rest().is_empty() {
+                assert_eq!(
+                    results.take().unwrap().position.slot,
+                    Slot(account.0),
+                    "a retry gets its first answer"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+#[ignore = "it writes the sample of a new format, and never replaces one"]
+fn write_the_sample() {
+    let place = place(FORMAT);
+    place.claim().unwrap();
+    let settings =
+        Settings { shards: GRID.shards, id_memory: 1 << 20, account_memory: 1 << 20, ..Settings::default() };
+    let shards = GRID.shard_ids().map(|shard| write_shard(&place, shard, &settings)).collect();
+    let manifest = Manifest {
+        cluster: ClusterId(1),
+        settings,
+        slot: Slot(ACCOUNTS),
+        time: time_of(ACCOUNTS),
+        shards,
+        hash_key: HASH_KEY,
+    };
+    manifest.write_to(&place).unwrap();
+}
+
+/// Account N has its whole life in slot N. The slots are a second apart.
+fn time_of(account: u64) -> UnixTime {
+    START + Duration::from_secs(account)
+}
+
+fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles {
+    let mut ledger = Ledger::new(shard, settings, HASH_KEY, &Memory::default()).unwrap();
+    let mut writer = Writer::new(place.clone(), shard);
+    let accounts = (1..=ACCOUNTS)
+        .filter(|&account| ShardMap::new(HASH_KEY, GRID.shards).shard_for(AccountId(account)) == shard);
+    let (before, after): (Vec<_>, Vec<_>) = accounts.partition(|&account| account <= ACCOUNTS / 2);
+    before.into_iter().for_each(|account| _ = apply_life_of(account, &mut ledger));
+
+    let mut written = BTreeMap::new();
+    ledger.begin_snapshot(4 << 10);
+    let checkpoint = loop {
+        match ledger.poll_snapshot() {
+            SnapshotStep::Working => {}
+            SnapshotStep::Part(part) => {
+                _ = written.insert(part.key, writer.write(part.bytes.into()).unwrap())
+            }
+            SnapshotStep::Done(image) => break Checkpoint::empty().followed_by(image, &written).0,
+        }
+    };
+    let entries: Vec<_> = after.into_iter().map(|account| apply_life_of(account, &mut ledger)).collect();
+    let (segments, end) = (vec![writer.write_segment(&entries).unwrap()], ledger.applied());
+    let witness = Some(Point { slot: end.slot, digest: ledger.state_digest() });
+    let files = ShardFiles { checkpoint, segments, end, witness };
+    writer.finish(&files.ids().collect()).unwrap();
+    files
+}
+
+fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
+    let (time, mut body) = (time_of(account), Vec::new());
+    Entry::push_frame(&mut body, NodeId(1), &life_of(AccountId(account), time));
+    let entry = Entry::new(ledger.applied().digest, Epoch(1), Slot(account), time, body.into());
+    ledger.apply(&entry, |_, _| {});
+    entry
+}
+
+/// A command of every kind that changes something. Some are declined, and one hold expires during the log.
+fn life_of(account: AccountId, time: UnixTime) -> Vec<u8> {
+    let id = |number| RequestId::new(time.millis(), number);
+    let hold = |lifetime_millis, up_to| Instruction::PlaceHold { amount: 100, lifetime_millis, up_to };
+    let instructions = [
+        hold(3_600_000, false),
+        Instruction::SetPaymentCap(Some(400)),
+        Instruction::SetDailyCap { cap: Some(900), day_starts: 60 },
+        Instruction::SetLimit(-70),
+        Instruction::AuthorizeUpTo(500),
+        Instruction::IncreaseHold(id(10), 20),
+        Instruction::Capture(id(10), 30),
+        Instruction::Release(id(10), 5),
+        hold(3_600_000, true),
+        Instruction::CloseHold(id(18)),
+        hold(2_500, false),
+        Instruction::Freeze,
+        Instruction::AuthorizeUpTo(1),
+        Instruction::Unfreeze,
+    ];
+    let opening = [&(-50i64).to_le_bytes()[..], b"profile"].concat();
+    let plain: [(Kind, u128, u64, &[u8]); 6] = [
+        (Kind::OPEN, 1, 1_000, &opening),
+        (Kind::AUTHORIZE, 2, 10, &[]),
+        (Kind::AUTHORIZE, 3, 5_000, &[]),
+        (Kind::REVERSE, 2, 0, &[]),
+        (Kind::CREDIT, 4, 7, &[]),
+        (Kind::WRITE_PROFILE, 5, 0, b"another"),
+    ];
+    let mut commands = Vec::new();
+    for (kind, number, amount, payload) in plain {
+        Request { kind, id: id(number), account, amount, payload }.encode(&mut commands);
+    }
+    for (instruction, number) in instructions.into_iter().zip(10..) {
+        instruction.request(account, id(number), &mut [0; 16]).encode(&mut commands);
+    }
+    commands
+}

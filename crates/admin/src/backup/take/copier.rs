@@ -1,0 +1,171 @@
+//! Copying one shard: a checkpoint, and the log behind it.
+//!
+//! The log is the same on every copy, so any of them can go on with it. A checkpoint's parts may differ between
+//! copies, and are not kept for ever. When something is gone, the copier starts again from the newest checkpoint,
+//! and keeps the parts that it has.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use config::Size;
+use ledger::PartKey;
+use storage::{Checkpoint, PartId};
+use types::{Entry, Point, Slot, UnixTime};
+
+use super::lenders::{Lenders, Stretch};
+use super::{PATIENCE, PAUSE};
+use crate::backup::files::Writer;
+use crate::backup::{BackupError, ShardFiles};
+
+const SEGMENT_BYTES: usize = 2 << 20;
+/// Each start finds more of its parts here already. One that needs more than this is not gaining.
+const MOST_STARTS: u32 = 10;
+const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
+
+pub(super) struct Copier {
+    lenders: Lenders,
+    writer: Writer,
+    draft: Option<Draft>,
+    starts: u32,
+    next_report: Instant,
+}
+
+/// What has been copied since the last start.
+struct Draft {
+    files: ShardFiles,
+    /// The last is fetched first.
+    missing: Vec<PartId>,
+    /// The entries that are in no segment yet.
+    unwritten: Vec<Entry>,
+    unwritten_bytes: usize,
+    /// Of the last entry.
+    time: Option<UnixTime>,
+}
+
+impl Copier {
+    pub fn new(lenders: Lenders, writer: Writer) -> Self {
+        Self { lenders, writer, draft: None, starts: 0, next_report: Instant::now() }
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.missing.is_empty())
+    }
+
+    /// The ledger time of the last entry, if it has any.
+    pub fn time(&self) -> Option<UnixTime> {
+        self.draft.as_ref()?.time
+    }
+
+    /// Fetches a stretch of the log, which cannot wait. If that was all of it, fetches a part too. If either is gone,
+    /// the draft is dropped, and the next step starts again.
+    pub fn step(&mut self) -> Result<(), BackupError> {
+        let mut draft = self.draft.take().map_or_else(|| self.start(), Ok)?;
+        let Some(Stretch { entries, is_level }) = self.lenders.entries_after(draft.files.end.slot)? else {
+            return Ok(());
+        };
+        self.append(&mut draft, entries)?;
+        if is_level && let Some(id) = draft.missing.pop() {
+            let Some(part) = self.lenders.part(id)? else { return Ok(()) };
+            self.writer.write(part)?;
+            if draft.missing.is_empty() {
+                draft.files.witness = self.find_witness(&draft.files.checkpoint)?;
+            }
+        } else if is_level {
+            thread::sleep(PAUSE);
+        }
+        self.report(&draft);
+        self.draft = Some(draft);
+        Ok(())
+    }
+
+    fn start(&mut self) -> Result<Draft, BackupError> {
+        self.starts += 1;
+        if self.starts > MOST_STARTS {
+            return Err(BackupError::TooSlow(self.lenders.shard()));
+        }
+        let checkpoint = Arc::unwrap_or_clone(self.lenders.checkpoint()?);
+        let end = checkpoint.image.applied;
+        tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.lenders.name());
+        // Profiles go last, as the next checkpoint will have most of them too.
+        let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
+        parts.sort_by_key(|(key, _)| matches!(key, PartKey::Profiles(_)));
+        let missing = parts.into_iter().rev().map(|(_, id)| id).filter(|&id| !self.writer.has(id)).collect();
+        let files = ShardFiles { checkpoint, segments: Vec::new(), end, witness: None };
+        self.next_report = Instant::now() + BETWEEN_REPORTS;
+        Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None })
+    }
+
+    /// A newer checkpoint's digest lets a replay of the log be compared with what the cluster made of it.
+    fn find_witness(&mut self, copied: &Checkpoint) -> Result<Option<Point>, BackupError> {
+        let newest = &self.lenders.checkpoint()?.image;
+        let slot = newest.applied.slot;
+        Ok((slot > copied.image.applied.slot).then_some(Point { slot, digest: newest.digest }))
+    }
+
+    fn append(&mut self, draft: &mut Draft, entries: Vec<Entry>) -> Result<(), BackupError> {
+        for entry in entries {
+            if !entry.follows(draft.files.end) {
+                return Err(BackupError::Forked(self.lenders.shard(), draft.files.end.slot));
+            }
+            (draft.files.end, draft.time) = (entry.point, Some(entry.time));
+            draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
+            draft.unwritten.push(entry);
+            if draft.unwritten_bytes >= SEGMENT_BYTES {
+                draft.write_segment(&mut self.writer)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, draft: &Draft) {
+        if !draft.missing.is_empty() && self.next_report <= Instant::now() {
+            self.next_report = Instant::now() + BETWEEN_REPORTS;
+            let left = draft.missing.iter().map(|id| id.bytes()).sum::<u64>().next_multiple_of(1 << 20);
+            tracing::info!("{} are left to copy from {}", Size(left), self.lenders.name());
+        }
+    }
+
+    /// Follows the log up to `slot`, at or after which the shard has a committed entry. False if it has to start
+    /// again instead.
+    pub fn end_at(&mut self, slot: Slot) -> Result<bool, BackupError> {
+        let Some(mut draft) = self.draft.take_if(|draft| draft.missing.is_empty()) else { return Ok(false) };
+        let mut moved = Instant::now();
+        while let Some(Stretch { mut entries, .. }) = self.lenders.entries_after(draft.files.end.slot)? {
+            let Some(last) = entries.last().map(|last| last.point.slot) else {
+                if moved.elapsed() > PATIENCE {
+                    return Err(BackupError::ShardDown(self.lenders.shard(), "its log stands still".into()));
+                }
+                // This copy may be cut off from the others, and not know it.
+                self.lenders.turn_to_next();
+                thread::sleep(PAUSE);
+                continue;
+            };
+            moved = Instant::now();
+            entries.retain(|entry| entry.point.slot <= slot);
+            self.append(&mut draft, entries)?;
+            if last >= slot {
+                self.draft = Some(draft);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns once every file is stored. The log must have been ended.
+    pub fn finish(mut self) -> Result<ShardFiles, BackupError> {
+        let mut draft = self.draft.expect("a log that has been ended has a draft");
+        draft.write_segment(&mut self.writer)?;
+        self.writer.finish(&draft.files.ids().collect())?;
+        Ok(draft.files)
+    }
+}
+
+impl Draft {
+    fn write_segment(&mut self, writer: &mut Writer) -> Result<(), BackupError> {
+        self.files.segments.push(writer.write_segment(&self.unwritten)?);
+        self.unwritten.clear();
+        self.unwritten_bytes = 0;
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Taking a backup while the cluster serves.
+//!
+//! Each shard's checkpoint is copied, and its log is followed meanwhile, so the ring never has to wait. Once every
+//! checkpoint is here, a slot is chosen, and each log is followed to exactly there.
+//!
+//! A slot with no commands has no entry, so a shard's silence does not show that its log is whole up to a slot. The
+//! backup therefore sends each shard a read, and takes the earliest of their slots. Every log then has a committed
+//! entry at or after that slot, which proves that nothing before it is still to come. And whatever was answered
+//! before the reads were sent lies before it, as positions respect real time.
+
+mod copier;
+mod lenders;
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use client::{Client, Endpoints, Options, Reply};
+use config::Cluster;
+use tls::Role;
+use types::{Grid, HashKey, ShardId, ShardMap, Slot};
+
+use self::copier::Copier;
+use self::lenders::Lenders;
+use crate::backup::files::Writer;
+use crate::backup::{BackupError, Manifest, Place};
+
+/// How long a shard may be down before the backup is given up. A failover takes a hundredth of that.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The pause before asking again for what was not there.
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Backs `cluster` up into an empty `place`, reading at most `bytes_per_s` from each shard.
+pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manifest, BackupError> {
+    let credentials = cluster.credentials_for(Role::Backup)?.watch()?;
+    if credentials.identity().role() != Role::Backup {
+        return Err(BackupError::WrongRole(credentials.identity().clone()));
+    }
+    place.claim()?;
+    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    let client = Client::connect(
+        Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?,
+        Options::default(),
+    )?;
+    let copier = |shard| {
+        Copier::new(Lenders::of(cluster, shard, &credentials, bytes_per_s), Writer::new(place.clone(), shard))
+    };
+    let hash_key = Lenders::of(cluster, ShardId(0), &credentials, bytes_per_s).hash_key()?;
+    let mut copiers: Vec<Copier> = cluster.grid.shard_ids().map(copier).collect();
+
+    let slot = loop {
+        copy_checkpoints(&mut copiers)?;
+        let slot = mark_slot(&client, cluster.grid, hash_key)?;
+        if in_parallel(&mut copiers, |copier| copier.end_at(slot))?.into_iter().all(|has_ended| has_ended) {
+            break slot;
+        }
+    };
+    let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
+    let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
+    let manifest = Manifest { cluster: cluster.id, settings: cluster.settings, slot, time, shards, hash_key };
+    manifest.write_to(place)?;
+    Ok(manifest)
+}
+
+/// Those that are done go on following their logs until the last one is.
+fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
+    let (unfinished, has_failed) = (AtomicUsize::new(copiers.len()), AtomicBool::new(false));
+    in_parallel(copiers, |copier| {
+        let mut has_finished = false;
+        while unfinished.load(Ordering::Relaxed) > 0 && !has_failed.load(Ordering::Relaxed) {
+            copier.step().inspect_err(|_| has_failed.store(true, Ordering::Relaxed))?;
+            if copier.has_checkpoint() && !std::mem::replace(&mut has_finished, true) {
+                unfinished.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+        Ok(())
+    })
+    .map(drop)
+}
+
+/// Gives every shard a committed entry, and returns the earliest of their slots.
+fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey) -> Result<Slot, BackupError> {
+    let map = ShardMap::new(hash_key, grid.shards);
+    let slots =
+        in_parallel(&mut grid.shard_ids().collect::<Vec<_>>(), |shard| read_from(client, map, *shard))?;
+    Ok(slots.into_iter().min().expect("a cluster has a shard"))
+}
+
+fn read_from(client: &Client, map: ShardMap, shard: ShardId) -> Result<Slot, BackupError> {
+    // The account need not exist: `unknown_account` has a position too.
+    let account = map.accounts_of(shard, 0).next().expect("every shard has accounts");
+    let began = Instant::now();
+    loop {
+        match client.balance(account).wait() {
+            Reply::Decided(decision) => return Ok(decision.position.slot),
+            _ if began.elapsed() < PATIENCE => thread::sleep(PAUSE),
+            _ => return Err(BackupError::ShardDown(shard, "it decides no requests".into())),
+        }
+    }
+}
+
+fn in_parallel<S: Send, T: Send>(
+    shards: &mut [S],
+    work: impl Fn(&mut S) -> Result<T, BackupError> + Sync,
+) -> Result<Vec<T>, BackupError> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = shards.iter_mut().map(|shard| scope.spawn(|| work(shard))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a shard's work does not panic")).collect()
+    })
+}

@@ -1,0 +1,282 @@
+//! From findings to settings, with the reasons in words. `journal/doctor.md` has the trials behind the rules.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use types::Tuning;
+
+use crate::doctor::{Findings, LinkFindings};
+
+/// A short measurement misses the worst of a day, so a limit is this many times the worst that was seen.
+const MARGIN: u64 = 2;
+/// Beyond this a slot costs more waiting than it can save.
+const LONGEST_SLOT_MICROS: u64 = 8_000;
+/// A wake-up or a sync that often takes this long leaves nothing of a wait of 10 ms.
+const SLOW_MICROS: u64 = 5_000;
+/// No medium syncs this fast.
+const IMPLAUSIBLE_SYNC_MICROS: u64 = 15;
+
+/// What would be chosen without measuring, and what is set now.
+#[derive(Clone, Copy, Debug)]
+pub struct Baseline {
+    /// The slot that suits the grid on healthy hosts.
+    pub slot: Duration,
+    /// The silence that marks a node as crashed on healthy hosts.
+    pub crashed_after: Duration,
+    /// The slot that the cluster has.
+    pub present_slot: Duration,
+    /// Its other timing.
+    pub tuning: Tuning,
+    /// The `mtu` of its file.
+    pub mtu: Option<usize>,
+}
+
+/// The settings that suit one host.
+#[derive(Clone, Debug, Serialize)]
+pub struct Advice {
+    /// For a new cluster.
+    pub slot_micros: u64,
+    /// In those slots.
+    pub crash_after: u64,
+    /// For a cluster that keeps the slot that it has.
+    pub crash_after_for_present_slot: u64,
+    /// Why.
+    pub reasons: Vec<String>,
+    /// What should be put right.
+    pub warnings: Vec<String>,
+}
+
+impl Advice {
+    /// The advice for a host with these findings.
+    pub fn new(findings: &Findings, baseline: &Baseline) -> Self {
+        if findings.wake_up.p50_micros > SLOW_MICROS {
+            return Self::for_starved_host(findings, baseline);
+        }
+        let (slot_micros, why_slot) = choose_slot(findings, baseline);
+        let (silence_micros, why_silence) = choose_silence(findings, baseline);
+        let slots = |slot| silence_micros.div_ceil(slot).max(u64::from(baseline.tuning.loss_bound) + 1);
+        let mut advice = Self {
+            slot_micros,
+            crash_after: slots(slot_micros),
+            crash_after_for_present_slot: slots(baseline.present_slot.as_micros() as u64),
+            reasons: vec![why_slot, why_silence],
+            warnings: host_warnings(findings, baseline),
+        };
+        if advice.crash_after_for_present_slot > baseline.tuning.crash_after.into()
+            && silence_micros > baseline.crashed_after.as_micros() as u64
+        {
+            advice.warnings.push(format!(
+                "With crash_after = {}, healthy nodes risk being evicted. With slot_micros = {}, make it {}.",
+                baseline.tuning.crash_after,
+                baseline.present_slot.as_micros(),
+                advice.crash_after_for_present_slot
+            ));
+        }
+        advice.warnings.extend(findings.links.iter().flat_map(|link| link_warnings(link, baseline)));
+        advice
+    }
+
+    /// Patience would keep such a node in the cluster, where every request waits for it. Its other figures mean
+    /// nothing, since they include the wait for a core.
+    fn for_starved_host(findings: &Findings, baseline: &Baseline) -> Self {
+        let slots = |slot: Duration| baseline.crashed_after.as_micros().div_ceil(slot.as_micros()) as u64;
+        Self {
+            slot_micros: baseline.slot.as_micros() as u64,
+            crash_after: slots(baseline.slot),
+            crash_after_for_present_slot: slots(baseline.present_slot),
+            reasons: vec![
+                "These are the usual values. With longer ones the cluster would wait for this host instead of going \
+                 on without it."
+                    .into(),
+            ],
+            warnings: vec![format!(
+                "DO NOT RUN A NODE HERE: the host is starved, and a wake-up is usually {} late. Give it cores of its \
+                 own, without a CPU quota, and run all the doctors again.",
+                millis(findings.wake_up.p50_micros)
+            )],
+        }
+    }
+}
+
+/// A slot that is shorter than the usual sync or wake-up gains nothing: entries queue for those instead.
+fn choose_slot(Findings { wake_up, sync, .. }: &Findings, baseline: &Baseline) -> (u64, String) {
+    let usual = baseline.slot.as_micros() as u64;
+    let needed = wake_up.p50_micros.max(sync.p50_micros);
+    let slot = (usual * needed.div_ceil(usual).next_power_of_two()).min(LONGEST_SLOT_MICROS);
+    let verdict = if slot == usual {
+        "Both fit the usual slot for this grid, and a longer one would only add to every wait."
+    } else {
+        "Shorter slots than this would queue behind that, and cost more packets for no shorter waits."
+    };
+    let [slot_text, sync, wake_up] = [slot, sync.p50_micros, wake_up.p50_micros].map(millis);
+    (
+        slot,
+        format!(
+            "A slot of {slot_text}: a sync usually takes {sync}, and a wake-up is usually {wake_up} late. {verdict}"
+        ),
+    )
+}
+
+fn choose_silence(findings: &Findings, baseline: &Baseline) -> (u64, String) {
+    let own = (findings.wake_up.max_micros, "this host once kept the thread waiting for".to_owned());
+    let links = findings.links.iter().filter_map(|link| {
+        Some((link.traffic?.longest_silence_micros, format!("{} was once silent for", link.name)))
+    });
+    let (worst, cause) = links.fold(own, Ord::max);
+    let usual = baseline.crashed_after.as_micros() as u64;
+    let silence = usual.max((MARGIN * worst).next_multiple_of(10_000));
+    let verdict = if silence == usual {
+        "That is under half of the usual limit, which also waits out a pause of 40 ms."
+    } else {
+        "The limit is twice that, as a short measurement misses the worst. A real crash stalls payments for as long."
+    };
+    (silence, format!("Crashed after {}: {cause} {}. {verdict}", millis(silence), millis(worst)))
+}
+
+fn host_warnings(findings: &Findings, baseline: &Baseline) -> Vec<String> {
+    let Findings { wake_up, sync, may_raise_priority, socket_buffer_bytes, .. } = *findings;
+    let slots_for_a_sync = (MARGIN * sync.max_micros).div_ceil(baseline.present_slot.as_micros() as u64);
+    let warnings = [
+        (wake_up.p99_micros > SLOW_MICROS).then(|| {
+            format!(
+                "One slot in a hundred is over {} late, and every request waits for the slowest node. No setting \
+                 cures that: give the node cores of its own, without a CPU quota.",
+                millis(wake_up.p99_micros)
+            )
+        }),
+        (sync.p99_micros > SLOW_MICROS).then(|| {
+            format!(
+                "One sync in a hundred takes over {}, and every answer waits for one. Give the node a faster disk, \
+                 or one of its own.",
+                millis(sync.p99_micros)
+            )
+        }),
+        (slots_for_a_sync > baseline.tuning.hung_after.into()).then(|| {
+            format!("One sync took {}. Make hung_after at least {slots_for_a_sync}.", millis(sync.max_micros))
+        }),
+        (sync.p50_micros < IMPLAUSIBLE_SYNC_MICROS).then(|| {
+            "Syncs are too fast to be real. If this folder is in memory, a power cut loses all of it.".into()
+        }),
+        (socket_buffer_bytes < net::host::WANTED_BUFFER_BYTES).then(|| {
+            format!(
+                "Sockets get only {} KiB, which slows a busy link. Set net.core.rmem_max and net.core.wmem_max to {}.",
+                socket_buffer_bytes >> 10,
+                net::host::WANTED_BUFFER_BYTES
+            )
+        }),
+        (!may_raise_priority).then(|| {
+            "This user may not raise a thread's priority. Give the node LimitNICE=-10, as its unit does.".into()
+        }),
+    ];
+    warnings.into_iter().flatten().collect()
+}
+
+fn link_warnings(link: &LinkFindings, baseline: &Baseline) -> Vec<String> {
+    let name = &link.name;
+    let Some(traffic) = link.traffic else {
+        return vec![if link.is_heard {
+            format!("{name} is heard, but does not hear this host. Open its `transfer` port to UDP.")
+        } else {
+            format!(
+                "The link to {name} was not measured. Run `clockwork doctor --name {name}` there at the same time, \
+                 and open the `transfer` ports to UDP."
+            )
+        }];
+    };
+    let assumed_mtu = baseline.mtu.or(link.route_mtu).filter(|&assumed| assumed > traffic.mtu);
+    let warnings = [
+        assumed_mtu.map(|assumed| {
+            format!("A node would send {name} packets of {assumed} bytes, which do not arrive. Set mtu = {}.", traffic.mtu)
+        }),
+        (traffic.longest_loss > baseline.tuning.loss_bound.into()).then(|| {
+            format!(
+                "{} packets in a row from {name} were lost, which is beyond loss_bound. Requests wait through such \
+                 a burst, so find where they are dropped.",
+                traffic.longest_loss
+            )
+        }),
+        (traffic.round_trip.p99_micros > SLOW_MICROS).then(|| {
+            format!(
+                "One round trip to {name} in a hundred takes over {}, and every answer waits for one.",
+                millis(traffic.round_trip.p99_micros)
+            )
+        }),
+    ];
+    warnings.into_iter().flatten().collect()
+}
+
+/// A time in microseconds, for reading.
+pub fn millis(micros: u64) -> String {
+    let decimals = if micros.is_multiple_of(1_000) || micros >= 10_000 { 0 } else { 2 };
+    format!("{:.decimals$} ms", micros as f64 / 1e3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::doctor::{Spread, Traffic};
+
+    fn advise(change: impl FnOnce(&mut Findings, &mut Traffic)) -> Advice {
+        let quick = Spread { p50_micros: 200, p99_micros: 900, max_micros: 4_000 };
+        let socket_buffer_bytes = net::host::WANTED_BUFFER_BYTES;
+        let mut findings = Findings {
+            wake_up: quick,
+            sync: quick,
+            may_raise_priority: true,
+            socket_buffer_bytes,
+            links: Vec::new(),
+        };
+        let mut traffic = Traffic { round_trip: quick, mtu: 9_000, ..Traffic::default() };
+        change(&mut findings, &mut traffic);
+        let (name, traffic) = ("r1s0".into(), Some(traffic));
+        findings.links.push(LinkFindings { name, route_mtu: Some(9_000), traffic, is_heard: true });
+        let (slot, crashed_after) = (Duration::from_millis(1), Duration::from_millis(50));
+        let baseline =
+            Baseline { slot, crashed_after, present_slot: slot, tuning: Tuning::default(), mtu: None };
+        Advice::new(&findings, &baseline)
+    }
+
+    #[test]
+    fn a_healthy_host_keeps_the_usual_timing() {
+        let advice = advise(|_, _| {});
+        assert_eq!((advice.slot_micros, advice.crash_after, advice.warnings), (1_000, 50, vec![]));
+    }
+
+    #[test]
+    fn a_slow_disk_lengthens_the_slot_but_not_the_failover() {
+        let advice = advise(|findings, _| findings.sync.p50_micros = 1_700);
+        assert_eq!(
+            (advice.slot_micros, advice.crash_after, advice.crash_after_for_present_slot),
+            (2_000, 25, 50)
+        );
+    }
+
+    #[test]
+    fn the_longest_silence_sets_crash_after_and_is_named() {
+        let advice = advise(|_, traffic| traffic.longest_silence_micros = 83_000);
+        assert_eq!((advice.slot_micros, advice.crash_after), (1_000, 170));
+        assert!(advice.reasons[1].contains("r1s0 was once silent for 83 ms"), "{advice:?}");
+    }
+
+    #[test]
+    fn a_starved_host_is_not_accommodated() {
+        let late = Spread { p50_micros: 28_000, p99_micros: 72_000, max_micros: 83_000 };
+        let advice = advise(|findings, _| (findings.wake_up, findings.sync) = (late, late));
+        assert_eq!((advice.slot_micros, advice.crash_after), (1_000, 50));
+        assert!(matches!(&advice.warnings[..], [only] if only.contains("starved")), "{advice:?}");
+    }
+
+    #[test]
+    fn each_defect_gets_one_warning_that_says_what_to_do() {
+        let warns = |words: &str, change: fn(&mut Findings, &mut Traffic)| {
+            let warnings = advise(change).warnings;
+            assert!(matches!(&warnings[..], [only] if only.contains(words)), "{words}: {warnings:?}");
+        };
+        warns("Set mtu = 1450", |_, traffic| traffic.mtu = 1_450);
+        warns("beyond loss_bound", |_, traffic| traffic.longest_loss = 4);
+        warns("rmem_max", |findings, _| findings.socket_buffer_bytes = 212_992);
+        warns("hung_after at least 1400", |findings, _| findings.sync.max_micros = 700_000);
+        warns("too fast", |findings, _| findings.sync.p50_micros = 3);
+        warns("make it 120", |findings, _| findings.wake_up.max_micros = 60_000);
+    }
+}

@@ -1,0 +1,144 @@
+//! Sends a batch of requests at an even pace, each until it is decided.
+
+use std::collections::VecDeque;
+use std::num::NonZero;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
+
+use crate::import::Row;
+
+/// Replies that are this late hold back new requests, so a cluster that slows down is not pressed further.
+const LONGEST_LEAD: Duration = Duration::from_millis(20);
+const MOST_IN_FLIGHT: usize = 16_384;
+/// Time that was lost is made up only this far, since making it up is a burst.
+const LONGEST_BURST: Duration = Duration::from_millis(1);
+/// This much of a profile counts as one more request.
+const BYTES_FOR_A_REQUEST: usize = 128;
+
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// How a request ended.
+#[derive(Debug)]
+pub(crate) struct Settled {
+    pub decision: Decision,
+    /// Whether an earlier attempt may have landed.
+    pub was_in_doubt: bool,
+}
+
+/// A row's request, through all its attempts.
+struct Request<'a> {
+    row: &'a Row,
+    /// To the latest attempt.
+    reply: Reply,
+    was_in_doubt: bool,
+}
+
+impl Request<'_> {
+    fn is_decided(&self) -> bool {
+        matches!(self.reply, Reply::Decided(_))
+    }
+
+    fn finish_attempt(&mut self, pending: Pending) {
+        self.reply = pending.wait();
+        self.was_in_doubt |= self.reply == Reply::Unknown;
+    }
+}
+
+/// An import's way to the cluster.
+#[derive(Debug)]
+pub struct Sender {
+    client: Client,
+    between_requests: Duration,
+    next_due: Instant,
+    age_of_ids: Duration,
+}
+
+impl Sender {
+    /// Sends at most `rate` requests a second to a ledger with this `retry_window`.
+    pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
+        let between_requests = Duration::from_secs(1) / rate.get();
+        Self { client, between_requests, next_due: Instant::now(), age_of_ids: retry_window * 7 / 8 }
+    }
+
+    /// Settles the request that `send` makes for each row. Every attempt has an ID of its own, so the request must
+    /// be one that can be repeated.
+    ///
+    /// Such IDs need not be remembered, and would take the room of payments' IDs for a whole retry window. So they
+    /// are dated back, and can be forgotten in seconds. A later attempt's is not, in case this clock is slow.
+    pub(crate) fn settle<'a>(
+        &mut self,
+        rows: impl IntoIterator<Item = &'a Row>,
+        carries_profile: bool,
+        send: impl Fn(&Client, RequestId, &Row) -> Pending,
+    ) -> anyhow::Result<Vec<Settled>> {
+        let unsent = |row| Request { row, reply: Reply::Unknown, was_in_doubt: false };
+        let mut requests: Vec<_> = rows.into_iter().map(unsent).collect();
+        let (mut age, mut fewest_left, mut gained_at) = (self.age_of_ids, usize::MAX, Instant::now());
+        loop {
+            self.attempt(&mut requests, carries_profile, |client, row| {
+                let id = client.new_id();
+                send(client, RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0), row)
+            });
+            let left: Vec<_> = requests.iter().filter(|request| !request.is_decided()).collect();
+            let Some(outcome) = left.first().map(|request| request.reply.outcome()) else { break };
+            if left.len() < fewest_left {
+                (fewest_left, gained_at) = (left.len(), Instant::now());
+            }
+            check_for_hope(outcome, gained_at.elapsed())?;
+            tracing::warn!("trying {} requests again after `{outcome}`", left.len());
+            thread::sleep(BETWEEN_ROUNDS);
+            age = Duration::ZERO;
+        }
+        let settled = requests.into_iter().filter_map(|Request { reply, was_in_doubt, .. }| match reply {
+            Reply::Decided(decision) => Some(Settled { decision, was_in_doubt }),
+            _ => None,
+        });
+        Ok(settled.collect())
+    }
+
+    /// Makes one attempt at each request that is not decided, and waits for them all.
+    fn attempt(
+        &mut self,
+        requests: &mut [Request],
+        carries_profile: bool,
+        send: impl Fn(&Client, &Row) -> Pending,
+    ) {
+        let mut in_flight = VecDeque::<(Instant, Pending, &mut Request)>::new();
+        for request in requests.iter_mut().filter(|request| !request.is_decided()) {
+            let now = self.await_turn(if carries_profile { request.row.profile.len() } else { 0 });
+            while let is_full = in_flight.len() >= MOST_IN_FLIGHT
+                && let Some((_, pending, oldest)) =
+                    in_flight.pop_front_if(|(sent, ..)| is_full || now - *sent > LONGEST_LEAD)
+            {
+                oldest.finish_attempt(pending);
+            }
+            in_flight.push_back((now, send(&self.client, request.row), request));
+        }
+        in_flight.into_iter().for_each(|(_, pending, request)| request.finish_attempt(pending));
+    }
+
+    /// Sleeps until the next request may go, and returns the time.
+    fn await_turn(&mut self, profile_bytes: usize) -> Instant {
+        let now = Instant::now();
+        let due = self.next_due.max(now - LONGEST_BURST);
+        self.next_due = due + self.between_requests * (1 + profile_bytes / BYTES_FOR_A_REQUEST) as u32;
+        thread::sleep(due.saturating_duration_since(now));
+        due.max(now)
+    }
+}
+
+fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {
+    match outcome {
+        Outcome::FORBIDDEN => bail!("only an issuer may open accounts; give its certificate with --identity"),
+        Outcome::INVALID => bail!("the cluster finds the requests' IDs too new; set this machine's clock"),
+        _ => ensure!(
+            waited < PATIENCE,
+            "requests have ended as `{outcome}` for {PATIENCE:?}; see `clockwork status`, and run this again"
+        ),
+    }
+    Ok(())
+}

@@ -1,0 +1,5 @@
+//! An operator's tools: backup and restore, import, and the doctor.
+
+pub mod backup;
+pub mod doctor;
+pub mod import;

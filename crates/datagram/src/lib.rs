@@ -1,0 +1,28 @@
+//! The shortcut: datagrams beside a gateway's stream. `docs/wire.md` spells out the bytes.
+//!
+//! A small message costs the kernel twice as much by TCP as by UDP, and brings an acknowledgment of its own.
+//! So batches of requests and answers go by datagram when they can. All else stays on the stream: greetings,
+//! signs of life, large batches, and whatever a datagram has failed to deliver. The code above sees only whole
+//! messages, each exactly once.
+//!
+//! ```text
+//! client::Gateway                                        door's Connection
+//!   Pilot: when to ask, when to give up                    |
+//!   Courier: numbers, acknowledgments, repairs  <------>  Courier
+//! ```
+//!
+//! [`Courier`] and [`Pilot`] do no I/O and know no cipher. `net::udp` has the system calls.
+
+mod courier;
+mod note;
+mod pilot;
+
+pub use courier::{Courier, Heard, Way};
+pub use note::{Streamed, offer};
+pub use pilot::Pilot;
+
+/// The most that a datagram holds, envelope and all. It fits an MTU of 1,500, through a tunnel too.
+pub const MAX_DATAGRAM_BYTES: usize = 1_400;
+
+/// The most that a courier puts in one, which leaves room for the envelope.
+pub const MAX_NOTE_BYTES: usize = MAX_DATAGRAM_BYTES - 32;

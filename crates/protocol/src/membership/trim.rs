@@ -1,0 +1,65 @@
+//! Rule 9: how much of a log a record lets stand. It is a pure function, so that the model can check it.
+
+use types::planted::Bug;
+use types::{Epoch, Point, Record, ShardId, Slot};
+
+use crate::Fatal;
+
+/// All that trimming needs to know of an entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Mark {
+    /// The epoch in which its slot was closed.
+    pub epoch: Epoch,
+    /// Its slot and digest.
+    pub point: Point,
+}
+
+/// What is left of a log.
+#[derive(Clone, Copy, Debug)]
+pub struct Trimmed {
+    /// Its last entry.
+    pub keep: Point,
+    /// Its entries are committed up to here.
+    pub committed: Slot,
+}
+
+/// Whether an entry that a source once called committed still counts. Only an accepted loss makes that untrue.
+pub fn still_counts(record: &Record, shard: ShardId, entry: Mark) -> bool {
+    // The cut of an epoch that the record has forgotten is no later than the oldest that it lists.
+    let ended = record.ended.iter().find(|it| it.epoch >= entry.epoch);
+    ended.is_none_or(|it| entry.point.slot <= it.cuts[shard.index()].slot)
+        || Bug::FetchWhatWasGivenUp.is_planted()
+}
+
+/// Judges the `tail` that follows the last `applied` entry, and is known to be `committed` up to some slot.
+pub fn trim(
+    record: &Record,
+    shard: ShardId,
+    applied: Mark,
+    mut committed: Slot,
+    tail: impl Iterator<Item = Mark> + Clone,
+) -> Result<Trimmed, Fatal> {
+    let cut_of = |epoch| record.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cuts[shard.index()]);
+    // A digest vouches for all that comes before it, even for entries whose own cuts the record has forgotten.
+    let last_cut = record.last_cut(shard);
+    if tail.clone().any(|entry| entry.point == last_cut) && !Bug::TrimPastForgottenCut.is_planted() {
+        committed = committed.max(last_cut.slot);
+    }
+    let mut last = applied;
+    for entry in tail {
+        if entry.point.slot > committed && entry.epoch != record.epoch {
+            // If its epoch is too old for the record to list, the entry is simply fetched again.
+            if cut_of(entry.epoch).is_none_or(|cut| entry.point.slot > cut.slot) {
+                break;
+            }
+            committed = entry.point.slot;
+        }
+        last = entry;
+    }
+    // What is left must be a beginning of the cluster's log.
+    let keep = last.point;
+    if cut_of(last.epoch).is_some_and(|cut| keep != cut && keep.slot >= cut.slot) {
+        return Err(Fatal::Forked { slot: keep.slot });
+    }
+    Ok(Trimmed { keep, committed })
+}

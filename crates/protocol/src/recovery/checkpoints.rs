@@ -1,0 +1,314 @@
+//! Taking checkpoints while slots flow, clearing up behind them, and searching the files for rot.
+//!
+//! The ledger cuts its snapshot into parts a little at a time. Each is written to a file of its own, and the
+//! list of all parts is published last. Only then may the log behind the checkpoint be overwritten, and the
+//! parts that it no longer lists be removed.
+//!
+//! Rot is repaired from memory: a node that is running has its whole state there, so a new checkpoint that
+//! does not rely on the bad file is all it takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ledger::{Image, Ledger, PartKey, SnapshotStep};
+use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
+use types::planted::Bug;
+use types::{Epoch, Point, Record, Slot};
+
+use crate::context::{Context, Pace};
+use crate::{CheckpointStatus, Event};
+
+/// Steps of a snapshot in one slot. Each takes about a tenth of a millisecond.
+const STEPS_PER_SLOT: u32 = 4;
+/// Opening accounts fills the log faster than those steps can empty it, and a full log refuses requests.
+const HURRIED_STEPS_PER_SLOT: u32 = 16;
+const PARTS_IN_FLIGHT: usize = 3;
+/// A log this full gets a checkpoint even if none is due, as when many small batches each took a whole block.
+const CHECKPOINT_FROM: f64 = 0.5;
+/// Tells the scrub's reads from those that are made for joiners.
+pub const SCRUB_READER: u64 = u64::MAX;
+
+/// A checkpoint whose parts are being written.
+struct Draft {
+    replay_from: LogPosition,
+    written: BTreeMap<PartKey, PartId>,
+    in_flight: usize,
+    /// There once the ledger has given out every part.
+    image: Option<Image>,
+}
+
+impl Draft {
+    /// Whether it has no file yet, so that none of its own can be taken for garbage.
+    fn is_blank(&self) -> bool {
+        self.written.is_empty() && self.in_flight == 0
+    }
+}
+
+enum Stage {
+    Idle,
+    Writing(Draft),
+    Publishing { checkpoint: Arc<Checkpoint>, replaced: Vec<PartId>, replay_from: LogPosition, written: u64 },
+}
+
+pub struct Checkpoints {
+    published: Arc<Checkpoint>,
+    replay_from: LogPosition,
+    born_in: Epoch,
+    stage: Stage,
+    /// Rot was found, so the next checkpoint must not wait until it is due.
+    is_wanted: bool,
+    /// One was to begin while the ledger was within an entry, and begins at that entry's end.
+    is_put_off: bool,
+    /// Parts on disk that the published checkpoint may no longer list.
+    garbage: BTreeSet<PartId>,
+    /// Garbage that a joiner was still copying when last looked at.
+    spared: BTreeSet<PartId>,
+    is_removing: bool,
+    /// Whether the log is so full that the checkpoint must go on even while entries wait.
+    is_hurried: bool,
+    steps_left: u32,
+    pace: Pace,
+    scrub: Scrub,
+}
+
+/// The scrub reads one thing at a time: a part, then a stretch of the log, and the manifest once a round.
+#[derive(Default)]
+struct Scrub {
+    turn: usize,
+    is_reading: bool,
+    pace: Pace,
+}
+
+impl Checkpoints {
+    pub fn new(published: Arc<Checkpoint>, replay_from: LogPosition, born_in: Epoch) -> Self {
+        Self {
+            published,
+            replay_from,
+            born_in,
+            stage: Stage::Idle,
+            is_wanted: false,
+            is_put_off: false,
+            garbage: BTreeSet::new(),
+            spared: BTreeSet::new(),
+            is_removing: false,
+            is_hurried: false,
+            steps_left: 0,
+            pace: Pace::default(),
+            scrub: Scrub::default(),
+        }
+    }
+
+    pub fn published(&self) -> &Arc<Checkpoint> {
+        &self.published
+    }
+
+    pub fn replay_from(&self) -> LogPosition {
+        self.replay_from
+    }
+
+    /// The epoch in which this disk was last filled from nothing.
+    pub fn born_in(&self) -> Epoch {
+        self.born_in
+    }
+
+    /// The published checkpoint's slot, and the digest of the whole state there.
+    pub fn fingerprint(&self) -> Point {
+        Point { slot: self.published.image.applied.slot, digest: self.published.image.digest }
+    }
+
+    pub fn status(&self) -> CheckpointStatus {
+        let Point { slot, digest } = self.fingerprint();
+        CheckpointStatus { slot, digest, bytes: self.published.bytes() }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.stage, Stage::Idle)
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
+    pub fn is_put_off(&self) -> bool {
+        self.is_put_off
+    }
+
+    /// Begins a checkpoint at the ledger's last committed entry, unless one is still under way.
+    pub fn begin(&mut self, cx: &Context, ledger: &mut Ledger, log: &Log) {
+        self.is_put_off = !ledger.can_begin_snapshot();
+        if matches!(self.stage, Stage::Idle) && !self.is_put_off {
+            ledger.begin_snapshot(cx.config.tuning.part_bytes as usize);
+            let replay_from = self.next_replay_from(ledger, log);
+            self.stage =
+                Stage::Writing(Draft { replay_from, written: BTreeMap::new(), in_flight: 0, image: None });
+            self.is_wanted = false;
+            // It waits for a tick, which clears up behind the last one even if they follow without a gap.
+            self.steps_left = 0;
+        }
+    }
+
+    fn next_replay_from(&self, ledger: &Ledger, log: &Log) -> LogPosition {
+        log.position_after(ledger.applied().slot).unwrap_or(self.replay_from).max(self.replay_from)
+    }
+
+    /// Once a slot. `pinned` are the checkpoints that joiners and backups are copying.
+    pub fn tick<'a>(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        log: &mut Log,
+        pinned: impl Iterator<Item = &'a Arc<Checkpoint>>,
+    ) {
+        let fullness = log.share_after(self.replay_from);
+        self.is_hurried = fullness > CHECKPOINT_FROM;
+        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
+        self.scrub(cx, log);
+        match &self.stage {
+            Stage::Idle => self.remove_garbage(cx, pinned),
+            Stage::Writing(draft) if draft.is_blank() && !Bug::NoCleanupBetweenCheckpoints.is_planted() => {
+                return self.remove_garbage(cx, pinned);
+            }
+            _ => return,
+        }
+        if self.is_wanted || (self.is_hurried && self.next_replay_from(ledger, log) > self.replay_from) {
+            self.begin(cx, ledger, log);
+        }
+    }
+
+    fn remove_garbage<'a>(&mut self, cx: &mut Context, pinned: impl Iterator<Item = &'a Arc<Checkpoint>>) {
+        let mut older = pinned.filter(|pin| !Arc::ptr_eq(pin, &self.published)).peekable();
+        if older.peek().is_none() {
+            self.garbage.append(&mut self.spared);
+        } else if Bug::JoinerKeepsAllGarbage.is_planted() {
+            return;
+        }
+        if self.is_removing || self.garbage.is_empty() {
+            return;
+        }
+        self.spared.extend(older.flat_map(|pin| &pin.parts).filter(|id| self.garbage.remove(id)));
+        let is_needed = self.published.parts.iter().any(|id| self.garbage.contains(id));
+        assert!(!is_needed, "no part of the published checkpoint is ever removed");
+        self.is_removing = true;
+        cx.run(Job::Remove(std::mem::take(&mut self.garbage).into_iter().collect()));
+    }
+
+    /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
+    ///
+    /// It is published only once the feed's files are `fed` as far as it goes.
+    pub fn work(&mut self, cx: &mut Context, ledger: &mut Ledger, record: &Record, fed: Slot) -> bool {
+        let Stage::Writing(draft) = &mut self.stage else { return false };
+        if self.is_removing || self.steps_left == 0 {
+            return false;
+        }
+        if let Some(image) = draft.image.take_if(|image| draft.in_flight == 0 && image.applied.slot <= fed) {
+            let slots = self.published.image.applied.slot..=ledger.applied().slot;
+            assert!(
+                slots.contains(&image.applied.slot),
+                "a checkpoint is committed, and no older than the last"
+            );
+            assert!(draft.replay_from >= self.replay_from, "a checkpoint needs no log that the last gave up");
+            let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
+            let checkpoint = Arc::new(checkpoint);
+            let (replay_from, record, born_in) = (draft.replay_from, record.clone(), self.born_in);
+            let written = draft.written.values().map(|id| id.bytes()).sum();
+            cx.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, record, born_in });
+            self.stage = Stage::Publishing { checkpoint, replaced, replay_from, written };
+            return false;
+        }
+        if draft.image.is_some() || draft.in_flight >= PARTS_IN_FLIGHT || !self.pace.allows(cx.awake) {
+            return false;
+        }
+        self.steps_left -= 1;
+        match ledger.poll_snapshot() {
+            SnapshotStep::Working => {}
+            SnapshotStep::Done(image) => draft.image = Some(image),
+            SnapshotStep::Part(part) => {
+                self.pace.spend(cx.awake, part.bytes.len() as u64, cx.config.tuning.checkpoint_bytes_per_s);
+                draft.in_flight += 1;
+                cx.run(Job::WritePart(part));
+            }
+        }
+        true
+    }
+
+    fn scrub(&mut self, cx: &mut Context, log: &mut Log) {
+        let (scrub, tuning) = (&mut self.scrub, cx.config.tuning);
+        if scrub.is_reading || !scrub.pace.allows(cx.awake) {
+            return;
+        }
+        scrub.turn = (scrub.turn + 1) % (2 * self.published.parts.len() + 2);
+        let job = match self.published.parts.get(scrub.turn / 2) {
+            _ if scrub.turn % 2 == 1 => log.plan_scrub(tuning.part_bytes as usize).map(Job::ScrubLog),
+            Some(&id) => Some(Job::ReadPart { reader: SCRUB_READER, id }),
+            None => Some(Job::ScrubManifest),
+        };
+        if let Some(job) = job {
+            scrub.pace.spend(cx.awake, tuning.part_bytes.into(), tuning.scrub_bytes_per_s);
+            scrub.is_reading = true;
+            cx.run(job);
+        }
+    }
+
+    pub fn handle_disk(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) {
+        match (done, &mut self.stage) {
+            (Done::PartWritten { key, id }, Stage::Writing(draft)) => {
+                draft.in_flight -= 1;
+                draft.written.insert(key, id);
+                self.garbage.insert(id);
+                cx.counters.checkpoint_bytes += id.bytes();
+            }
+            (Done::Published, Stage::Publishing { .. }) => self.handle_published(cx),
+            (Done::Removed, _) => self.is_removing = false,
+            (Done::PartRead { id, bytes, .. }, _) => {
+                self.scrub.is_reading = false;
+                if bytes.is_none() {
+                    self.handle_rotten_part(cx, ledger, id);
+                }
+            }
+            (Done::LogScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the log"),
+            (Done::ManifestScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the manifest"),
+            (done, _) => unreachable!("no job of a copy ends in {done:?} at this stage"),
+        }
+    }
+
+    fn handle_published(&mut self, cx: &mut Context) {
+        let Stage::Publishing { checkpoint, replaced, replay_from, written } =
+            std::mem::replace(&mut self.stage, Stage::Idle)
+        else {
+            unreachable!("the caller matched the stage");
+        };
+        self.garbage.append(&mut self.spared);
+        self.garbage.extend(replaced);
+        self.published = checkpoint;
+        // Equal parts share a file, so one that was replaced may still be listed.
+        self.published.parts.iter().for_each(|id| _ = self.garbage.remove(id));
+        self.replay_from = replay_from;
+        let CheckpointStatus { slot, digest, bytes } = self.status();
+        cx.counters.checkpoints += 1;
+        cx.tell(Event::Checkpointed { slot, digest, bytes, written });
+    }
+
+    fn handle_scrubbed(&mut self, cx: &mut Context, intact: bool, what: &str) {
+        self.scrub.is_reading = false;
+        if !intact {
+            self.handle_rot(cx, what.to_owned());
+        }
+    }
+
+    /// A part could not be read. That is no news if it has been replaced since.
+    pub fn handle_rotten_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
+        let parts = self.published.image.parts.iter().zip(&self.published.parts);
+        let keys: Vec<PartKey> = parts.filter(|(_, file)| **file == id).map(|(key, _)| *key).collect();
+        if !keys.is_empty() {
+            keys.into_iter().for_each(|key| ledger.rewrite_part(key));
+            self.handle_rot(cx, format!("part {id}"));
+        }
+    }
+
+    pub fn handle_rot(&mut self, cx: &mut Context, what: String) {
+        cx.counters.rot_found += 1;
+        if !std::mem::replace(&mut self.is_wanted, true) {
+            cx.tell(Event::Rot { what });
+        }
+    }
+}

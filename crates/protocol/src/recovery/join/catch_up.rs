@@ -1,0 +1,269 @@
+//! Following a source's log until an epoch names this node.
+//!
+//! The joiner takes the source's uncommitted entries too, because the next cut may include them and it must
+//! have those on its own disk first (Rule 9). That is as safe as receiving the frames: an epoch's entries are
+//! the same everywhere, and the joiner applies only what the source says is committed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use types::planted::Bug;
+use types::{Entry, Moment, NodeId, NodeSet, Point, Record, Slot};
+
+use super::pipeline::{Arrival, Pipeline};
+use super::{choose_source, time_left};
+use crate::context::Context;
+use crate::membership::trim::{Mark, still_counts};
+use crate::ordering::copy::{MAX_THROTTLE, ShardCopy};
+use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply};
+
+/// How often the joiner checks that it is gaining on its source.
+const REVIEW: Duration = Duration::from_millis(250);
+
+/// Why following the log cannot work.
+pub enum Setback {
+    /// The source's log does not reach back far enough.
+    TooFarBehind(NodeId),
+    Fatal(Fatal),
+}
+
+/// The last stretch that came, less what has gone into the log since.
+#[derive(Default)]
+struct Fetched {
+    entries: VecDeque<Entry>,
+    committed: Slot,
+    source_held: Slot,
+    lag_bytes: u64,
+}
+
+impl Fetched {
+    /// Keeps only committed entries, and only if they follow a log that has been trimmed to `end`.
+    fn keep_committed(&mut self, end: Point) {
+        let follows = self.entries.front().is_some_and(|first| first.follows(end));
+        self.entries.retain(|entry| follows && entry.point.slot <= self.committed);
+        self.committed = self.entries.back().map_or(Slot(0), |last| last.point.slot);
+    }
+}
+
+pub struct CatchUp {
+    source: Option<NodeId>,
+    last_source: NodeId,
+    pipeline: Pipeline,
+    /// When the source was last in this node's epoch.
+    source_seen: Moment,
+    next_call: Moment,
+    fetched: Fetched,
+    /// In bytes of the source's log, like the lag.
+    fetched_bytes: u64,
+    /// When a stretch last brought everything that the source held.
+    level_at: Option<Moment>,
+    /// The latest such moment whose stretch has nearly all been applied.
+    applied_level_at: Option<Moment>,
+    /// When the lag was last reviewed, what it was then, and how much had been fetched.
+    review: (Moment, u64, u64),
+    time_left: Option<Duration>,
+    throttle: u8,
+}
+
+impl CatchUp {
+    pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
+        Self {
+            source,
+            last_source: cx.me(),
+            pipeline: Pipeline::default(),
+            source_seen: cx.awake,
+            next_call: cx.awake,
+            fetched: Fetched::default(),
+            fetched_bytes: 0,
+            level_at: None,
+            applied_level_at: None,
+            review: (cx.awake, u64::MAX, 0),
+            time_left: None,
+            throttle: 0,
+        }
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.source
+    }
+
+    pub fn throttle(&self) -> u8 {
+        self.throttle
+    }
+
+    /// Whether the members would wait only a moment for this node if they sealed now.
+    ///
+    /// Under load each stretch briefly leaves much to apply. That does not count, as sealed members stop waiting for
+    /// a joiner the moment that it says no.
+    pub fn is_ready(&self, cx: &Context) -> bool {
+        self.applied_level_at.is_some_and(|at| cx.since(at) < cx.limits.settle)
+    }
+
+    fn has_little_to_apply(cx: &Context, copy: &ShardCopy) -> bool {
+        !copy.has_more_to_apply() || copy.tail_bytes() <= cx.stretch_bytes() / 2
+    }
+
+    /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
+    /// That much is kept, or a joiner would get nowhere while epochs change faster than its calls return.
+    pub fn handle_new_epoch(&mut self, copy: &ShardCopy) {
+        self.fetched.keep_committed(copy.end());
+        if Bug::DiscardFetchedAtNewEpoch.is_planted() {
+            self.fetched.entries.clear();
+            self.pipeline.clear();
+        }
+    }
+
+    /// Moves fetched entries into the log, and asks one of the `sources` for more.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        copy: &mut ShardCopy,
+        record: &Record,
+        sources: NodeSet,
+    ) -> Result<(), Setback> {
+        let epoch = record.epoch;
+        self.append_fetched(cx, copy, record);
+        // One stretch is applied while the next goes into the log. The others wait in the pipeline.
+        let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
+        if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
+            && let Some(arrival) = self.pipeline.take(cx, epoch, copy.end().slot)
+        {
+            self.handle_arrival(cx, copy, source, arrival)?;
+            self.append_fetched(cx, copy, record);
+        }
+        if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy) {
+            self.applied_level_at = self.level_at;
+        } else if Bug::BusyJoinerNotReady.is_planted() {
+            self.applied_level_at = None;
+        }
+
+        // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
+        if self.pipeline.is_overdue(cx) || cx.since(self.source_seen) > cx.limits.settle {
+            self.leave_source(cx);
+        }
+        self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
+        if let Some(source) = self.source.filter(|&source| sources.contains(source)) {
+            self.source_seen = cx.awake;
+            if self.fetched.entries.is_empty() && self.next_call <= cx.awake {
+                self.pipeline.ask_next(cx, source, epoch, copy.end().slot);
+            }
+            self.pipeline.ask_ahead(cx, source, epoch, copy.end().slot);
+        }
+        self.review(cx);
+        Ok(())
+    }
+
+    fn append_fetched(&mut self, cx: &mut Context, copy: &mut ShardCopy, record: &Record) {
+        let counts =
+            |entry: &Entry| still_counts(record, cx.shard(), Mark { epoch: entry.epoch, point: entry.point });
+        if !self.fetched.entries.iter().all(counts) {
+            self.fetched = Fetched::default();
+        }
+        while let Some(entry) = self.fetched.entries.pop_front_if(|entry| copy.admits(entry.body.len())) {
+            copy.append(cx, entry);
+        }
+        copy.commit(self.fetched.committed);
+    }
+
+    fn leave_source(&mut self, cx: &Context) {
+        if let Some(source) = self.source.take() {
+            (self.last_source, self.next_call) = (source, cx.awake + cx.limits.slot * 5);
+        }
+        self.pipeline.clear();
+    }
+
+    /// Catching up must converge, so a joiner that works and still gains too little slows the lanes down.
+    fn review(&mut self, cx: &Context) {
+        let (at, lag_before, fetched_before) = self.review;
+        if cx.since(at) < REVIEW {
+            return;
+        }
+        let (fetched, gained) =
+            (self.fetched_bytes - fetched_before, lag_before.saturating_sub(self.fetched.lag_bytes));
+        let was_level = self.level_at.is_some_and(|level_at| level_at >= at);
+        // It eases off only if it would still gain on twice the traffic. Otherwise it could win and lose the same
+        // ground for ever.
+        let enough = fetched / 8 * if Bug::EaseThrottleOnAnyGain.is_planted() { 1 } else { 5 };
+        if fetched == 0 || was_level || gained > enough {
+            self.throttle = self.throttle.saturating_sub(1);
+        } else if gained < fetched / 8 {
+            self.throttle = (self.throttle + 1).min(MAX_THROTTLE);
+        }
+        self.time_left = time_left(gained.min(fetched), cx.since(at), self.fetched.lag_bytes);
+        self.review = (cx.awake, self.fetched.lag_bytes, self.fetched_bytes);
+    }
+
+    pub fn handle_reply(&mut self, cx: &Context, call: CallId, reply: Option<TransferReply>) {
+        self.pipeline.handle_reply(cx, call, reply);
+    }
+
+    fn handle_arrival(
+        &mut self,
+        cx: &mut Context,
+        copy: &ShardCopy,
+        source: NodeId,
+        Arrival { reply, at, is_stale }: Arrival,
+    ) -> Result<(), Setback> {
+        match reply {
+            Some(TransferReply::Entries(stretch)) => {
+                self.handle_stretch(cx, copy, source, stretch, (at, is_stale))
+            }
+            _ if is_stale => Ok(()),
+            Some(TransferReply::Gone) => {
+                self.leave_source(cx);
+                Err(Setback::TooFarBehind(source))
+            }
+            _ => {
+                self.leave_source(cx);
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_stretch(
+        &mut self,
+        cx: &mut Context,
+        copy: &ShardCopy,
+        source: NodeId,
+        Stretch { entries, committed, held, lag_bytes, covered_bytes, .. }: Stretch,
+        (arrived, is_stale): (Moment, bool),
+    ) -> Result<(), Setback> {
+        let mut fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
+        if is_stale {
+            fetched.keep_committed(copy.end());
+        }
+        let mut entries = fetched.entries.iter();
+        let chain = entries.try_fold(copy.end(), |end, entry| entry.follows(end).then_some(entry.point));
+        let forked = Setback::Fatal(Fatal::Forked { slot: copy.end().slot });
+        let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
+
+        let bytes: u64 = fetched.entries.iter().map(|entry| entry.body.len() as u64).sum();
+        let covered_bytes = if Bug::EaseThrottleOnAnyGain.is_planted() { bytes } else { covered_bytes };
+        self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
+        cx.counters.fetched_bytes += bytes;
+        if end.slot >= held.slot {
+            if self.level_at.replace(arrived).is_none() {
+                cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
+            }
+            self.next_call = arrived + cx.limits.slot / 2;
+        }
+        self.fetched = fetched;
+        Ok(())
+    }
+
+    pub fn progress(&self, cx: &Context, copy: &ShardCopy) -> Progress {
+        let stage = match self.source {
+            None => Stage::Waiting,
+            Some(_) if self.is_ready(cx) => Stage::Ready,
+            Some(_) => Stage::CatchingUp,
+        };
+        Progress {
+            stage,
+            source: self.source,
+            bytes_done: self.fetched_bytes,
+            bytes_left: self.fetched.lag_bytes,
+            lag_slots: self.fetched.source_held.0.saturating_sub(copy.ledger.applied().slot.0),
+            time_left: self.time_left,
+        }
+    }
+}

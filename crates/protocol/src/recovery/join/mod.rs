@@ -1,0 +1,33 @@
+//! Coming back, by the cheapest way that is safe.
+//!
+//! A joiner that has a ledger, because it was only paused or could read its own disk, [catches up](CatchUp)
+//! from a source's log. One that has none, or is further behind than that log reaches, first
+//! [rebuilds](Rebuild) its disk from the source's checkpoint. The [`Source`] keeps what its joiners still need.
+//!
+//! The joiner pulls and the source keeps next to no state, so either can die at any point: the joiner asks
+//! someone else, and goes on from what is on its disk.
+
+mod catch_up;
+mod pipeline;
+mod rebuild;
+mod source;
+
+use std::time::Duration;
+
+use types::{NodeId, NodeSet};
+
+pub use catch_up::{CatchUp, Setback};
+pub use rebuild::Rebuild;
+pub use source::Source;
+
+/// Keeps `current` if it is among the `sources`. Otherwise takes the next one after `last`, so that a
+/// source that fails is not asked again before the others.
+pub fn choose_source(current: Option<NodeId>, last: NodeId, sources: NodeSet) -> Option<NodeId> {
+    let next = || sources.iter().find(|&node| node > last).or(sources.iter().next());
+    current.filter(|&node| sources.contains(node)).or_else(next)
+}
+
+/// How long `left` bytes will take, if `done` took `elapsed`.
+fn time_left(done: u64, elapsed: Duration, left: u64) -> Option<Duration> {
+    Duration::try_from_secs_f64(elapsed.as_secs_f64() * left as f64 / done as f64).ok()
+}

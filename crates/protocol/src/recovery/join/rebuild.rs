@@ -1,0 +1,212 @@
+//! Filling an empty, damaged or outdated disk from a member's checkpoint.
+//!
+//! The old files are given up only once a member has offered its checkpoint, so damage is never answered by
+//! throwing away what might be the last copy (Rule 11). Parts are named by their contents. Those that are
+//! here already are kept, whether they come from this disk's past or from a source that died halfway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use storage::{Checkpoint, Done, Job, PartId};
+use types::planted::Bug;
+use types::{Epoch, Moment, NodeId, NodeSet, Record};
+
+use super::{choose_source, time_left};
+use crate::context::{Context, Pace};
+use crate::ordering::copy::MAX_THROTTLE;
+use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
+
+enum Step {
+    /// Asking for a checkpoint: the call in flight, and when it was made.
+    Asking(Option<(CallId, Moment)>),
+    /// Waiting until the disk has finished all else, to clear it for this checkpoint.
+    Offered(Arc<Checkpoint>),
+    Clearing(Arc<Checkpoint>),
+    Copying(Copying),
+    Loading,
+}
+
+struct Copying {
+    checkpoint: Arc<Checkpoint>,
+    wanted: Vec<PartId>,
+    calls: BTreeMap<CallId, (PartId, Moment)>,
+    /// The parts that are not on the disk yet.
+    missing: BTreeSet<PartId>,
+    began: Moment,
+    bytes_done: u64,
+}
+
+pub struct Rebuild {
+    step: Step,
+    source: Option<NodeId>,
+    last_source: NodeId,
+    next_call: Moment,
+    pace: Pace,
+    /// When the disk last had nothing to do, or finished something.
+    disk_moved: Moment,
+    /// How often a source let go of its checkpoint before all of it was here.
+    copies_lost: u8,
+}
+
+impl Rebuild {
+    pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
+        let (step, pace) = (Step::Asking(None), Pace::default());
+        Self {
+            step,
+            source,
+            last_source: cx.me(),
+            next_call: cx.awake,
+            pace,
+            disk_moved: cx.awake,
+            copies_lost: 0,
+        }
+    }
+
+    pub fn source(&self) -> Option<NodeId> {
+        self.source
+    }
+
+    /// Copying must converge, so a joiner that keeps outlasting its source's log slows the lanes down.
+    pub fn throttle(&self) -> u8 {
+        if Bug::NoThrottleForLostCopies.is_planted() {
+            return 0;
+        }
+        self.copies_lost.saturating_sub(1).min(MAX_THROTTLE)
+    }
+
+    /// Whether a part has long been on its way to the disk.
+    pub fn disk_is_hung(&self, cx: &Context) -> bool {
+        matches!(self.step, Step::Copying(_)) && cx.since(self.disk_moved) > cx.limits.hung * 5
+    }
+
+    /// `sources` are the members that hold this node's shard.
+    pub fn advance(&mut self, cx: &mut Context, record: &Record, sources: NodeSet) {
+        if cx.jobs_in_flight == 0 {
+            self.disk_moved = cx.awake;
+        }
+        let has_source = self.source.is_some_and(|source| sources.contains(source));
+        let is_overdue = |made: Moment| cx.since(made) > cx.limits.hung * 5;
+        match &mut self.step {
+            // A new cluster has nothing to copy.
+            Step::Asking(_) if record.epoch == Epoch(0) => {
+                self.step = Step::Offered(Arc::new(Checkpoint::empty()))
+            }
+            Step::Asking(Some((_, made))) if !has_source || is_overdue(*made) => self.start_over(cx),
+            Step::Asking(call @ None) if self.next_call <= cx.awake => {
+                self.source = choose_source(self.source, self.last_source, sources);
+                *call = self.source.map(|source| (cx.call(source, TransferRequest::Checkpoint), cx.awake));
+            }
+            // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
+            Step::Offered(checkpoint)
+                if checkpoint.image.applied_epoch > record.epoch
+                    && !Bug::InstallLaterCheckpoint.is_planted() =>
+            {
+                self.start_over(cx)
+            }
+            Step::Offered(checkpoint) if cx.jobs_in_flight == 0 => {
+                cx.run(Job::Clear { keep: checkpoint.parts.clone() });
+                self.step = Step::Clearing(checkpoint.clone());
+            }
+            Step::Copying(copying) if copying.missing.is_empty() => {
+                cx.run(Job::Install { checkpoint: copying.checkpoint.clone(), record: record.clone() });
+                self.step = Step::Loading;
+            }
+            Step::Copying(copying) if copying.calls.values().any(|(_, made)| is_overdue(*made)) => {
+                self.start_over(cx)
+            }
+            // A source that falls silent is only left for another. If it was merely paused, the copy goes on.
+            Step::Copying(_) if !has_source && !sources.is_empty() => self.start_over(cx),
+            Step::Copying(copying) => {
+                let Some(source) = self.source.filter(|_| has_source) else { return };
+                let tuning = cx.config.tuning;
+                while copying.calls.len() < tuning.copy_streams.into()
+                    && cx.jobs_in_flight < tuning.copy_streams.into()
+                    && self.pace.allows(cx.awake)
+                    && let Some(id) = copying.wanted.pop()
+                {
+                    self.pace.spend(cx.awake, id.bytes(), tuning.copy_bytes_per_s);
+                    copying.calls.insert(cx.call(source, TransferRequest::Part(id)), (id, cx.awake));
+                }
+            }
+            Step::Asking(_) | Step::Offered(_) | Step::Clearing(_) | Step::Loading => {}
+        }
+    }
+
+    fn start_over(&mut self, cx: &Context) {
+        self.last_source = self.source.take().unwrap_or(self.last_source);
+        self.next_call = cx.awake + cx.limits.slot * 10;
+        self.step = Step::Asking(None);
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
+        match &mut self.step {
+            Step::Asking(Some((awaited, _))) if *awaited == call => match reply {
+                Some(TransferReply::Checkpoint(checkpoint)) if checkpoint.is_consistent() => {
+                    self.step = Step::Offered(checkpoint)
+                }
+                _ => self.start_over(cx),
+            },
+            Step::Copying(copying) => match (copying.calls.remove(&call), reply) {
+                (Some((id, _)), Some(TransferReply::Part(bytes))) => cx.run(Job::StorePart { id, bytes }),
+                // Starting over reads every part again, which is too much for one broken connection.
+                (Some((id, _)), None) => {
+                    copying.wanted.push(id);
+                    self.pace.rest_until(cx.awake + cx.limits.slot * 10);
+                }
+                (Some(_), Some(reply)) => {
+                    self.copies_lost =
+                        self.copies_lost.saturating_add(u8::from(reply == TransferReply::Gone));
+                    self.start_over(cx);
+                }
+                (None, _) => {}
+            },
+            _ => {}
+        }
+    }
+
+    /// Whatever else the disk finishes was begun for a copy or an attempt that is gone.
+    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
+        self.disk_moved = cx.awake;
+        match (done, &mut self.step) {
+            (Done::Cleared { present }, Step::Clearing(checkpoint)) => {
+                let mut missing: BTreeSet<PartId> = checkpoint.parts.iter().copied().collect();
+                let reused = present.iter().filter(|id| missing.remove(id)).map(|id| id.bytes()).sum();
+                if let Some(source) = self.source {
+                    let (slot, bytes) = (checkpoint.image.applied.slot, checkpoint.bytes());
+                    cx.tell(Event::Copying { from: cx.name(source), slot, bytes, reused });
+                }
+                self.step = Step::Copying(Copying {
+                    checkpoint: checkpoint.clone(),
+                    wanted: missing.iter().copied().collect(),
+                    calls: BTreeMap::new(),
+                    missing,
+                    began: cx.awake,
+                    bytes_done: 0,
+                });
+            }
+            (Done::PartStored { id, intact: true }, Step::Copying(copying)) => {
+                copying.missing.remove(&id);
+                copying.bytes_done += id.bytes();
+                cx.counters.copied_bytes += id.bytes();
+            }
+            (Done::PartStored { id, intact: false }, Step::Copying(copying)) => copying.wanted.push(id),
+            _ => {}
+        }
+    }
+
+    pub fn progress(&self, cx: &Context) -> Progress {
+        let at = |stage| Progress { stage, source: self.source, ..Progress::default() };
+        match &self.step {
+            Step::Asking(_) => at(Stage::Waiting),
+            Step::Offered(checkpoint) | Step::Clearing(checkpoint) => {
+                Progress { bytes_left: checkpoint.bytes(), ..at(Stage::Copying) }
+            }
+            Step::Copying(Copying { missing, began, bytes_done, .. }) => {
+                let bytes_left = missing.iter().map(|id| id.bytes()).sum();
+                let time_left = time_left(*bytes_done, cx.since(*began), bytes_left);
+                Progress { bytes_done: *bytes_done, bytes_left, time_left, ..at(Stage::Copying) }
+            }
+            Step::Loading => at(Stage::Loading),
+        }
+    }
+}

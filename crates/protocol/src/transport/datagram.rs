@@ -1,0 +1,231 @@
+//! What nodes send each other in every slot.
+//!
+//! A frame is one or more datagrams. Each may carry a piece of the sender's [link](crate::transport::link) to the
+//! receiver, and the last carries a [`Head`]. A head states the sender's whole situation afresh, so nothing
+//! in it ever needs repair: the next one replaces it.
+//!
+//! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
+
+use serde::{Deserialize, Serialize};
+use types::{
+    ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, NodeId, NodeSet, Point, ShardSet, UnixTime,
+};
+
+use crate::transport::link::LinkState;
+use crate::{Cause, Unfit};
+
+const VERSION: u8 = 4;
+
+/// The most that a datagram without a head needs besides its piece.
+pub const PIECE_OVERHEAD: usize = 64;
+/// The most that a datagram with a head needs besides its piece.
+pub const HEAD_OVERHEAD: usize = 448;
+
+/// The start of every datagram.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    /// The sender's cluster.
+    pub cluster: ClusterId,
+    /// The sender.
+    pub from: NodeId,
+    /// The sender's incarnation.
+    pub incarnation: Incarnation,
+    /// The newest epoch that the sender knows. The piece and the head count in that epoch alone.
+    pub epoch: Epoch,
+    /// Counts the datagrams to this receiver, from 1.
+    pub number: u64,
+    /// Where the piece belongs in the link's stream.
+    pub offset: u64,
+    /// Present in the last datagram of a frame.
+    pub head: Option<Head>,
+}
+
+/// The sender's situation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// What it tells every node.
+    pub report: Report,
+    /// Its clocks.
+    pub clocks: Clocks,
+    /// Its end of the link, if both are members of an open epoch.
+    pub link: Option<LinkState>,
+    /// The number of the newest head that it has from the receiver.
+    pub newest_head: u64,
+    /// Whether the piece is mere padding, which tests the path.
+    pub is_padded: bool,
+}
+
+/// What a node tells every other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// Its part in the epoch.
+    pub standing: Standing,
+    /// The nodes whose frames reach it, itself included.
+    pub hears: NodeSet,
+    /// Why it should be left out.
+    pub unfit: Option<Unfit>,
+    /// What made it seal the epoch, if it has.
+    pub cause: Option<Cause>,
+    /// Whether it has been asked to leave.
+    pub is_draining: bool,
+    /// The shards whose copies it knows to disagree.
+    pub diverged: ShardSet,
+    /// How many times the lanes should halve their frames to its shard.
+    pub throttle: u8,
+    /// The node that should keep its checkpoint and log for this one.
+    pub source: Option<NodeId>,
+    /// Its latest checkpoint's slot, and the digest of the whole state there.
+    pub checkpoint: Option<Point>,
+}
+
+/// A node's part in an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is reading its disk, and cannot yet say what is there.
+    #[default]
+    Recovering,
+    /// No member, and its disk holds nothing that can be used.
+    Bare,
+    /// No member, but with a log that it has trimmed by every cut so far.
+    Joining {
+        /// The last entry on its disk.
+        held: Point,
+        /// Whether it keeps up with a source.
+        ready: bool,
+        /// Whether this is the disk that it had when the epoch began, as far as it can tell (Rule 10).
+        believable: bool,
+    },
+    /// A member that closes and confirms slots.
+    Open,
+    /// A member that has stopped, and waits for its seal to reach the disk.
+    Sealing,
+    /// A member that will confirm nothing more in this epoch.
+    Sealed {
+        /// The last entry on its disk.
+        held: Point,
+    },
+}
+
+impl Standing {
+    /// Whether the node speaks as a member.
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Open | Self::Sealing | Self::Sealed { .. })
+    }
+
+    /// The end of its log, if a proposal may rely on it.
+    pub fn held(self) -> Option<Point> {
+        match self {
+            Self::Sealed { held } | Self::Joining { held, .. } => Some(held),
+            _ => None,
+        }
+    }
+}
+
+/// The sender's clocks, read as the datagram left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// Its monotonic clock.
+    pub monotonic: Moment,
+    /// Its wall clock.
+    pub wall: UnixTime,
+    /// Its slot clock as steered.
+    pub steered: UnixTime,
+    /// Its slot clock as the schedule sees it, behind the clock layer.
+    pub reading: UnixTime,
+    /// Over recent frames from this incarnation of the receiver, the least of (arrival by the sender's
+    /// monotonic clock minus departure by the receiver's). The two directions add up to the round trip.
+    pub lag: Option<(Incarnation, i64)>,
+}
+
+impl Header {
+    /// Replaces `out` with the whole datagram.
+    pub fn encode(&self, piece: [&[u8]; 2], out: &mut Vec<u8>) {
+        out.clear();
+        out.push(VERSION);
+        postcard::to_io(self, &mut *out).expect("a header always serializes");
+        out.extend_from_slice(piece[0]);
+        out.extend_from_slice(piece[1]);
+        let checksum = Digest::default().then(out);
+        out.extend_from_slice(&checksum.0.to_le_bytes());
+    }
+
+    /// Replaces `out` with a datagram of exactly `size` bytes, whose piece is padding.
+    pub fn encode_padded(&self, size: usize, out: &mut Vec<u8>) {
+        self.encode([&[], &[]], out);
+        self.encode([&vec![0; size - out.len()], &[]], out);
+    }
+
+    /// Splits a datagram into its header and its piece.
+    pub fn decode(datagram: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let (body, checksum) = datagram.split_last_chunk().ok_or(Malformed("a datagram is too short"))?;
+        if Digest::default().then(body).0 != u64::from_le_bytes(*checksum) {
+            return Err(Malformed("a datagram's checksum is wrong"));
+        }
+        let Some((&VERSION, rest)) = body.split_first() else {
+            return Err(Malformed("a datagram is of another version; run one version on all nodes"));
+        };
+        postcard::take_from_bytes(rest).map_err(|_| Malformed("a datagram's header cannot be read"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Grid, Slot};
+
+    use super::*;
+    use crate::{Config, Names, Reason};
+
+    fn largest() -> Header {
+        let (most, point) = (u64::MAX, Point { slot: Slot(u64::MAX), digest: Digest(u64::MAX) });
+        let everybody = Names::all(Grid { replicas: 8, shards: 8 }, NodeSet(most));
+        let report = Report {
+            standing: Standing::Joining { held: point, ready: true, believable: true },
+            hears: NodeSet(most),
+            unfit: Some(Unfit::Arbiter),
+            cause: Some(Cause { seen_by: NodeId(63), reason: Reason::Unfit(everybody, Unfit::Arbiter) }),
+            is_draining: true,
+            diverged: ShardSet(most),
+            throttle: u8::MAX,
+            source: Some(NodeId(63)),
+            checkpoint: Some(point),
+        };
+        let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
+        let clocks = Clocks { monotonic: Moment(most), wall: time, steered: time, reading: time, lag };
+        Header {
+            cluster: ClusterId(most),
+            from: NodeId(63),
+            incarnation: Incarnation(most),
+            epoch: Epoch(most),
+            number: most,
+            offset: most,
+            head: Some(Head {
+                report,
+                clocks,
+                link: Some(LinkState::largest()),
+                newest_head: most,
+                is_padded: true,
+            }),
+        }
+    }
+
+    #[test]
+    fn the_largest_headers_fit_their_allowances() {
+        let mut out = Vec::new();
+        largest().encode([&[], &[]], &mut out);
+        assert!(out.len() <= HEAD_OVERHEAD.min(Config::MIN_DATAGRAM_BYTES), "{} bytes", out.len());
+        Header { head: None, ..largest() }.encode([&[], &[]], &mut out);
+        assert!(out.len() <= PIECE_OVERHEAD, "{} bytes", out.len());
+    }
+
+    #[test]
+    fn any_flipped_bit_is_noticed() {
+        let mut out = Vec::new();
+        largest().encode([b"pie", b"ce"], &mut out);
+        assert_eq!(Header::decode(&out), Ok((largest(), &b"piece"[..])));
+        for bit in 0..out.len() * 8 {
+            let mut damaged = out.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Header::decode(&damaged).is_err());
+        }
+    }
+}

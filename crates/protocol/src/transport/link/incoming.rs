@@ -1,0 +1,87 @@
+//! The receiving half of a link.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use types::{Malformed, Slot};
+
+use super::{Closed, Message};
+
+/// How many closings can wait for their commands. Beyond that the newest stands for those just before it.
+const MAX_WAITING: usize = 64;
+
+#[derive(Default)]
+pub struct Incoming {
+    /// The bytes just before `received` that have not been delivered.
+    ready: Vec<u8>,
+    received: u64,
+    /// Pieces behind a gap, by offset. The window bounds them.
+    early: BTreeMap<u64, Vec<u8>>,
+    /// How far the sender says it has sent.
+    sent: u64,
+    waiting: VecDeque<Closed>,
+    closed: Slot,
+}
+
+impl Incoming {
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    pub fn add(&mut self, offset: u64, bytes: &[u8]) {
+        if offset > self.received {
+            if bytes.len() > self.early.get(&offset).map_or(0, Vec::len) {
+                self.early.insert(offset, bytes.to_vec());
+            }
+            return;
+        }
+        self.append(offset, bytes);
+        while let Some(piece) = self.early.first_entry().filter(|piece| *piece.key() <= self.received) {
+            let (offset, bytes) = piece.remove_entry();
+            self.append(offset, &bytes);
+        }
+    }
+
+    fn append(&mut self, offset: u64, bytes: &[u8]) {
+        if let Some(new @ [_, ..]) = bytes.get((self.received - offset) as usize..) {
+            self.ready.extend_from_slice(new);
+            self.received += new.len() as u64;
+        }
+    }
+
+    /// Takes in a head's word on what has been sent and closed.
+    pub fn expect(&mut self, sent: u64, closed: Closed) {
+        self.sent = self.sent.max(sent);
+        let full = self.waiting.len() == MAX_WAITING;
+        self.waiting.pop_back_if(|last| full || last.offset == closed.offset);
+        self.waiting.push_back(closed);
+    }
+
+    /// What was sent and has not arrived, lowest first.
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        let pieces = self.early.iter().map(|(&offset, bytes)| offset..offset + bytes.len() as u64);
+        let mut covered = self.received;
+        pieces.chain(std::iter::once(self.sent..self.sent)).filter_map(move |piece| {
+            let gap = covered..piece.start.min(self.sent);
+            covered = covered.max(piece.end);
+            (!gap.is_empty()).then_some(gap)
+        })
+    }
+
+    pub fn deliver(&mut self, mut handle: impl FnMut(Message<'_>)) -> Result<Slot, Malformed> {
+        let mut delivered = 0;
+        while let Some((message, length)) = Message::decode(&self.ready[delivered..])? {
+            if let Message::Commands(slot, _) = message {
+                // A lane sends a slot's commands only as it closes it.
+                self.closed = self.closed.max(slot);
+            }
+            handle(message);
+            delivered += length;
+        }
+        self.ready.drain(..delivered);
+        while let Some(closed) = self.waiting.pop_front_if(|closed| closed.offset <= self.received) {
+            self.closed = self.closed.max(closed.slot);
+        }
+        Ok(self.closed)
+    }
+}

@@ -1,0 +1,155 @@
+//! The sending half of a link.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use types::planted::Bug;
+
+/// This many lost rounds of one repair, each sent K+1 times, are not bad luck.
+const DOUBTFUL_ROUNDS: u32 = 8;
+
+/// A stretch of the stream that goes into one datagram. It may be empty.
+#[derive(Clone, Debug, Default)]
+pub struct Piece {
+    pub range: Range<u64>,
+    pub is_repair: bool,
+}
+
+/// Its size is bounded by the lanes, which frame only so much before they get answers.
+pub struct Outgoing {
+    /// The stream from `received` on.
+    bytes: VecDeque<u8>,
+    received: u64,
+    sent: u64,
+    window: u64,
+    /// Gaps that the receiver has asked for, lowest first.
+    asked: VecDeque<Range<u64>>,
+    /// Repairs under way, each with the number of its datagram. The receiver asks in every frame, so without
+    /// this a gap would be sent once for each slot of the round trip.
+    repairing: Vec<(u64, Range<u64>)>,
+    loss_bound: u32,
+    /// How many more times the next piece of a repair is sent.
+    repeats: u32,
+    /// How many times in a row the repair that holds up the stream has been lost.
+    rounds_lost: u32,
+}
+
+impl Outgoing {
+    pub fn new(window: u64, loss_bound: u32) -> Self {
+        Self {
+            bytes: VecDeque::new(),
+            received: 0,
+            sent: 0,
+            window,
+            asked: VecDeque::new(),
+            repairing: vec![],
+            loss_bound,
+            repeats: 0,
+            rounds_lost: 0,
+        }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.bytes.extend(bytes);
+    }
+
+    pub fn end(&self) -> u64 {
+        self.received + self.bytes.len() as u64
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    fn may_send_to(&self) -> u64 {
+        self.end().min(self.received + self.window).max(self.sent)
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.asked.is_empty() || self.sent < self.may_send_to()
+    }
+
+    pub fn next_piece(&mut self, number: u64, room: usize) -> Piece {
+        // A piece as large as the window would, with its header, never fit the receiver's buffer.
+        let most = if Bug::PieceFillsWindow.is_planted() { self.window } else { self.window / 2 };
+        let room = (room as u64).min(most);
+        let cut = |range: Range<u64>| range.start..range.end.min(range.start + room);
+        if let Some(gap) = self.asked.pop_front() {
+            let range = cut(gap.clone());
+            if self.repeats > 0 && !Bug::RetransmitOnce.is_planted() {
+                self.repeats -= 1;
+                self.asked.push_front(gap);
+            } else if range.end < gap.end {
+                self.asked.push_front(range.end..gap.end);
+            }
+            self.repairing.push((number, range.clone()));
+            return Piece { range, is_repair: true };
+        }
+        let range = cut(self.sent..self.may_send_to());
+        self.sent = range.end;
+        Piece { range, is_repair: false }
+    }
+
+    pub fn bytes_of(&self, piece: &Piece) -> [&[u8]; 2] {
+        let is_kept = self.received <= piece.range.start && piece.range.end <= self.sent;
+        assert!(is_kept, "a piece lies between what was received and what was sent");
+        let [start, end] = [piece.range.start, piece.range.end].map(|at| (at - self.received) as usize);
+        let (front, back) = self.bytes.as_slices();
+        let split = front.len();
+        [
+            &front[start.min(split)..end.min(split)],
+            &back[start.saturating_sub(split)..end.saturating_sub(split)],
+        ]
+    }
+
+    pub fn handle_received(&mut self, received: u64, window: u64) {
+        assert!(received <= self.sent, "bytes are forgotten only once they have been sent");
+        self.bytes.drain(..received.saturating_sub(self.received) as usize);
+        if received > self.received {
+            (self.received, self.rounds_lost) = (received, 0);
+        }
+        self.window = window;
+    }
+
+    /// Takes the receiver's list of gaps, which it made after it had seen datagram `as_of`.
+    pub fn handle_gaps(&mut self, gaps: &[Range<u64>], as_of: u64) {
+        // Losses that come in step with the requests could take every repair. So once the repair that holds up
+        // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
+        let lost = self.repairing.iter().filter(|(_, range)| range.contains(&self.received));
+        let is_lost = lost.map(|(number, _)| *number).max().is_some_and(|last| last <= as_of);
+        if is_lost {
+            (self.repeats, self.rounds_lost) = (self.loss_bound, self.rounds_lost + 1);
+        }
+        self.repairing.retain(|(number, range)| *number > as_of && range.end > self.received);
+        self.repairing.sort_unstable_by_key(|(_, range)| range.start);
+        self.asked.clear();
+        for gap in gaps {
+            let (mut start, end) = (gap.start.max(self.received), gap.end.min(self.sent));
+            for (_, under_way) in self.repairing.iter().take_while(|(_, range)| range.start < end) {
+                if start < under_way.start {
+                    self.asked.push_back(start..under_way.start);
+                }
+                start = start.max(under_way.end);
+            }
+            if start < end {
+                self.asked.push_back(start..end);
+            }
+        }
+    }
+
+    pub fn take_doubt(&mut self) -> bool {
+        let is_doubtful = self.rounds_lost >= DOUBTFUL_ROUNDS && !Bug::NoPathProbe.is_planted();
+        self.rounds_lost %= DOUBTFUL_ROUNDS;
+        is_doubtful
+    }
+
+    pub fn unreceived(&self) -> [&[u8]; 2] {
+        self.bytes.as_slices().into()
+    }
+
+    /// Takes the whole stream to be received.
+    pub fn forget_all(&mut self) {
+        self.sent = self.end();
+        self.handle_received(self.sent, self.window);
+    }
+}

@@ -1,0 +1,49 @@
+//! The datagrams that a node sends each other node, and whether full-sized ones get there.
+//!
+//! Behind a wrong MTU, short datagrams pass and long ones vanish. The sender then looks alive while its commands
+//! never arrive, and the link alone cannot show which of its ends is at fault. So a node whose repairs keep being
+//! lost doubts all its paths: it pads every head to full size until the receiver says that it got one. A bad
+//! sender thus falls silent, a bad receiver becomes deaf, and both are cases that a change of epoch handles.
+
+use types::planted::Bug;
+use types::{Grid, NodeId, NodeSet};
+
+#[derive(Clone, Copy, Default)]
+struct Path {
+    sent: u64,
+    /// The number of the first padded datagram, until the receiver has seen one.
+    doubted_from: Option<u64>,
+}
+
+pub struct Paths {
+    paths: Vec<Path>,
+    /// The nodes that are due a frame.
+    pub due: NodeSet,
+}
+
+impl Paths {
+    pub fn new() -> Self {
+        Self { paths: vec![Path::default(); Grid::MAX_NODES], due: NodeSet::EMPTY }
+    }
+
+    /// Numbers the next datagram to `node`.
+    pub fn next_number(&mut self, node: NodeId) -> u64 {
+        let path = &mut self.paths[node.index()];
+        path.sent += 1;
+        path.sent
+    }
+
+    pub fn doubt_all(&mut self) {
+        self.paths.iter_mut().for_each(|path| _ = path.doubted_from.get_or_insert(path.sent + 1));
+    }
+
+    pub fn is_doubted(&self, node: NodeId) -> bool {
+        self.paths[node.index()].doubted_from.is_some()
+    }
+
+    /// Takes `node`'s word on the newest head that reached it.
+    pub fn handle_receipt(&mut self, node: NodeId, newest_head: u64) {
+        let (path, may_lapse) = (&mut self.paths[node.index()], !Bug::PathVerdictNeverLapses.is_planted());
+        path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_head));
+    }
+}

@@ -1,0 +1,53 @@
+//! What a door is told when it opens.
+
+use std::time::Duration;
+
+use net::{LobbyLimits, descriptor_limit};
+use types::{ClusterId, Grid, NodeId};
+
+use crate::Turns;
+
+/// Whose door it is, and how large.
+#[derive(Clone, Copy, Debug)]
+pub struct DoorConfig {
+    /// Gateways of any other cluster are turned away.
+    pub cluster: ClusterId,
+    /// Gives the node its name.
+    pub grid: Grid,
+    /// The node.
+    pub me: NodeId,
+    /// How many threads share the connections, from 1 to 64.
+    pub threads: usize,
+    /// The most that the unanswered requests for any one shard may [cost](types::Request::cost), over all connections.
+    pub room: usize,
+    /// The length of a slot.
+    pub slot: Duration,
+    /// How gateways are paced.
+    pub turns: Turns,
+}
+
+/// What gateways may cost the node.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most connections at one time. One certificate may have three quarters of them.
+    pub connections: usize,
+    /// What callers may cost until their handshakes are over.
+    pub lobby: LobbyLimits,
+    /// How long a connection then has to say hello.
+    pub hello: Duration,
+    /// How long a connection may go without reading any of the answers that wait for it.
+    pub reading: Duration,
+}
+
+impl Default for Limits {
+    /// Leaves an eighth of the process's descriptors alone: a node that cannot open its own files stops.
+    fn default() -> Self {
+        let descriptors = descriptor_limit();
+        Self {
+            connections: (descriptors / 4 * 3).min(16_384),
+            lobby: LobbyLimits { places: (descriptors / 8).min(4_096), patience: Duration::from_secs(5) },
+            hello: Duration::from_secs(5),
+            reading: Duration::from_secs(10),
+        }
+    }
+}

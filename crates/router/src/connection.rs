@@ -1,0 +1,314 @@
+//! The node's half of the talk with one gateway. It does no I/O.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use datagram::{Streamed, Way};
+use net::udp::Departures;
+use tls::Role;
+use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
+use types::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
+
+use crate::gathering::{Gathering, Progress};
+use crate::handoff::Giver;
+use crate::lane::{Lane, Tally};
+use crate::path::Path;
+use crate::room::ByShard;
+use crate::tickets::{Origin, Tickets};
+use crate::turns::Phase;
+
+/// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
+const PAUSE_AT_BYTES: usize = 256 << 10;
+/// Answers to requests that were already taken can grow the backlog further, up to this.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+/// Why the door ends a connection.
+#[derive(Debug)]
+pub struct Goodbye {
+    pub reason: Reason,
+    pub text: String,
+}
+
+impl From<Malformed> for Goodbye {
+    fn from(malformed: Malformed) -> Self {
+        Self { reason: Reason::MALFORMED, text: malformed.to_string() }
+    }
+}
+
+impl Goodbye {
+    pub fn encode(&self, out: &mut Outbox) {
+        ToGateway::Goodbye { reason: self.reason, text: &self.text }.encode(out);
+    }
+}
+
+/// What a keeper lends its connections while they take in messages.
+pub struct Intake<'a> {
+    pub now: Moment,
+    pub lane: &'a Lane,
+    pub core: &'a mut Giver,
+    pub tickets: &'a mut Tickets,
+    pub tally: Tally,
+}
+
+#[derive(Debug)]
+pub struct Connection {
+    keeper: u8,
+    seat: usize,
+    role: Role,
+    phase: Phase,
+    opened: Moment,
+    is_greeted: bool,
+    /// The cost of its requests that the core has yet to answer.
+    held: ByShard,
+    gathering: Gathering,
+    path: Option<Path>,
+    owes_pong: bool,
+    told_serving: bool,
+    told_period: Duration,
+    /// Since when the socket has had no room for what waits.
+    blocked_since: Option<Moment>,
+    inbox: Inbox,
+    /// What waits for the stream.
+    outbox: Outbox,
+}
+
+impl Connection {
+    pub fn new(keeper: u8, seat: usize, role: Role, phase: Phase, path: Option<Path>, now: Moment) -> Self {
+        Self {
+            keeper,
+            seat,
+            role,
+            phase,
+            opened: now,
+            is_greeted: false,
+            held: ByShard::default(),
+            gathering: Gathering::default(),
+            path,
+            owes_pong: false,
+            told_serving: false,
+            told_period: Duration::ZERO,
+            blocked_since: None,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn held(&self) -> usize {
+        self.held.total()
+    }
+
+    #[inline]
+    pub fn takes_input(&self) -> bool {
+        self.unsent_bytes() < PAUSE_AT_BYTES
+    }
+
+    /// Takes the next bytes of the stream.
+    pub fn handle_bytes(&mut self, bytes: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+        let mut inbox = mem::take(&mut self.inbox);
+        inbox.receive_framed(bytes, |message| match Streamed::sort(message)? {
+            Streamed::Note(note) => self.handle_note(Way::Stream, note, intake),
+            _ => self.handle_message(ToNode::decode(message.message())?, intake),
+        })?;
+        self.inbox = inbox;
+        Ok(())
+    }
+
+    /// Takes a datagram that anybody may have sent. One that cannot be taken now is as good as lost.
+    #[inline]
+    pub fn handle_datagram(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        intake: &mut Intake<'_>,
+    ) -> Result<(), Goodbye> {
+        let takes_input = self.takes_input();
+        let path = self.path.as_mut().filter(|_| takes_input);
+        let Some(note) = path.and_then(|path| path.open(from, datagram)) else { return Ok(()) };
+        intake.tally.datagrams += 1;
+        self.handle_note(Way::Datagram, note, intake)
+    }
+
+    #[inline]
+    pub fn handle_answer(
+        &mut self,
+        now: Moment,
+        patience: Duration,
+        origin: Origin,
+        answer: &Answer<'_>,
+    ) -> Result<Progress, Goodbye> {
+        self.held[origin.shard] -= origin.cost;
+        let progress = self.gathering.add(now, patience, origin.party, origin.tag, answer);
+        if self.unsent_bytes() > MAX_UNSENT_BYTES {
+            return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
+        }
+        Ok(progress)
+    }
+
+    /// Whether answers, or something of the shortcut's, should be sent now.
+    #[inline]
+    pub fn has_output(&self, now: Moment) -> bool {
+        self.gathering.is_due(now) || self.path.as_ref().is_some_and(Path::has_output)
+    }
+
+    /// Ends a connection that has kept the node waiting for too long.
+    pub fn check_time(&self, now: Moment, lane: &Lane) -> Result<(), Goodbye> {
+        if !self.is_greeted && now - self.opened > lane.limits.hello {
+            Err(too_slow("no hello came in time"))
+        } else if self.blocked_since.is_some_and(|since| now - since > lane.limits.reading) {
+            Err(too_slow("the gateway has stopped reading its answers"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Sends what can go by datagram, and returns what to write to the stream.
+    #[inline]
+    pub fn output(&mut self, now: Moment, lane: &Lane, departures: &mut Departures) -> &[u8] {
+        let has_answers = self.gathering.is_due(now);
+        self.gathering.release(now, |answers| match &mut self.path {
+            Some(path) => path.send(answers, &mut self.outbox, departures),
+            None => self.outbox.push_framed(answers),
+        });
+        let (serving, period) = (lane.is_serving(), lane.period());
+        if self.is_greeted && mem::replace(&mut self.told_serving, serving) != serving {
+            ToGateway::Serving(serving).encode(&mut self.outbox);
+        }
+        if mem::take(&mut self.owes_pong) {
+            ToGateway::Pong.encode(&mut self.outbox);
+        }
+        // A new period is not worth waking an idle gateway for. Those that matter get answers all the time.
+        let is_speaking = has_answers || !self.outbox.unsent().is_empty();
+        if is_speaking && mem::replace(&mut self.told_period, period) != period {
+            let first_in = self.phase.next_turn_in(now, period);
+            ToGateway::Turn { period, first_in }.encode(&mut self.outbox);
+        }
+        self.outbox.unsent()
+    }
+
+    pub fn handle_written(&mut self, now: Moment, count: usize) {
+        self.outbox.mark_sent(count);
+        self.blocked_since = (!self.outbox.unsent().is_empty()).then_some(now);
+    }
+
+    /// The last bytes to write.
+    pub fn say_goodbye(&mut self, goodbye: &Goodbye) -> &[u8] {
+        self.gathering.release(Moment(u64::MAX), |answers| self.outbox.push_framed(answers));
+        goodbye.encode(&mut self.outbox);
+        self.outbox.unsent()
+    }
+
+    #[inline]
+    fn unsent_bytes(&self) -> usize {
+        self.gathering.bytes() + self.outbox.unsent().len()
+    }
+
+    #[inline]
+    fn handle_note(&mut self, way: Way, note: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+        let path = self.path.as_mut().filter(|_| self.is_greeted);
+        let heard = path.ok_or(Malformed("a note must follow an offer"))?.handle_note(way, note)?;
+        intake.lane.counters.repairs.add(heard.losses as usize);
+        intake.lane.counters.fallbacks.add(heard.closes.into());
+        heard.parcel.map_or(Ok(()), |parcel| self.handle_message(ToNode::decode(parcel.message())?, intake))
+    }
+
+    fn handle_message(&mut self, message: ToNode<'_>, intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+        match (message, self.is_greeted) {
+            (ToNode::Hello { version, cluster }, false) => {
+                check_hello(version, cluster, intake.lane)?;
+                self.is_greeted = true;
+                ToGateway::Welcome(intake.lane.config.me).encode(&mut self.outbox);
+                self.path.take_if(|_| version == STREAM_ONLY_VERSION);
+                if let Some(path) = &self.path {
+                    path.offer(&mut self.outbox);
+                }
+            }
+            (ToNode::Requests(requests), true) => self.admit(requests, intake),
+            (ToNode::Ping, true) => self.owes_pong = true,
+            _ => return Err(Malformed("a hello must come first, and once").into()),
+        }
+        Ok(())
+    }
+
+    /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
+    fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
+        let Intake { now, lane, ref mut core, ref mut tickets, ref mut tally } = *intake;
+        let counters = &lane.counters;
+        tally.messages += 1;
+        tally.requests += requests.len();
+
+        let (grid, serving) = (lane.config.grid, lane.is_serving());
+        let mut granted = if serving && !core.is_full() {
+            self.take_room(requests.clone(), lane)
+        } else {
+            ByShard::default()
+        };
+        let (refusal, refusals) = match serving {
+            true => (Outcome::OVERLOADED, &counters.overloaded),
+            false => (Outcome::UNAVAILABLE, &counters.unavailable),
+        };
+        let (party, mut refused, mut invalid) = (self.gathering.party(now), 0, 0);
+        for (tag, request) in requests {
+            let (shard, cost) = (lane.shard_for(request.account), request.cost() as u32);
+            if !self.role.may_request(request.kind) {
+                counters.forbidden.add(1);
+                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
+            } else if !request.is_valid() && serving {
+                invalid += 1;
+                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
+            } else if granted[shard] < cost {
+                refused += 1;
+                self.gathering.refuse(now, tag, &Answer::undecided(refusal));
+            } else {
+                granted[shard] -= cost;
+                self.held[shard] += cost;
+                self.gathering.expect(party);
+                let origin = Origin { keeper: self.keeper, seat: self.seat, party, shard, tag, cost };
+                core.push(tickets.issue(origin), &request);
+            }
+        }
+        if refused > 0 {
+            granted.among(grid).for_each(|(shard, rest)| lane.rooms[shard.index()].give_back_unused(rest));
+        }
+        refusals.add(refused);
+        counters.invalid.add(invalid);
+    }
+
+    /// Takes as much of each shard's room as is fair, for the requests that are allowed and valid.
+    #[inline]
+    fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
+        let (grid, mut wanted, mut granted) = (lane.config.grid, ByShard::default(), ByShard::default());
+        let mut dearest = 0;
+        for (_, request) in requests {
+            if self.role.may_request(request.kind) && request.is_valid() {
+                let cost = request.cost();
+                wanted[lane.shard_for(request.account)] += cost as u32;
+                dearest = dearest.max(cost);
+            }
+        }
+        for (shard, total) in wanted.among(grid) {
+            granted[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, total, dearest) as u32;
+        }
+        granted
+    }
+}
+
+fn check_hello(version: u16, cluster: ClusterId, lane: &Lane) -> Result<(), Goodbye> {
+    let (name, ours) = (lane.config.grid.name(lane.config.me), lane.config.cluster);
+    if !(STREAM_ONLY_VERSION..=VERSION).contains(&version) {
+        let text = format!(
+            "{name} speaks versions {STREAM_ONLY_VERSION} to {VERSION} and the gateway {version}; upgrade the older one"
+        );
+        Err(Goodbye { reason: Reason::WRONG_VERSION, text })
+    } else if cluster != ours {
+        let text =
+            format!("{name} is part of cluster {ours}, not {cluster}; check the gateway's cluster file");
+        Err(Goodbye { reason: Reason::WRONG_CLUSTER, text })
+    } else {
+        Ok(())
+    }
+}
+
+fn too_slow(text: &str) -> Goodbye {
+    Goodbye { reason: Reason::TOO_SLOW, text: text.to_owned() }
+}

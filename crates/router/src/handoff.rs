@@ -1,0 +1,94 @@
+//! Passing requests and answers between a door's thread and the core: in batches, without blocking, in
+//! buffers that go round.
+
+use std::mem;
+
+use crossbeam_channel::{Receiver, Sender};
+use types::gateway::Item;
+use types::{Reader, Ticket};
+
+const QUEUED_BUFFERS: usize = 64;
+const SPARE_BUFFERS: usize = 8;
+/// A buffer that has grown this large is full, and is not kept for another round.
+const LARGE_BYTES: usize = 16 << 20;
+
+pub fn channel() -> (Giver, Taker) {
+    let (give, take) = crossbeam_channel::bounded(QUEUED_BUFFERS);
+    let (give_back, spares) = crossbeam_channel::bounded(SPARE_BUFFERS);
+    (Giver { gathered: Vec::new(), queue: give, spares }, Taker { queue: take, spares: give_back })
+}
+
+/// The sending end. The lane's rooms bound how many items it can hold.
+#[derive(Debug)]
+pub struct Giver {
+    gathered: Vec<u8>,
+    queue: Sender<Vec<u8>>,
+    spares: Receiver<Vec<u8>>,
+}
+
+impl Giver {
+    #[inline]
+    pub fn push<'a>(&mut self, ticket: Ticket, item: &impl Item<'a>) {
+        self.gathered.extend_from_slice(&ticket.0.to_le_bytes());
+        item.write(&mut self.gathered);
+    }
+
+    /// Hands over what has gathered, and returns whether there was any. If the queue is full it gathers on.
+    pub fn flush(&mut self) -> bool {
+        if self.is_empty() {
+            return false;
+        }
+        self.gathered = match self.queue.try_send(mem::take(&mut self.gathered)) {
+            Ok(()) => self.spares.try_recv().unwrap_or_default(),
+            Err(unsent) => unsent.into_inner(),
+        };
+        true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.gathered.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.gathered.len() >= LARGE_BYTES
+    }
+
+    pub fn is_filling_up(&self) -> bool {
+        self.queue.len() > QUEUED_BUFFERS / 2
+    }
+}
+
+/// The receiving end.
+#[derive(Debug)]
+pub struct Taker {
+    queue: Receiver<Vec<u8>>,
+    spares: Sender<Vec<u8>>,
+}
+
+impl Taker {
+    /// Shows `read` each batch that is waiting now. Those that arrive meanwhile are left for the next call.
+    pub fn take(&self, mut read: impl FnMut(Handed<'_>)) {
+        for mut buffer in self.queue.try_iter().take(self.queue.len()) {
+            read(Handed(Reader::new(&buffer)));
+            buffer.clear();
+            if buffer.capacity() < LARGE_BYTES {
+                let _ = self.spares.try_send(buffer);
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}
+
+/// One batch.
+pub struct Handed<'a>(Reader<'a>);
+
+impl<'a> Handed<'a> {
+    #[inline]
+    pub fn next_item<T: Item<'a>>(&mut self) -> Option<(Ticket, T)> {
+        let ticket = Ticket(self.0.u64().ok()?);
+        Some((ticket, T::read(&mut self.0).expect("a giver wrote it")))
+    }
+}

@@ -1,0 +1,215 @@
+//! What an operator can ask of a running node. Each function makes one call with the operator's certificate,
+//! which blocks for at most [`CALL_TIMEOUT`].
+
+pub(crate) mod service;
+
+use std::time::Duration;
+
+use config::{Address, Cluster};
+use net::metrics::Histogram;
+use net::{Link, NetError, Service, Terms};
+use protocol::Status;
+use protocol::recover::{Consent, Testimony};
+use router::DoorStats;
+use serde::{Deserialize, Serialize};
+use storage::DiskFault;
+use tls::{Role, TrustError};
+use types::fault_injection::Faults;
+use types::{NodeId, Record};
+
+pub use crate::datagrams::DatagramStats;
+
+/// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, timeout: CALL_TIMEOUT };
+
+/// A running node's account of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The release that it runs.
+    pub version: String,
+    /// Its process.
+    pub pid: u32,
+    /// How long that has run.
+    pub uptime: Duration,
+    /// Whether gateways should use it.
+    pub is_serving: bool,
+    /// What the protocol says.
+    pub status: Status,
+    /// Commands that it has replayed from its own log since it started.
+    pub replayed_commands: u64,
+    /// How many answers its lane has given, by the number of their outcome.
+    pub outcomes: Vec<u64>,
+    /// Its gateways' traffic.
+    pub door: DoorStats,
+    /// Its peers' traffic.
+    pub datagrams: DatagramStats,
+    /// How well it keeps time.
+    pub timings: Timings,
+    /// What its clock and network layers inject.
+    pub faults: Faults,
+}
+
+/// The times that decide whether a node keeps its schedule.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timings {
+    /// From reading a request until its batch is answered.
+    pub answer: Histogram,
+    /// Writing and syncing one batch of the log.
+    pub sync: Histogram,
+    /// How long after a deadline, such as the end of a slot, the core thread woke.
+    pub lateness: Histogram,
+    /// One turn of the core thread.
+    pub turn: Histogram,
+}
+
+/// What a process does once its node has drained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Afterward {
+    /// It ends.
+    Exit,
+    /// It executes its program again.
+    Restart,
+}
+
+/// Why a node did not do what it was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    /// The operator's certificate cannot be used.
+    #[error(transparent)]
+    Certificate(#[from] TrustError),
+    /// The call failed.
+    #[error("cannot reach {name} at {address}: {cause}; see that `clockwork node` runs there")]
+    Unreachable {
+        /// The node.
+        name: String,
+        /// Where it should listen.
+        address: Address,
+        /// What went wrong.
+        cause: NetError,
+    },
+    /// The node runs a release that this one cannot talk with.
+    #[error("cannot talk with {name}: {}", NetError::OtherVersion(*.version))]
+    OtherVersion {
+        /// The node.
+        name: String,
+        /// Its version of the protocol.
+        version: u16,
+    },
+    /// The node said no.
+    #[error("{name} refused: {reason}")]
+    Refused {
+        /// The node.
+        name: String,
+        /// Why, and what to do.
+        reason: String,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Request {
+    Status,
+    Record,
+    SetFaults(Faults),
+    SetDiskFault(DiskFault),
+    AcceptLoss(Consent),
+    Drain(Afterward),
+    Testify,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Reply {
+    Status(Box<NodeReport>),
+    Record(Option<Record>),
+    Done,
+    Refused(String),
+    Testimony(Testimony),
+}
+
+/// What the node is doing.
+pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError> {
+    Line::to(cluster, node)?.status()
+}
+
+/// The newest record that the node has seen.
+pub fn record(cluster: &Cluster, node: NodeId) -> Result<Option<Record>, AdminError> {
+    Line::to(cluster, node)?.call(&Request::Record, |reply| match reply {
+        Reply::Record(record) => Some(record),
+        _ => None,
+    })
+}
+
+/// What the node knows that decides how to recover from a disaster. See [`protocol::Node::testify`].
+pub fn testify(cluster: &Cluster, node: NodeId) -> Result<Testimony, AdminError> {
+    Line::to(cluster, node)?.call(&Request::Testify, |reply| match reply {
+        Reply::Testimony(testimony) => Some(testimony),
+        _ => None,
+    })
+}
+
+/// Replaces what the node's clock and network layers inject, if its cluster file allows faults.
+pub fn set_faults(cluster: &Cluster, node: NodeId, faults: Faults) -> Result<(), AdminError> {
+    order(cluster, node, &Request::SetFaults(faults))
+}
+
+/// Makes the node's disk misbehave, or behave again, if its cluster file allows faults.
+pub fn set_disk_fault(cluster: &Cluster, node: NodeId, fault: DiskFault) -> Result<(), AdminError> {
+    order(cluster, node, &Request::SetDiskFault(fault))
+}
+
+/// Lets an epoch end without the missing copies of a shard (Rule 10). Tell every node that can be reached.
+pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<(), AdminError> {
+    order(cluster, node, &Request::AcceptLoss(consent))
+}
+
+/// Has the node begin to drain, unless its shard needs it.
+pub fn drain(cluster: &Cluster, node: NodeId, afterward: Afterward) -> Result<(), AdminError> {
+    order(cluster, node, &Request::Drain(afterward))
+}
+
+fn order(cluster: &Cluster, node: NodeId, request: &Request) -> Result<(), AdminError> {
+    Line::to(cluster, node)?.call(request, |reply| matches!(reply, Reply::Done).then_some(()))
+}
+
+/// A connection to one node that is kept between calls, for whoever asks too often to shake hands each time.
+#[derive(Debug)]
+pub struct Line {
+    name: String,
+    address: Address,
+    link: Link<Address>,
+}
+
+impl Line {
+    /// Nothing is sent until the first call.
+    pub fn to(cluster: &Cluster, node: NodeId) -> Result<Self, AdminError> {
+        let (name, address) = (cluster.node(node).name.clone(), cluster.node(node).admin.clone());
+        let credentials = cluster.credentials_for(Role::Operator)?;
+        Ok(Self {
+            link: Link::new(address.clone(), cluster.identity_of(node), TERMS, credentials),
+            name,
+            address,
+        })
+    }
+
+    /// What the node is doing.
+    pub fn status(&mut self) -> Result<NodeReport, AdminError> {
+        self.call(&Request::Status, |reply| match reply {
+            Reply::Status(report) => Some(*report),
+            _ => None,
+        })
+    }
+
+    /// `open` gives `None` for a reply that does not fit the request.
+    fn call<T>(&mut self, request: &Request, open: impl FnOnce(Reply) -> Option<T>) -> Result<T, AdminError> {
+        let (name, address) = (self.name.clone(), self.address.clone());
+        match self.link.call(request) {
+            Ok(Reply::Refused(reason)) => Err(AdminError::Refused { name, reason }),
+            Ok(reply) => {
+                open(reply).ok_or(AdminError::Unreachable { name, address, cause: NetError::Stranger })
+            }
+            Err(NetError::OtherVersion(version)) => Err(AdminError::OtherVersion { name, version }),
+            Err(cause) => Err(AdminError::Unreachable { name, address, cause }),
+        }
+    }
+}

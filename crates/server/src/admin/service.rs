@@ -1,0 +1,105 @@
+//! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
+
+use std::error::Error;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use config::Cluster;
+use net::Server;
+use net::host::Priority;
+use protocol::recover::Consent;
+use storage::{DiskFaults, FileDisk, Store};
+use tls::{Credentials, Identity};
+
+use super::{Afterward, CALL_TIMEOUT, Reply, Request, TERMS};
+use crate::inbox::{Inbox, Input, Order, Responder};
+use crate::{NodeError, feed, threads};
+
+const SEATS: usize = 32;
+
+struct Desk {
+    cluster: Cluster,
+    me: Identity,
+    disk_faults: DiskFaults,
+    inbox: Inbox,
+}
+
+pub(crate) fn serve(
+    listener: TcpListener,
+    cluster: &Cluster,
+    credentials: Credentials,
+    disk_faults: DiskFaults,
+    store: Arc<Store<FileDisk>>,
+    inbox: Inbox,
+) -> Result<(), NodeError> {
+    let me = credentials.identity().clone();
+    let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    let server = feed::add_to(server, store, inbox.clone());
+    let desk = Desk { cluster: cluster.clone(), me, disk_faults, inbox };
+    threads::spawn("admin-accept", Priority::Normal, move || {
+        server.run(move |session, request| desk.answer(session.peer().identity(), request))
+    })
+}
+
+impl Desk {
+    /// `None` if the core thread does not answer.
+    fn answer(&self, operator: &Identity, request: Request) -> Option<Reply> {
+        if let Err(reason) = self.check(&request) {
+            return Some(Reply::Refused(reason));
+        }
+        match request {
+            Request::Status => self.ask(Order::Report).map(|report| Reply::Status(Box::new(report))),
+            Request::Record => self.ask(Order::Record).map(Reply::Record),
+            Request::Testify => self.ask(Order::Testify).map(Reply::Testimony),
+            Request::SetFaults(faults) => {
+                tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
+                self.ask(|done| Order::SetFaults(faults, done)).map(|()| Reply::Done)
+            }
+            Request::SetDiskFault(fault) => {
+                tracing::warn!("{operator} sets the disk's fault to {fault:?}");
+                self.disk_faults.set(fault);
+                Some(Reply::Done)
+            }
+            Request::Drain(afterward) => {
+                let then = match afterward {
+                    Afterward::Exit => "exit",
+                    Afterward::Restart => "restart",
+                };
+                tracing::info!("{operator} asks this node to drain and {then}");
+                let need = self.ask(|done| Order::Drain(afterward, done))?;
+                Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
+            }
+            Request::AcceptLoss(consent @ Consent { shard, .. }) => {
+                tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
+                self.ask(|done| Order::AcceptLoss(consent, done)).map(|()| Reply::Done)
+            }
+        }
+    }
+
+    fn check(&self, request: &Request) -> Result<(), String> {
+        match request {
+            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => {
+                Err("faults are off; set allow_faults = true in its cluster file and start it again".into())
+            }
+            Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
+            Request::Drain(Afterward::Restart) => {
+                self.check_files().map_err(|error| format!("it would not start again: {error}"))
+            }
+            Request::AcceptLoss(Consent { shard, .. }) if shard.0 >= self.cluster.grid.shards => Err(
+                format!("there is no shard {}; give a number below {}", shard.0, self.cluster.grid.shards),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// A running node ignores a mistake in its files. One that starts cannot.
+    fn check_files(&self) -> Result<(), Box<dyn Error>> {
+        self.cluster.check_file()?;
+        self.cluster.credentials_of(&self.me)?;
+        Ok(())
+    }
+
+    fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {
+        self.inbox.ask(CALL_TIMEOUT, |responder| Input::Order(order(responder)))
+    }
+}

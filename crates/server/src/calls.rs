@@ -1,0 +1,187 @@
+//! The threads that make and take the protocol's calls: to the arbiter, and between the copies of a shard.
+//!
+//! Each other copy has callers of its own, so a source that is frozen holds up only the calls to itself. A
+//! caller keeps one stream, with one call in flight on it.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use config::Cluster;
+use crossbeam_channel::{Receiver, Sender, bounded};
+use net::host::Priority;
+use net::{Link, Server, Service, Terms};
+use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
+use serde::{Deserialize, Serialize};
+use tls::{Credentials, Role, Session};
+use types::{ArbiterReply, ArbiterRequest, Grid, NodeId};
+
+use crate::directory::{Directory, TransferPort};
+use crate::inbox::{Inbox, Input};
+use crate::{NodeError, keys, threads};
+
+/// Holds the largest entry or part, and the list of parts of the largest checkpoint.
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Streams to one source beyond those for parts: for its log, and for calls that the protocol has given up.
+const SPARE_STREAMS: usize = 2;
+
+const WAITING_CALLS_PER_SOURCE: usize = 64;
+
+/// Other nodes choose their own number of streams, and all may want keys at once, so this is generous.
+const SEATS: usize = 256;
+
+/// How nodes call each other.
+pub const PEER_TERMS: Terms =
+    Terms { service: Service::Transfer, message_bytes: MAX_MESSAGE_BYTES, timeout: CALL_TIMEOUT };
+
+/// What a node is asked on its transfer port.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    /// To send and receive frames under this session's keys.
+    FrameKeys,
+    /// For state or slots, which only a copy of the same shard may have.
+    Transfer(TransferRequest),
+    /// For state or committed slots, which only a backup may ask for in this way.
+    Loan(LoanRequest),
+}
+
+/// What it gets back.
+#[derive(Serialize, Deserialize)]
+pub enum PeerReply {
+    /// The keys are in use.
+    Done,
+    /// What the protocol replies.
+    Transfer(TransferReply),
+}
+
+pub(crate) struct Outgoing {
+    call: CallId,
+    request: TransferRequest,
+    asked: Instant,
+}
+
+/// The core thread's end of the threads that make calls. Each reply comes back through the inbox.
+pub(crate) struct Callers {
+    arbiter: Sender<ArbiterRequest>,
+    sources: BTreeMap<NodeId, Sender<Outgoing>>,
+}
+
+impl Callers {
+    pub(crate) fn start(
+        cluster: &Cluster,
+        credentials: &Credentials,
+        inbox: &Inbox,
+    ) -> Result<Self, NodeError> {
+        let arbiter = start_arbiter_caller(cluster, credentials.clone(), inbox.clone())?;
+        Ok(Self { arbiter, sources: BTreeMap::new() })
+    }
+
+    pub(crate) fn add_source(&mut self, source: NodeId, queue: Sender<Outgoing>) {
+        self.sources.insert(source, queue);
+    }
+
+    pub(crate) fn ask_arbiter(&self, request: ArbiterRequest) {
+        self.arbiter.try_send(request).expect("the protocol has one request to the arbiter in flight");
+    }
+
+    /// False if too many calls to that source are waiting already.
+    pub(crate) fn call(&self, call: CallId, source: NodeId, request: TransferRequest) -> bool {
+        let queue =
+            self.sources.get(&source).expect("a node fetches only from the other copies of its shard");
+        queue.try_send(Outgoing { call, request, asked: Instant::now() }).is_ok()
+    }
+}
+
+/// Starts the threads that call one other copy of the shard, and returns their queue.
+pub(crate) fn start_callers(
+    cluster: &Cluster,
+    source: NodeId,
+    directory: &Directory,
+    credentials: &Credentials,
+    inbox: &Inbox,
+) -> Result<Sender<Outgoing>, NodeError> {
+    let (queue, calls) = bounded(WAITING_CALLS_PER_SOURCE);
+    for _ in 0..usize::from(cluster.tuning.copy_streams) + SPARE_STREAMS {
+        let address = TransferPort(directory.clone(), source);
+        let link = Link::new(address, cluster.identity_of(source), PEER_TERMS, credentials.clone());
+        let (calls, inbox) = (calls.clone(), inbox.clone());
+        threads::spawn("transfer-call", Priority::Normal, move || call_source(source, link, &calls, &inbox))?;
+    }
+    Ok(queue)
+}
+
+fn start_arbiter_caller(
+    cluster: &Cluster,
+    credentials: Credentials,
+    inbox: Inbox,
+) -> Result<Sender<ArbiterRequest>, NodeError> {
+    let (queue, requests) = bounded(1);
+    let mut arbiter = arbiter::connect(cluster, credentials);
+    arbiter.keep_warm().map_err(NodeError::Resources)?;
+    threads::spawn("arbiter-call", Priority::Urgent, move || {
+        // A node keeps calling through an outage. Its log gets one line for all of it.
+        let mut is_failing = false;
+        for request in requests {
+            let report = arbiter.ask(&request);
+            if !is_failing && let Err(error) = &report {
+                tracing::warn!("{error}");
+            }
+            is_failing = report.is_err();
+            inbox.post(Input::Arbiter(report.map_or(ArbiterReply::Unreachable, Into::into)));
+        }
+    })?;
+    Ok(queue)
+}
+
+fn call_source(source: NodeId, mut link: Link<TransferPort>, calls: &Receiver<Outgoing>, inbox: &Inbox) {
+    for Outgoing { call, request, asked } in calls {
+        // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
+        let is_fresh = asked.elapsed() < CALL_TIMEOUT;
+        let reply = match is_fresh.then(|| link.call(&PeerCall::Transfer(request))) {
+            Some(Ok(PeerReply::Transfer(reply))) => Some(reply),
+            Some(Err(error)) => {
+                tracing::debug!("a call to node {} failed: {error}", source.0);
+                None
+            }
+            Some(Ok(PeerReply::Done)) | None => None,
+        };
+        inbox.post(Input::Reply(source, call, reply));
+    }
+}
+
+/// Takes the calls on the transfer port to the core thread, and its replies back.
+pub(crate) fn serve(
+    listener: TcpListener,
+    directory: Directory,
+    me: NodeId,
+    credentials: Credentials,
+    inbox: Inbox,
+) -> Result<(), NodeError> {
+    let server = Server::new(listener, PEER_TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    threads::spawn("transfer-accept", Priority::Normal, move || {
+        server.run(move |session, call| answer(directory.grid(), me, &inbox, session, call))
+    })
+}
+
+/// Any other node may have keys, only a copy of this shard a transfer, and only a backup a loan. Whoever asks for
+/// more is hung up on.
+fn answer(grid: Grid, me: NodeId, inbox: &Inbox, session: &mut Session, call: PeerCall) -> Option<PeerReply> {
+    let caller = session.peer().identity();
+    let peer = caller.as_node(grid).filter(|&peer| peer != me);
+    match call {
+        PeerCall::FrameKeys => keys::accept(peer?, session, inbox).map(|()| PeerReply::Done),
+        PeerCall::Transfer(request) => {
+            let copy = peer.filter(|&peer| grid.shard_of(peer) == grid.shard_of(me))?;
+            inbox
+                .ask(CALL_TIMEOUT, |responder| Input::Call(copy, request, responder))
+                .map(PeerReply::Transfer)
+        }
+        PeerCall::Loan(request) if caller.role() == Role::Backup => {
+            inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(request, responder)).map(PeerReply::Transfer)
+        }
+        PeerCall::Loan(_) => None,
+    }
+}

@@ -1,0 +1,132 @@
+//! Who the other nodes are and where, as the cluster file says now.
+//!
+//! One thread reads the file again and again. Each peer gets its threads when it is first met, and keeps them if
+//! its replica is removed, as that may be added again.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{io, net, thread};
+
+use ::net::host::Priority;
+use config::{Address, Cluster, NodeConfig};
+use tls::Credentials;
+use types::{Grid, NodeId, NodeSet};
+
+use crate::inbox::{Inbox, Input};
+use crate::keys::{Renewer, Signs};
+use crate::{NodeError, addresses, calls, threads};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Clones share what is known.
+#[derive(Clone, Debug)]
+pub(crate) struct Directory(Arc<Mutex<Known>>);
+
+#[derive(Debug)]
+struct Known {
+    cluster: Arc<Cluster>,
+    /// The last that was known of every node. One that has been removed may still be draining.
+    nodes: Vec<NodeConfig>,
+}
+
+impl Directory {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
+        Self(Arc::new(Mutex::new(Known { cluster: Arc::new(cluster.clone()), nodes: cluster.nodes.clone() })))
+    }
+
+    /// The cluster with its latest grid and addresses. This node may no longer be part of it.
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.lock().cluster)
+    }
+
+    pub(crate) fn grid(&self) -> Grid {
+        self.lock().cluster.grid
+    }
+
+    pub(crate) fn frames(&self, node: NodeId) -> Address {
+        self.lock().nodes[node.index()].frames.clone()
+    }
+
+    pub(crate) fn transfer(&self, node: NodeId) -> Address {
+        self.lock().nodes[node.index()].transfer.clone()
+    }
+
+    fn update(&self, cluster: &Cluster) {
+        let mut known = self.lock();
+        if *known.cluster == *cluster {
+            return;
+        }
+        for (old, new) in known.nodes.iter().zip(&cluster.nodes).filter(|(old, new)| old.frames != new.frames)
+        {
+            tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
+        }
+        let removed = known.nodes.iter().skip(cluster.nodes.len());
+        known.nodes = cluster.nodes.iter().chain(removed).cloned().collect();
+        known.cluster = Arc::new(cluster.clone());
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().expect("nothing panics while it holds the directory")
+    }
+}
+
+/// A peer's transfer port, wherever that is when it is dialled.
+pub(crate) struct TransferPort(pub(crate) Directory, pub(crate) NodeId);
+
+impl net::ToSocketAddrs for TransferPort {
+    type Iter = <Address as net::ToSocketAddrs>::Iter;
+
+    fn to_socket_addrs(&self) -> io::Result<Self::Iter> {
+        self.0.transfer(self.1).to_socket_addrs()
+    }
+}
+
+/// Keeps the directory and the core thread up with the file.
+pub(crate) struct Registrar {
+    pub(crate) me: NodeId,
+    pub(crate) directory: Directory,
+    pub(crate) credentials: Credentials,
+    /// By node, for the largest grid that there can be.
+    pub(crate) signs: Vec<Arc<Signs>>,
+    pub(crate) inbox: Inbox,
+}
+
+impl Registrar {
+    pub(crate) fn start(self, cluster: &Cluster) -> Result<(), NodeError> {
+        let mut met = cluster.grid.nodes();
+        self.meet(cluster, met.without(self.me))?;
+        let mut follower = cluster.follow();
+        threads::spawn("cluster-file", Priority::Normal, move || {
+            loop {
+                thread::sleep(LOOK_EVERY);
+                let (cluster, before) = (follower.look(), self.directory.grid());
+                self.directory.update(cluster);
+                if cluster.grid != before {
+                    if let Err(error) = self.meet(cluster, cluster.grid.nodes() - met) {
+                        return self.inbox.post(Input::Failed(error));
+                    }
+                    met = met | cluster.grid.nodes();
+                }
+            }
+        })
+    }
+
+    /// The core thread must be able to call a peer before it knows of it, and know of it before it gets its route.
+    fn meet(&self, cluster: &Cluster, peers: NodeSet) -> Result<(), NodeError> {
+        let Self { me, directory, credentials, signs, inbox } = self;
+        for source in (peers & cluster.grid.copies_of(cluster.grid.shard_of(*me))).iter() {
+            inbox.post(Input::Source(
+                source,
+                calls::start_callers(cluster, source, directory, credentials, inbox)?,
+            ));
+        }
+        inbox.post(Input::Replicas(cluster.grid.replicas));
+        for peer in peers.iter() {
+            addresses::keep_fresh(peer, directory.clone(), cluster.mtu, inbox.clone())?;
+            let (identity, signs) = (cluster.identity_of(peer), Arc::clone(&signs[peer.index()]));
+            let (directory, credentials, inbox) = (directory.clone(), credentials.clone(), inbox.clone());
+            Renewer { peer, identity, directory, credentials, signs, inbox }.start()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! The threads that run the store's jobs.
+//!
+//! Appends have a thread to themselves, because every answer waits for one. All other jobs share a pool that
+//! gives way to it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use ledger::Ledger;
+use net::host::Priority;
+use storage::{FileDisk, Job, Queue, Store};
+
+use crate::inbox::{Inbox, Input};
+use crate::{NodeError, threads};
+
+/// They mostly wait for the disk. There are enough that a joiner's read of the log need not queue behind a
+/// checkpoint's writes.
+const BULK_THREADS: usize = 8;
+
+/// More than the protocol's own jobs and one read for each open call of a joiner.
+const QUEUE_CAPACITY: usize = 1_024;
+
+#[expect(clippy::large_enum_variant, reason = "nearly every chore is a job")]
+enum Chore {
+    Run(Job),
+    Discard(Box<Ledger>),
+}
+
+pub(crate) struct DiskThreads {
+    store: Arc<Store<FileDisk>>,
+    log: Sender<Chore>,
+    bulk: Sender<Chore>,
+}
+
+impl DiskThreads {
+    pub(crate) fn start(store: Arc<Store<FileDisk>>, inbox: &Inbox) -> Result<Self, NodeError> {
+        let pool = |name, priority, size| {
+            let (queue, chores) = bounded(QUEUE_CAPACITY);
+            for _ in 0..size {
+                let (store, chores, inbox) = (Arc::clone(&store), chores.clone(), inbox.clone());
+                threads::spawn(name, priority, move || work(&store, &chores, &inbox))?;
+            }
+            Ok::<_, NodeError>(queue)
+        };
+        Ok(Self {
+            log: pool("disk-log", Priority::Urgent, 1)?,
+            bulk: pool("disk-bulk", Priority::Background, BULK_THREADS)?,
+            store,
+        })
+    }
+
+    pub(crate) fn run(&self, job: Job) {
+        let queue = match job.queue() {
+            Queue::Log => &self.log,
+            Queue::Bulk => &self.bulk,
+        };
+        queue.try_send(Chore::Run(job)).expect("the jobs in flight are bounded");
+    }
+
+    pub(crate) fn replayed_commands(&self) -> u64 {
+        self.store.replayed_commands()
+    }
+
+    /// Unmapping gigabytes takes many slots.
+    pub(crate) fn discard(&self, ledger: Box<Ledger>) {
+        self.bulk.try_send(Chore::Discard(ledger)).expect("the jobs in flight are bounded");
+    }
+}
+
+fn work(store: &Store<FileDisk>, chores: &Receiver<Chore>, inbox: &Inbox) {
+    for chore in chores {
+        match chore {
+            Chore::Run(job) => {
+                let started = Instant::now();
+                inbox.post(match store.run(job) {
+                    Ok(done) => Input::Disk(done, started.elapsed()),
+                    Err(error) => Input::Failed(error.into()),
+                });
+            }
+            Chore::Discard(ledger) => drop(ledger),
+        }
+    }
+}

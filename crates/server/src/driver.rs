@@ -1,0 +1,309 @@
+//! The core thread: it owns the protocol, feeds it, and carries out what it asks.
+//!
+//! A turn takes in everything that is waiting, lets the protocol advance, sends out what that produced, and
+//! sleeps until the next deadline, datagram or ring of the doorbell. Nothing else here may block: a core
+//! thread that waits for a disk, a name server or a log misses its slots, and its peers take it for dead.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use protocol::{Action, Config, Node, Now};
+use router::Doors;
+use storage::Done;
+use types::fault_injection::{Faults, NetworkLayer};
+use types::{ArbiterReply, Moment, NodeId, Ticket};
+
+use crate::admin::{Afterward, NodeReport, Timings};
+use crate::calls::Callers;
+use crate::clock::Clock;
+use crate::datagrams::Datagrams;
+use crate::disk::DiskThreads;
+use crate::doorbell::Doorbell;
+use crate::feed::Barriers;
+use crate::inbox::{self, Input, Order};
+use crate::monitor::Poster;
+use crate::open_calls::OpenCalls;
+use crate::{NodeError, events};
+
+/// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
+/// pause of twice the usual `crash_after`.
+const MAX_BATCHES_PER_TURN: usize = 256;
+/// However much the protocol has to do, it stops this often in a slot, so that frames come in and go out.
+const TURNS_IN_A_BUSY_SLOT: u32 = 2;
+
+/// The core thread's ends of the socket and of the other threads.
+pub(crate) struct Surroundings {
+    pub(crate) inputs: Receiver<Input>,
+    pub(crate) doorbell: Arc<Doorbell>,
+    pub(crate) datagrams: Datagrams,
+    pub(crate) doors: Doors,
+    pub(crate) disk: DiskThreads,
+    pub(crate) callers: Callers,
+    pub(crate) bulletin: Poster,
+}
+
+pub(crate) struct Driver {
+    node: Node,
+    outside: Surroundings,
+    clock: Clock,
+    network: NetworkLayer,
+    faults: Faults,
+    slot: Duration,
+    open_calls: OpenCalls,
+    barriers: Barriers,
+    /// Calls of this turn that never left. The protocol learns of them in the next.
+    failed_calls: Vec<Input>,
+    /// Lent to the protocol, for each datagram in turn.
+    datagram: Vec<u8>,
+    afterward: Afterward,
+    timings: Timings,
+    /// The answers given, by the number of their outcome.
+    outcomes: Box<[u64; 256]>,
+}
+
+impl Driver {
+    pub(crate) fn new(config: Config, fault_seed: u64, outside: Surroundings) -> Self {
+        let mut clock = Clock::new(fault_seed);
+        Self {
+            slot: config.settings.slot(),
+            node: Node::new(config, clock.now()),
+            outside,
+            clock,
+            network: NetworkLayer::new(!fault_seed),
+            faults: Faults::default(),
+            open_calls: OpenCalls::default(),
+            barriers: Barriers::default(),
+            failed_calls: Vec::new(),
+            datagram: Vec::new(),
+            afterward: Afterward::Exit,
+            timings: Timings::default(),
+            outcomes: Box::new([0; 256]),
+        }
+    }
+
+    pub(crate) fn set_faults(&mut self, faults: Faults) {
+        self.clock.set_faults(faults.clock);
+        self.network.set(faults.network, self.clock.monotonic());
+        self.faults = faults;
+        // A jump happens once, and must not be repeated when these faults are read, amended and set again.
+        self.faults.clock.monotonic_jump_millis = 0;
+    }
+
+    /// Runs until the node has drained, or must stop.
+    pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
+        while !self.node.has_drained() {
+            if is_terminated() {
+                self.drain(Afterward::Exit);
+            }
+            let started = self.clock.monotonic();
+            let deadline = self.turn()?;
+            self.sleep(started, deadline);
+        }
+        Ok(self.afterward)
+    }
+
+    /// Returns when the next turn is due.
+    fn turn(&mut self) -> Result<Moment, NodeError> {
+        while let Some(failure) = self.failed_calls.pop() {
+            self.handle(failure)?;
+        }
+        for _ in 0..inbox::CAPACITY {
+            let Ok(input) = self.outside.inputs.try_recv() else { break };
+            self.handle(input)?;
+        }
+        self.outside.doors.take_requests(|ticket, request| self.node.handle_request(ticket, request));
+        let now = self.hear_peers();
+        let work_until = Instant::now() + self.slot / TURNS_IN_A_BUSY_SLOT;
+        let deadline = self.node.advance(now, || Instant::now() < work_until);
+        while let Some(action) = self.node.poll_action() {
+            self.perform(action)?;
+        }
+        self.send_datagrams();
+        self.node.poll_answers(|ticket, answer| {
+            if ticket.0 >= Ticket::FIRST_INTERNAL.0 {
+                return self.barriers.answer(ticket, &answer);
+            }
+            self.outcomes[usize::from(answer.outcome.0)] += 1;
+            self.outside.doors.answer(ticket, answer);
+        });
+        self.outside.doors.flush(self.node.shard_map().filter(|_| self.node.is_serving()));
+        if self.outside.bulletin.is_due(now.monotonic, self.node.is_serving()) {
+            self.outside.bulletin.post(self.report(now));
+        }
+        // The doors count on a turn in every slot, whatever the protocol is doing.
+        let deadline = deadline.min(now.monotonic + self.slot);
+        Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
+    }
+
+    fn sleep(&mut self, turn_started: Moment, deadline: Moment) {
+        let now = self.clock.monotonic();
+        self.timings.turn.record(now - turn_started);
+        if now < deadline {
+            let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
+            self.outside.doorbell.wait(socket, deadline - now);
+            let woken = self.clock.monotonic();
+            if woken >= deadline {
+                self.timings.lateness.record(woken - deadline);
+            }
+        }
+    }
+
+    /// Reads every datagram that is waiting, and returns an instant up to which all have been read.
+    ///
+    /// The clock is read *before* the socket is found empty. Were it read after, a pause of this process
+    /// between the two would look to the protocol like a silence of all its peers.
+    fn hear_peers(&mut self) -> Now {
+        let mut now = self.clock.now();
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            if self.network.is_paused(now.monotonic) || !self.outside.datagrams.receive() {
+                break;
+            }
+            now = self.clock.now();
+            self.outside.datagrams.deliver(|from, datagram| {
+                let is_heard = self.network.can_hear(now.monotonic, from);
+                if is_heard { self.node.handle_datagram(now, from, datagram) } else { Ok(()) }
+            });
+        }
+        now
+    }
+
+    fn send_datagrams(&mut self) {
+        let now = self.clock.now();
+        while let Some((to, datagram)) = self.network.poll_delayed(now.monotonic) {
+            self.outside.datagrams.send(to, &datagram);
+        }
+        while let Some(to) = self.node.poll_datagram(now, &mut self.datagram) {
+            if self.network.send(now.monotonic, to, &self.datagram) {
+                self.outside.datagrams.send(to, &self.datagram);
+            }
+        }
+        self.outside.datagrams.flush();
+    }
+
+    fn handle(&mut self, input: Input) -> Result<(), NodeError> {
+        let now = self.clock.now();
+        match input {
+            Input::Disk(done, took) => {
+                if let Done::Synced(_) = done {
+                    self.timings.sync.record(took);
+                }
+                self.node.handle_disk(now, done);
+            }
+            Input::Failed(error) => return Err(error),
+            Input::Arbiter(reply) => {
+                let arrives = self.network.reaches_arbiter(now.monotonic);
+                self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
+            }
+            Input::Call(from, request, responder) => {
+                if self.has_stream_to(from)
+                    && let Some(call) = self.open_calls.open_for_peer(responder)
+                {
+                    self.node.handle_call(now, from, call, request);
+                }
+            }
+            Input::Loan(request, responder) => {
+                if let Some(call) = self.open_calls.open_for_backup(responder) {
+                    self.node.handle_loan(call, request);
+                }
+            }
+            Input::Reply(from, call, reply) => {
+                let reply = reply.filter(|_| self.has_stream_to(from));
+                self.node.handle_reply(now, call, reply);
+            }
+            Input::Source(source, queue) => self.outside.callers.add_source(source, queue),
+            Input::Replicas(replicas) => self.node.set_replicas(replicas),
+            Input::Route(peer, route) => {
+                self.outside.datagrams.set_address(peer, route.address);
+                self.node.set_datagram_bytes(peer, route.datagram_bytes);
+            }
+            Input::Opener(peer, opener, responder) => {
+                self.outside.datagrams.add_opener(peer, *opener);
+                responder.respond(());
+            }
+            Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
+            Input::Frontier(responder) => responder.respond(self.node.frontier()),
+            Input::Barrier(responder) => {
+                if let Some(ticket) = self.barriers.open(responder) {
+                    self.node.handle_barrier(ticket);
+                }
+            }
+            Input::Order(order) => self.obey(now, order),
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Now, order: Order) {
+        match order {
+            Order::Report(responder) => responder.respond(self.report(now)),
+            Order::Record(responder) => responder.respond(self.node.record().cloned()),
+            Order::Testify(responder) => responder.respond(self.node.testify()),
+            Order::SetFaults(faults, responder) => {
+                self.set_faults(faults);
+                responder.respond(());
+            }
+            Order::Drain(afterward, responder) => {
+                let need = self.node.need_to_stay();
+                if need.is_none() {
+                    self.drain(afterward);
+                }
+                responder.respond(need);
+            }
+            Order::AcceptLoss(consent, responder) => {
+                self.node.accept_loss(consent);
+                responder.respond(());
+            }
+        }
+    }
+
+    fn drain(&mut self, afterward: Afterward) {
+        self.afterward = afterward;
+        self.node.drain();
+    }
+
+    fn perform(&mut self, action: Action) -> Result<(), NodeError> {
+        match action {
+            Action::Disk(job) => self.outside.disk.run(job),
+            Action::Discard(ledger) => self.outside.disk.discard(ledger),
+            Action::Arbiter(request) => {
+                if self.network.reaches_arbiter(self.clock.monotonic()) {
+                    self.outside.callers.ask_arbiter(request);
+                } else {
+                    self.failed_calls.push(Input::Arbiter(ArbiterReply::Unreachable));
+                }
+            }
+            Action::Call { call, to, request } => {
+                if !(self.has_stream_to(to) && self.outside.callers.call(call, to, request)) {
+                    self.failed_calls.push(Input::Reply(to, call, None));
+                }
+            }
+            Action::Reply { call, reply } => self.open_calls.reply(call, reply),
+            Action::Tell(event) => events::log(&event),
+            Action::Stop(fatal) => return Err(fatal.into()),
+        }
+        Ok(())
+    }
+
+    /// TCP needs both directions, so a one-way cut breaks it.
+    fn has_stream_to(&self, peer: NodeId) -> bool {
+        let now = self.clock.monotonic();
+        self.network.can_send(now, peer) && self.network.can_hear(now, peer)
+    }
+
+    fn report(&self, now: Now) -> NodeReport {
+        NodeReport {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            pid: std::process::id(),
+            uptime: now.monotonic - Moment(0),
+            is_serving: self.node.is_serving(),
+            status: self.node.status(now),
+            replayed_commands: self.outside.disk.replayed_commands(),
+            outcomes: self.outcomes.to_vec(),
+            door: self.outside.doors.stats(),
+            datagrams: self.outside.datagrams.stats(),
+            timings: Timings { answer: self.outside.doors.waits(), ..self.timings.clone() },
+            faults: self.faults.clone(),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Serving the feed's readers, each on a thread of its own. The core thread only says where the copy stands, and
+//! puts their barriers through the log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use net::{Server, Terms};
+use storage::{FileDisk, Store};
+use types::feed::{Call, Reply};
+use types::{Answer, Class, Slot, Ticket};
+
+use crate::inbox::{Inbox, Input, Responder};
+
+/// They are apart from the operators' seats, so that no number of readers locks an operator out.
+const SEATS: usize = 32;
+
+pub(crate) fn add_to(server: Server, store: Arc<Store<FileDisk>>, inbox: Inbox) -> Server {
+    server.also(Terms::FEED, SEATS, move |_, call: Call| {
+        let frontier = inbox.ask(Terms::FEED.timeout, Input::Frontier)?;
+        if call == Call::Barrier && frontier.is_some() && store.has_feed() {
+            let slot = inbox.ask(Terms::FEED.timeout, Input::Barrier)?;
+            return Some(slot.map_or(Reply::NotServing, Reply::Barrier));
+        }
+        Some(store.answer_reader(call, frontier).unwrap_or_else(|error| {
+            tracing::warn!("a reader of the feed cannot be served: {error}");
+            Reply::NotServing
+        }))
+    })
+}
+
+/// The readers whose barriers are on their way through the log.
+#[derive(Default)]
+pub(crate) struct Barriers {
+    waiting: VecDeque<(Ticket, Responder<Option<Slot>>)>,
+    serial: u32,
+}
+
+impl Barriers {
+    /// The ticket for a new barrier. With one waiting for every seat there is none, and the reader must ask again.
+    pub(crate) fn open(&mut self, responder: Responder<Option<Slot>>) -> Option<Ticket> {
+        if self.waiting.len() == SEATS {
+            responder.respond(None);
+            return None;
+        }
+        self.serial = self.serial.wrapping_add(1);
+        let ticket = Ticket(Ticket::FIRST_INTERNAL.0 + u64::from(self.serial));
+        self.waiting.push_back((ticket, responder));
+        Some(ticket)
+    }
+
+    pub(crate) fn answer(&mut self, ticket: Ticket, answer: &Answer<'_>) {
+        let index = self.waiting.iter().position(|(waiting, _)| *waiting == ticket);
+        let (_, responder) =
+            index.and_then(|index| self.waiting.remove(index)).expect("a ticket comes back once");
+        responder.respond((answer.outcome.class() == Class::Decided).then_some(answer.position.slot));
+    }
+}

@@ -1,0 +1,114 @@
+//! What other threads tell the core thread.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use protocol::recover::{Consent, Testimony};
+use protocol::{CallId, Hindrance, LoanRequest, TransferReply, TransferRequest};
+use storage::Done;
+use tls::{Opener, Sealer};
+use types::fault_injection::Faults;
+use types::feed::Frontier;
+use types::{ArbiterReply, NodeId, Record, Slot};
+
+use crate::NodeError;
+use crate::addresses::Route;
+use crate::admin::{Afterward, NodeReport};
+use crate::calls::Outgoing;
+use crate::doorbell::Doorbell;
+
+/// More than there are threads that post, so that in practice none of them waits.
+pub(crate) const CAPACITY: usize = 1_024;
+
+pub(crate) enum Input {
+    /// A disk job is done, and took this long.
+    Disk(Done, Duration),
+    /// Another thread has met something that the process cannot go on from.
+    Failed(NodeError),
+    Arbiter(ArbiterReply),
+    /// A peer's call. The caller is hung up on if the responder is dropped.
+    Call(NodeId, TransferRequest, Responder<TransferReply>),
+    /// A backup's call, likewise.
+    Loan(LoanRequest, Responder<TransferReply>),
+    /// How this node's call to a peer ended.
+    Reply(NodeId, CallId, Option<TransferReply>),
+    /// How to call another copy of the shard.
+    Source(NodeId, Sender<Outgoing>),
+    /// What the cluster file says now.
+    Replicas(u8),
+    Route(NodeId, Route),
+    /// One more key that a peer may send frames under.
+    Opener(NodeId, Box<Opener>, Responder<()>),
+    /// The key for frames to a peer from now on.
+    Sealer(NodeId, Box<Sealer>),
+    /// Where the copy stands, for a reader of the feed.
+    Frontier(Responder<Option<Frontier>>),
+    /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
+    Barrier(Responder<Option<Slot>>),
+    Order(Order),
+}
+
+/// What an operator wants of the core thread.
+pub(crate) enum Order {
+    Report(Responder<NodeReport>),
+    Record(Responder<Option<Record>>),
+    Testify(Responder<Testimony>),
+    SetFaults(Faults, Responder<()>),
+    /// It is answered with the reason, if the node refuses.
+    Drain(Afterward, Responder<Option<Hindrance>>),
+    AcceptLoss(Consent, Responder<()>),
+}
+
+/// Takes the core thread's answer back to the thread that asked.
+pub(crate) struct Responder<T>(Sender<T>);
+
+impl<T> Responder<T> {
+    /// A responder, and where its answer will come.
+    pub(crate) fn new() -> (Self, Receiver<T>) {
+        let (sender, answer) = bounded(1);
+        (Self(sender), answer)
+    }
+
+    /// Never blocks. The asker may have given up by now.
+    pub(crate) fn respond(self, answer: T) {
+        _ = self.0.try_send(answer);
+    }
+}
+
+/// The end that the other threads hold.
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    inputs: Sender<Input>,
+    doorbell: Arc<Doorbell>,
+}
+
+impl Inbox {
+    pub(crate) fn new() -> io::Result<(Self, Receiver<Input>)> {
+        let (inputs, receiver) = bounded(CAPACITY);
+        Ok((Self { inputs, doorbell: Arc::new(Doorbell::new()?) }, receiver))
+    }
+
+    pub(crate) fn doorbell(&self) -> Arc<Doorbell> {
+        Arc::clone(&self.doorbell)
+    }
+
+    /// Waits for room. Once the core thread has stopped, the process is about to, and the input is dropped.
+    pub(crate) fn post(&self, input: Input) {
+        _ = self.inputs.send(input);
+        self.doorbell.ring();
+    }
+
+    /// Posts a question and waits for the answer. `None` if `patience` runs out first.
+    pub(crate) fn ask<T>(
+        &self,
+        patience: Duration,
+        question: impl FnOnce(Responder<T>) -> Input,
+    ) -> Option<T> {
+        let (responder, answer) = Responder::new();
+        self.inputs.send_timeout(question(responder), patience).ok()?;
+        self.doorbell.ring();
+        answer.recv_timeout(patience).ok()
+    }
+}

@@ -1,0 +1,58 @@
+//! What this machine has, and how much of it a node takes.
+
+use types::{Grid, Settings};
+
+use crate::NodeError;
+
+/// The cores and memory that this process may use, which in a container is less than the host has.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Machine {
+    cores: usize,
+    memory: u64,
+}
+
+impl Machine {
+    pub(crate) fn inspect() -> Self {
+        let cores = net::host::usable_cores();
+        Self { cores, memory: net::host::usable_memory() }
+    }
+
+    /// A node that could outgrow the machine would be killed in the middle of a busy day. Better to say so now.
+    pub(crate) fn check_memory(self, settings: &Settings) -> Result<(), NodeError> {
+        let needed = settings.account_memory.saturating_add(settings.id_memory);
+        if needed > self.memory {
+            return Err(NodeError::TooLittleMemory { needed, available: self.memory });
+        }
+        Ok(())
+    }
+
+    /// Gateways spread over all nodes, so a larger grid needs fewer on each.
+    pub(crate) fn door_threads(self, grid: Grid) -> usize {
+        const ENOUGH_FOR_A_CLUSTER: usize = 8;
+        const ENOUGH_FOR_A_NODE: usize = 4;
+        let share = ENOUGH_FOR_A_CLUSTER.div_ceil(grid.shards.into()).min(ENOUGH_FOR_A_NODE);
+        (self.cores / 4).clamp(1, share)
+    }
+
+    /// One thread touches about 0.5 GB of new memory each second, which is slower than a copy arrives.
+    pub(crate) fn warmer_threads(self) -> usize {
+        (self.cores / 4).clamp(1, 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budgets_that_together_pass_the_machines_memory_are_refused() {
+        let machine = Machine::inspect();
+        let half = machine.memory / 2;
+        let settings = |id_memory| Settings { account_memory: half, id_memory, ..Settings::default() };
+        machine.check_memory(&settings(half)).unwrap();
+        for too_much in [half + 2, u64::MAX] {
+            let error = machine.check_memory(&settings(too_much)).unwrap_err();
+            assert!(error.to_string().contains("account_memory"), "{error}");
+        }
+    }
+}

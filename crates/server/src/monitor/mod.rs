@@ -1,0 +1,93 @@
+//! What anybody may see of a node: `/metrics`, `/healthz`, `/readyz` and the status page.
+//!
+//! The port is open to strangers, so nothing that comes in here reaches the core thread. All of it is answered
+//! from the report that the core thread last posted.
+
+mod bulletin;
+mod lookout;
+mod metrics;
+mod page;
+
+use std::net::TcpListener;
+
+use config::Cluster;
+use net::host::Priority;
+use net::http::{self, Response};
+use net::metrics::Exposition;
+use storage::DiskFaults;
+use tls::Credentials;
+use types::NodeId;
+
+use self::bulletin::Bulletin;
+pub(crate) use self::bulletin::Poster;
+use self::lookout::Lookout;
+use self::metrics::Subject;
+use crate::admin::NodeReport;
+use crate::directory::Directory;
+use crate::{NodeError, threads};
+
+struct Monitor {
+    /// As it was when this node started.
+    cluster: Cluster,
+    directory: Directory,
+    me: NodeId,
+    credentials: Credentials,
+    disk_faults: DiskFaults,
+    bulletin: Bulletin,
+    lookout: Lookout,
+}
+
+/// Starts serving, and returns what the core thread posts its reports with.
+pub(crate) fn serve(
+    listener: TcpListener,
+    cluster: &Cluster,
+    directory: Directory,
+    me: NodeId,
+    credentials: &Credentials,
+    disk_faults: DiskFaults,
+) -> Result<Poster, NodeError> {
+    let (bulletin, poster) = Bulletin::new();
+    let lookout = Lookout::start(cluster, credentials.clone())?;
+    let monitor = Monitor {
+        cluster: cluster.clone(),
+        directory,
+        me,
+        credentials: credentials.clone(),
+        disk_faults,
+        bulletin,
+        lookout,
+    };
+    threads::spawn("monitor", Priority::Normal, move || http::serve(&listener, |path| monitor.get(path)))?;
+    Ok(poster)
+}
+
+impl Monitor {
+    fn get(&self, path: &str) -> Response {
+        match (path, self.bulletin.read()) {
+            ("/metrics", Some(report)) => self.metrics(&report),
+            // It fails only if the core thread is stuck: a restart cures nothing else, and slows a joiner down.
+            ("/healthz", Some(report)) => check(true, &report),
+            ("/readyz", Some(report)) => check(report.is_serving, &report),
+            ("/metrics" | "/healthz" | "/readyz", None) => Response::text(Response::UNAVAILABLE, "stuck"),
+            _ => page::get(path, &self.directory.cluster()).unwrap_or_else(|| {
+                Response::text(Response::NOT_FOUND, "try /, /metrics, /healthz or /readyz")
+            }),
+        }
+    }
+
+    fn metrics(&self, report: &NodeReport) -> Response {
+        let subject = Subject {
+            cluster: &self.cluster,
+            me: self.me,
+            report,
+            disk_fault: self.disk_faults.get(),
+            certificate_expires: self.credentials.certificate().expires,
+            arbiter_is_up: self.lookout.arbiter_is_up(report.status.epoch),
+        };
+        Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: subject.render() }
+    }
+}
+
+fn check(passes: bool, report: &NodeReport) -> Response {
+    Response::text(if passes { Response::OK } else { Response::UNAVAILABLE }, report.status.state.name())
+}

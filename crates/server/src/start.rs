@@ -1,0 +1,147 @@
+//! Putting a node together.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use config::Cluster;
+use ledger::Memory;
+use net::host::Priority;
+use router::{DoorConfig, Doors, Turns};
+use storage::{FileDisk, Identity, Store};
+use tls::Credentials;
+use types::NodeId;
+
+use crate::admin::Afterward;
+use crate::calls::{self, Callers};
+use crate::datagrams::Datagrams;
+use crate::directory::{Directory, Registrar};
+use crate::disk::DiskThreads;
+use crate::driver::{Driver, Surroundings};
+use crate::inbox::Inbox;
+use crate::machine::Machine;
+use crate::ports::Ports;
+use crate::{NodeError, admin, monitor, threads};
+
+/// The heap that the backlog of a failover at the peak needs.
+const BACKLOG_MEBIBYTES: usize = 128;
+/// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
+const BUSY_ID_MEMORY: u64 = 1 << 30;
+
+/// Runs node `me` of the cluster, with the calling thread as its core thread, until it has drained. It begins to
+/// drain when an operator's call or `is_terminated` says so.
+///
+/// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
+/// threads behind. When this returns, the process must end. The core thread logs through `tracing`, so
+/// the subscriber must never block.
+pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
+    net::host::keep_freed_memory();
+    threads::stop_process_on_panic();
+    net::host::raise_descriptor_limit();
+    let machine = Machine::inspect();
+    machine.check_memory(&cluster.settings)?;
+    if cluster.settings.id_memory >= BUSY_ID_MEMORY {
+        net::host::touch_heap(BACKLOG_MEBIBYTES);
+    }
+    let node = cluster.node(me);
+    let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
+    let disk = FileDisk::open(&node.data_dir)?;
+    let ports = Ports::open(node)?;
+    let disk_faults = disk.faults();
+    let store = Arc::new(open_store(disk, cluster, me, machine)?);
+
+    let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
+    let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
+    let config = protocol_config(cluster, me, &datagrams)?;
+    let directory = Directory::new(cluster);
+    calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), inbox.clone())?;
+    admin::service::serve(
+        ports.admin,
+        cluster,
+        credentials.clone(),
+        disk_faults.clone(),
+        Arc::clone(&store),
+        inbox.clone(),
+    )?;
+    let bulletin = monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
+    let disk = DiskThreads::start(store, &inbox)?;
+    let callers = Callers::start(cluster, &credentials, &inbox)?;
+    let signs = datagrams.signs();
+    Registrar { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
+        .start(cluster)?;
+    tracing::info!(
+        "{} of cluster {} is starting; gateways connect to {}",
+        node.name,
+        cluster.id,
+        node.gateways
+    );
+
+    // Threads inherit a priority and their cores, so the doors start after this and the others before.
+    Priority::Urgent.adopt();
+    net::host::avoid_disk_interrupts();
+    let doors = open_doors(ports.gateways, cluster, me, credentials, machine, &inbox)?;
+    let outside =
+        Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, bulletin };
+    let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
+    driver.set_faults(node.faults.clone());
+    driver.run(is_terminated)
+}
+
+fn open_store(
+    disk: FileDisk,
+    cluster: &Cluster,
+    me: NodeId,
+    machine: Machine,
+) -> Result<Store<FileDisk>, NodeError> {
+    let identity = Identity { cluster: cluster.id, node: me, shard: cluster.grid.shard_of(me) };
+    let (memory, warmer) = if cluster.touch_id_memory { Memory::warmed_at_start() } else { Memory::warmed() };
+    let store = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
+    for _ in 0..machine.warmer_threads() {
+        let warmer = warmer.clone();
+        threads::spawn("warmer", Priority::Normal, move || warmer.run())?;
+    }
+    Ok(store)
+}
+
+fn protocol_config(
+    cluster: &Cluster,
+    me: NodeId,
+    datagrams: &Datagrams,
+) -> Result<protocol::Config, NodeError> {
+    Ok(protocol::Config {
+        cluster: cluster.id,
+        grid: cluster.grid,
+        me,
+        settings: cluster.settings,
+        tuning: cluster.tuning,
+        // Nothing is sent to a peer until its route is found, and that brings the real size.
+        datagram_bytes: vec![protocol::Config::MIN_DATAGRAM_BYTES; cluster.grid.size()],
+        receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
+        seed: rand::random(),
+    })
+}
+
+fn open_doors(
+    listener: TcpListener,
+    cluster: &Cluster,
+    me: NodeId,
+    credentials: Credentials,
+    machine: Machine,
+    inbox: &Inbox,
+) -> Result<Doors, NodeError> {
+    let config = DoorConfig {
+        cluster: cluster.id,
+        grid: cluster.grid,
+        me,
+        threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
+        room: protocol::admission_limit(&cluster.settings, &cluster.tuning),
+        turns: Turns {
+            budget_per_s: cluster.turn_budget_per_s,
+            longest: Duration::from_micros(cluster.longest_turn_micros),
+        },
+        slot: cluster.settings.slot(),
+    };
+    let doorbell = inbox.doorbell();
+    router::open(listener, config, credentials, Arc::new(move || doorbell.ring()))
+        .map_err(NodeError::Resources)
+}

@@ -1,0 +1,65 @@
+//! The keys under which a node receives. The key that opens a datagram says who sent it; its address does not.
+//!
+//! A sender's keys overlap, so that a change loses nothing in flight. Keys that have opened a datagram are
+//! counted apart from those that have not. An exchange that fails halfway leaves one of the second kind, and no
+//! number of those may push out the key that works.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use types::NodeId;
+
+use super::{Header, Opener, Rejection};
+
+/// The key before, and one from each end if both begin an exchange at once.
+const KEPT_OF_EACH_KIND: usize = 3;
+
+/// Every key that a peer may be sending under.
+#[derive(Default)]
+pub struct Keyring {
+    openers: BTreeMap<u64, Entry>,
+    senders: BTreeMap<NodeId, Numbers>,
+}
+
+struct Entry {
+    sender: NodeId,
+    opener: Opener,
+    is_used: bool,
+}
+
+/// One sender's keys, oldest first.
+#[derive(Default)]
+struct Numbers {
+    unused: VecDeque<u64>,
+    used: VecDeque<u64>,
+}
+
+impl Keyring {
+    /// Accepts datagrams under one more key from `sender`.
+    pub fn add(&mut self, sender: NodeId, opener: Opener) {
+        let number = opener.key.number;
+        self.openers.insert(number, Entry { sender, opener, is_used: false });
+        keep(number, &mut self.senders.entry(sender).or_default().unused, &mut self.openers);
+    }
+
+    /// Decrypts a datagram where it lies, and says who sealed it.
+    pub fn open<'a>(&mut self, envelope: &'a mut [u8]) -> Result<(NodeId, &'a [u8]), Rejection> {
+        let (header, body) = Header::split(envelope).ok_or(Rejection::UnknownKey)?;
+        let entry = self.openers.get_mut(&header.key).ok_or(Rejection::UnknownKey)?;
+        let (sender, datagram) = (entry.sender, entry.opener.open(header, body)?);
+        if !std::mem::replace(&mut entry.is_used, true) {
+            let numbers = self.senders.entry(sender).or_default();
+            numbers.unused.retain(|&number| number != header.key);
+            keep(header.key, &mut numbers.used, &mut self.openers);
+        }
+        Ok((sender, datagram))
+    }
+}
+
+fn keep(number: u64, kind: &mut VecDeque<u64>, openers: &mut BTreeMap<u64, Entry>) {
+    if kind.len() == KEPT_OF_EACH_KIND
+        && let Some(oldest) = kind.pop_front()
+    {
+        openers.remove(&oldest);
+    }
+    kind.push_back(number);
+}

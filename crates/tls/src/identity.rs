@@ -1,0 +1,199 @@
+//! What a certificate says about its holder.
+//!
+//! It is written as one DNS name, `NAME.ROLE.CLUSTER.clockwork.internal`, which is never looked up. Any
+//! authority can issue that, and any TLS library can check it as a server's name, with no code of ours.
+
+use std::fmt;
+use std::str::FromStr;
+
+use types::{ClusterId, Grid, Kind, NodeId};
+
+use crate::TrustError;
+
+pub(crate) const DOMAIN: &str = "clockwork.internal";
+
+/// The longest label of a DNS name.
+const MAX_NAME_BYTES: usize = 63;
+
+/// What the holder of a certificate may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Authorizes, works with holds, reverses and reads balances.
+    Gateway,
+    /// Does what a gateway does, and also opens accounts, credits them, lists their holds, and keeps their
+    /// profiles and controls.
+    Issuer,
+    /// Reads status, injects faults, accepts losses and creates the record.
+    Operator,
+    /// Reads the feed of changes, and nothing else.
+    Settlement,
+    /// Sends frames, copies state and swaps the record.
+    Node,
+    /// Keeps the record.
+    Arbiter,
+    /// Copies every shard, and reads balances.
+    Backup,
+}
+
+impl Role {
+    const ALL: [Self; 7] = [
+        Self::Gateway,
+        Self::Issuer,
+        Self::Operator,
+        Self::Node,
+        Self::Arbiter,
+        Self::Backup,
+        Self::Settlement,
+    ];
+
+    /// As certificates and commands spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Issuer => "issuer",
+            Self::Operator => "operator",
+            Self::Settlement => "settlement",
+            Self::Node => "node",
+            Self::Arbiter => "arbiter",
+            Self::Backup => "backup",
+        }
+    }
+
+    /// Whether it may send a request of this kind. A new kind is the issuer's alone until it is listed here.
+    #[inline]
+    pub fn may_request(self, kind: Kind) -> bool {
+        match self {
+            Self::Gateway => matches!(
+                kind,
+                Kind::AUTHORIZE
+                    | Kind::READ
+                    | Kind::REVERSE
+                    | Kind::AUTHORIZE_UP_TO
+                    | Kind::PLACE_HOLD
+                    | Kind::PLACE_HOLD_UP_TO
+                    | Kind::INCREASE_HOLD
+                    | Kind::CAPTURE
+                    | Kind::RELEASE
+                    | Kind::CLOSE_HOLD
+                    | Kind::READ_SUMMARY
+            ),
+            Self::Issuer => true,
+            Self::Backup => kind == Kind::READ,
+            Self::Operator | Self::Settlement | Self::Node | Self::Arbiter => false,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Role {
+    type Err = TrustError;
+
+    fn from_str(text: &str) -> Result<Self, TrustError> {
+        Self::ALL.into_iter().find(|role| role.name() == text).ok_or_else(|| TrustError::BadRole(text.into()))
+    }
+}
+
+/// The holder of a certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    cluster: ClusterId,
+    role: Role,
+    name: String,
+}
+
+impl Identity {
+    /// Fails if `name` could not be one label of a DNS name.
+    pub fn new(cluster: ClusterId, role: Role, name: &str) -> Result<Self, TrustError> {
+        let is_label = (1..=MAX_NAME_BYTES).contains(&name.len())
+            && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+            && name.trim_matches('-') == name;
+        if is_label {
+            Ok(Self { cluster, role, name: name.into() })
+        } else {
+            Err(TrustError::BadName(name.into()))
+        }
+    }
+
+    /// One node of a cluster.
+    pub fn node(cluster: ClusterId, grid: Grid, node: NodeId) -> Self {
+        Self { cluster, role: Role::Node, name: grid.name(node) }
+    }
+
+    /// The holder who is named after the role: the arbiter, or whom a command speaks as by default.
+    pub fn named_after(cluster: ClusterId, role: Role) -> Self {
+        Self { cluster, role, name: role.name().into() }
+    }
+
+    /// The only cluster in which it counts.
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// What it may do.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// Such as `r1s0` or `frankfurt-17`.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Which node of `grid` it is, if any.
+    pub fn as_node(&self, grid: Grid) -> Option<NodeId> {
+        grid.find(&self.name).filter(|_| self.role == Role::Node)
+    }
+
+    /// As its certificate spells it.
+    pub fn dns_name(&self) -> String {
+        format!("{}.{}.{}.{DOMAIN}", self.name, self.role, self.cluster)
+    }
+
+    pub(crate) fn from_dns_name(text: &str) -> Option<Self> {
+        let mut labels = text.split('.');
+        let (name, role, cluster) = (labels.next()?, labels.next()?, labels.next()?);
+        let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
+        Self::new(cluster, role.parse().ok()?, name).ok().filter(|identity| identity.dns_name() == text)
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the {} `{}`", self.role, self.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identity_has_exactly_one_spelling() {
+        let identity = Identity::new(ClusterId(0xab), Role::Issuer, "bank-1").unwrap();
+        assert_eq!(
+            Identity::from_dns_name("bank-1.issuer.00000000000000ab.clockwork.internal"),
+            Some(identity)
+        );
+        for other in [
+            "*.issuer.00000000000000ab.clockwork.internal",
+            "bank-1.issuer.ab.clockwork.internal",
+            "bank-1.owner.00000000000000ab.clockwork.internal",
+            "bank-1.issuer.00000000000000ab.clockwork.internal.example.com",
+            "bank-1.issuer.00000000000000ab",
+        ] {
+            assert_eq!(Identity::from_dns_name(other), None, "{other}");
+        }
+    }
+
+    #[test]
+    fn a_name_alone_does_not_make_a_node() {
+        let grid = Grid { replicas: 2, shards: 1 };
+        let named = |role| Identity::new(ClusterId(1), role, "r1s0").unwrap().as_node(grid);
+        assert_eq!((named(Role::Node), named(Role::Gateway)), (Some(NodeId(1)), None));
+    }
+}

@@ -1,0 +1,103 @@
+//! What the authority writes, and how running processes take it up.
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, SystemTime};
+use std::{fs, thread};
+
+use clockwork_tls::fixture::{CLUSTER, Fixture, GRID, pair};
+use clockwork_tls::{Authority, Credentials, DEFAULT_LIFETIME, SessionError, TrustError};
+
+use crate::objection;
+
+fn renew(fixture: &Fixture, name: &str, lifetime: Duration) {
+    let mut authority = fixture.authority();
+    authority.issue(&[authority.holder(name).unwrap()], SystemTime::now() + lifetime).unwrap();
+}
+
+#[test]
+fn keys_are_private_to_their_owner_and_never_overwritten_by_a_new_cluster() {
+    let fixture = Fixture::default();
+    let folder = fixture.folder();
+    for path in [folder.holder("r0s0"), folder.authority(), folder.authority().join("signers.pem")] {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+    assert!(matches!(Authority::create(&folder, CLUSTER, GRID), Err(TrustError::Exists(_))));
+}
+
+#[test]
+fn revoking_what_is_superseded_ends_only_the_old_certificates_sessions() {
+    let fixture = Fixture::default();
+    let (node, old) = (fixture.credentials("r0s0"), fixture.credentials("gateway"));
+    renew(&fixture, "gateway", DEFAULT_LIFETIME);
+    let new = fixture.credentials("gateway");
+    let ([_, mut with_old], [_, mut with_new]) = (pair(&old, &node).unwrap(), pair(&new, &node).unwrap());
+
+    assert_eq!(fixture.authority().revoke(|issued| issued.is_superseded).unwrap(), 1);
+    node.refresh().unwrap();
+    assert!(matches!(with_old.receive(&[], |_| ()), Err(SessionError::Dismissed)));
+    assert!(matches!(with_old.send(b"a", &mut Vec::new()), Err(SessionError::Dismissed)));
+    with_new.receive(&[], |_| ()).unwrap();
+    assert!(objection(&old, &node).contains("revoked"));
+    old.refresh().unwrap();
+    pair(&old, &node).unwrap();
+}
+
+#[test]
+fn a_revocation_outlasts_later_changes_and_binds_clients_too() {
+    let fixture = Fixture::default();
+    let revoked = fixture.credentials("r0s0");
+    for name in ["r0s0", "operator"] {
+        fixture.authority().revoke(|issued| issued.certificate.identity.name() == name).unwrap();
+    }
+    fixture.authority().add_signer().unwrap();
+    assert!(objection(&fixture.credentials("gateway"), &revoked).contains("its certificate is revoked"));
+}
+
+#[test]
+fn a_session_ends_when_its_certificate_expires() {
+    let fixture = Fixture::default();
+    let node = fixture.credentials("r0s0").watch().unwrap();
+    // On a busy machine a short life can be over before the handshake.
+    let session = (1..).find_map(|seconds| {
+        renew(&fixture, "gateway", Duration::from_secs(seconds));
+        pair(&fixture.credentials("gateway"), &node).ok()
+    });
+    let [_, server] = session.unwrap();
+    while !server.peer().is_dismissed() {
+        thread::sleep(Duration::from_millis(20));
+    }
+    assert!(objection(&fixture.credentials("gateway"), &node).contains("expired"));
+}
+
+#[test]
+fn a_mistake_in_the_files_is_reported_and_changes_nothing() {
+    let (fixture, other) = (Fixture::default(), Fixture::default());
+    let (folder, read) = (fixture.folder(), |path| fs::read(path).unwrap());
+    let (node, gateway) = (fixture.credentials("r0s0"), fixture.credentials("gateway"));
+    let [_, server] = pair(&gateway, &node).unwrap();
+    for (path, mistake) in [
+        (folder.holder("r0s0"), read(folder.holder("r0s0"))[..700].to_vec()),
+        (folder.holder("r0s0"), read(folder.holder("r1s0"))),
+        (folder.holder("r0s0"), read(other.folder().holder("r0s0"))),
+        (folder.authorities(), read(other.folder().authorities())),
+        (folder.authorities(), Vec::new()),
+        (folder.revoked(), b"0\x82 a list that is not PEM".to_vec()),
+    ] {
+        let good = read(path.clone());
+        fs::write(&path, mistake).unwrap();
+        assert!(node.refresh().is_err(), "{path:?}");
+        assert!(!server.peer().is_dismissed() && pair(&gateway, &node).is_ok());
+        fs::write(&path, good).unwrap();
+    }
+    fs::remove_file(folder.revoked()).unwrap();
+    assert!(matches!(Credentials::load(&folder, &folder.holder("r0s0")), Err(TrustError::Read(..))));
+}
+
+#[test]
+fn an_authority_is_not_retired_while_a_holder_depends_on_it() {
+    let fixture = Fixture::default();
+    fixture.authority().add_signer().unwrap();
+    renew(&fixture, "r0s0", DEFAULT_LIFETIME);
+    pair(&fixture.credentials("gateway"), &fixture.credentials("r0s0")).unwrap();
+    assert!(matches!(fixture.authority().retire_old_signers(), Err(TrustError::NotRenewed(_))));
+}

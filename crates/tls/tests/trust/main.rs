@@ -1,0 +1,16 @@
+//! Certificates, sessions and frames, with no sockets.
+
+mod changes;
+mod frames;
+mod gateways;
+mod own_authority;
+mod sessions;
+
+use clockwork_tls::Credentials;
+use clockwork_tls::fixture::pair;
+
+/// Why the two cannot make a session.
+#[track_caller]
+fn objection(client: &Credentials, server: &Credentials) -> String {
+    pair(client, server).expect_err("the handshake fails").to_string()
+}

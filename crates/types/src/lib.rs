@@ -1,0 +1,37 @@
+//! The words of Clockwork, and how gateways and nodes write them down.
+//!
+//! This crate holds data and its encodings. It makes no decisions and does no I/O. Every integer is
+//! little-endian.
+
+mod answer;
+mod codec;
+mod entry;
+pub mod fault_injection;
+pub mod feed;
+pub mod gateway;
+mod grid;
+mod hash_key;
+mod instruction;
+pub mod packed;
+pub mod planted;
+mod record;
+mod request;
+mod sets;
+mod settings;
+mod shard_map;
+mod statement;
+mod time;
+
+pub use answer::{Answer, Class, Outcome, Position, Results};
+pub use codec::{Malformed, Reader};
+pub use entry::{Digest, Entry, Point};
+pub use grid::{ClusterId, Grid, Incarnation, NodeId, ShardId};
+pub use hash_key::{HashKey, HashUse};
+pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};
+pub use record::{ArbiterReply, ArbiterRequest, Ended, Record};
+pub use request::{AccountId, Kind, Request, RequestId, Requests, Ticket};
+pub use sets::{NodeSet, ShardSet};
+pub use settings::{Settings, Tuning};
+pub use shard_map::{BucketId, ShardMap};
+pub use statement::{OpenHold, Statement};
+pub use time::{Epoch, Moment, Slot, UnixTime};

@@ -1,0 +1,160 @@
+//! Bugs planted on purpose, at least one for each rule of the protocol, to prove that the checkers would notice.
+//! Past bugs are planted again in the same way, to prove that their scenarios in `testing/sim/scenarios` catch them.
+//!
+//! Without the `planted-bugs` feature [`Bug::is_planted`] is the constant `false`, and the code that it
+//! guards is not compiled in. Only the simulator and the model ask for the feature.
+
+/// A way to break one numbered rule of `docs/protocol.md` or the feed, or to revert a fix in `journal/bugs.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "planted-bugs", derive(strum::EnumString))]
+pub enum Bug {
+    /// Rule 1: a copy takes a late lane's slot to be empty.
+    SilenceIsEmpty,
+    /// Rule 2: a lane frames commands in a slot that it has already closed.
+    ReopenSlot,
+    /// Rule 3: a lane answers from one copy, which applied the slot before it was committed.
+    AnswerBeforeCommit,
+    /// Rule 4: digests that disagree are ignored.
+    IgnoreDigests,
+    /// Rule 5: one machine's wall clock sets a new epoch's ledger time, forward or backward.
+    TrustOneClock,
+    /// Rule 5: the local monotonic clock carries other machines' readings forward.
+    CarryReadingsForward,
+    /// Rule 5: a slot that was within the limit when it was closed is confirmed whatever has been heard since.
+    ConfirmBeyondLimit,
+    /// Rule 5: a member whose slot clock was set back waits for the slots that it has closed.
+    WaitForClosedSlots,
+    /// Rule 6: joiners alone may make up a shard's new copies.
+    JoinersAlone,
+    /// Rule 7: a swap whose reply was lost is taken to have won.
+    AssumeSwapWon,
+    /// Rule 7: a lost record is rebuilt without the word of every node.
+    RebuildWithoutEveryNode,
+    /// Rule 7: a lost record is rebuilt on the word of a node whose disk is damaged.
+    RebuildFromDamagedDisk,
+    /// Rule 7: a node that has told the operator its newest record still takes a late reply of the old arbiter.
+    HeedOldArbiter,
+    /// Rule 8: a restarted process takes up its old membership.
+    RestartKeepsMembership,
+    /// Rule 9: a joiner does not trim its log by the cuts.
+    NoTrimming,
+    /// Rule 9: what was applied ahead of a cut is not undone.
+    NoUndo,
+    /// Rule 10: a cold start does not wait for every copy of the last epoch.
+    ColdStartFromAnyDisk,
+    /// Rule 10: a cold start does not wait for copies outside the proposer's own grid.
+    OverlookRemovedCopies,
+    /// Rule 10: the loss of a replica is accepted although it answers the operator.
+    GiveUpRunningReplica,
+    /// Rule 10: a shard goes on from a shorter log than the operator was shown.
+    LoseMoreThanAccepted,
+    /// Rule 10: the consent to a loss also counts in later epochs.
+    ConsentOutlivesEpoch,
+    /// Rule 10: a joiner takes entries that were fetched before an accepted loss gave them up.
+    FetchWhatWasGivenUp,
+    /// Rule 11: corruption in the log is taken for a torn tail.
+    TruncateCorruption,
+    /// Rule 12: IDs are forgotten without moving the horizon.
+    ForgetWithoutHorizon,
+    /// The feed takes what was applied ahead of its commit.
+    FeedAhead,
+    /// The feed's reader takes slots that one epoch closed empty to be empty in the next.
+    IdleAcrossEpochs,
+    /// A checkpoint is published although the feed behind it is not durable.
+    FeedNotSynced,
+    /// The feed's files are read only when somebody asks for them.
+    FeedNotScrubbed,
+
+    /// A node fetches from a peer before it has read the arbiter's record.
+    FetchBeforeRecord,
+    /// A member's disk that is short of the last cut fetches up to it.
+    OldDiskFetches,
+    /// Entries whose epoch the record has forgotten are trimmed, although the last cut contains them.
+    TrimPastForgottenCut,
+    /// A joiner installs a checkpoint of an epoch that it does not know.
+    InstallLaterCheckpoint,
+    /// A node with no log goes by the record in its damaged folder.
+    RebuildBeforeRecord,
+    /// A node clears its disk whenever its source says that the log is gone.
+    GiveUpListedDisk,
+    /// A new cluster does not wait for a node that is still making its log.
+    StartWithoutAllLogs,
+    /// A log that is full of entries which a peer has yet to confirm counts as a hung disk.
+    FullLogIsHungDisk,
+    /// A node that is still heard is evicted before the reports have settled.
+    EvictOnFirstReport,
+    /// An epoch that evicts one node admits another that has not waited out its back-off.
+    AdmitWhileEvicting,
+    /// A proposer applies its own back-off to a joiner that another member has sealed for.
+    BackOffInEveryPlan,
+    /// The failure timeout does not grow while epochs keep being short.
+    FixedSilenceLimit,
+    /// A process that has drained counts as alive for the whole failure timeout.
+    DrainedStaysAlive,
+    /// Joiners that catch up moments apart each get an epoch of their own.
+    EpochForEachJoiner,
+    /// The wait for a joiner's last sync does not grow when it is missed.
+    FixedWaitForJoiner,
+    /// A joiner discards at each new epoch whatever it has fetched or asked for.
+    DiscardFetchedAtNewEpoch,
+    /// A joiner says that it is not ready while it applies what it has fetched.
+    BusyJoinerNotReady,
+    /// A joiner counts its gain in bytes of commands, and eases its throttle after any gain.
+    EaseThrottleOnAnyGain,
+    /// A joiner whose source keeps letting go of its checkpoint does not slow the shard.
+    NoThrottleForLostCopies,
+    /// A joiner may fetch less than one frame in a round trip.
+    FetchLessThanAFrame,
+    /// A joiner may fetch only a few blocks of the log in a round trip.
+    FetchFewBlocks,
+    /// No part of any old checkpoint is removed while a joiner copies one.
+    JoinerKeepsAllGarbage,
+    /// Old parts are removed only while no checkpoint is under way.
+    NoCleanupBetweenCheckpoints,
+    /// A retransmission that was lost is sent just once more.
+    RetransmitOnce,
+    /// One datagram may be as large as the receiver's whole window.
+    PieceFillsWindow,
+    /// A sender whose retransmissions keep being lost does not pad its heartbeats.
+    NoPathProbe,
+    /// A path that once lost long datagrams counts as broken for ever.
+    PathVerdictNeverLapses,
+    /// A sequencer queues more than it can frame in a second.
+    QueueBeyondASecond,
+    /// A slot clock follows the one that seems furthest ahead, whatever the wall clocks say.
+    FollowFastestClock,
+    /// A joiner's slot clock never comes down to the members'.
+    JoinerClockNeverStepsBack,
+    /// A reading that waited in a queue counts as if it had taken half its round trip.
+    QueueIsSkew,
+    /// A node that hardly ever runs counts as a witness of another's skew.
+    TrustStarvedNode,
+    /// A member begins an epoch at the record's time and goes on from there, however long the record took to come.
+    BeginAtRecordsTime,
+    /// A member closes slots although its own wall clock says that its slot clock is far behind.
+    CloseSlotsInDoubt,
+    /// An entry is applied to its end, however long that takes.
+    ApplyWholeEntries,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants `bug` in all code that runs on this thread, in place of any earlier one.
+#[cfg(feature = "planted-bugs")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+impl Bug {
+    /// Whether a test has planted this bug on this thread.
+    #[inline(always)]
+    pub fn is_planted(self) -> bool {
+        #[cfg(feature = "planted-bugs")]
+        return PLANTED.get() == Some(self);
+        #[cfg(not(feature = "planted-bugs"))]
+        false
+    }
+}

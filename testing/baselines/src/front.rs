@@ -1,0 +1,122 @@
+//! The thread between the door and a peer: requests leave in batches, and results come back.
+//!
+//! The door admits only so many requests, which bounds every queue that a batch passes through.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{iter, mem};
+
+use anyhow::Context;
+use bytes::Bytes;
+use config::Cluster;
+use crossbeam_channel::Receiver;
+use router::{DoorConfig, Doors, Turns};
+use serde::{Deserialize, Serialize};
+use tls::Credentials;
+use tokio::sync::mpsc::UnboundedSender;
+use types::{Answer, NodeId, Outcome, Position, Results, ShardId, Slot, Ticket};
+
+/// Both as in a Clockwork node.
+const DOOR_ROOM: usize = 1 << 19;
+const BACKLOG: i32 = 4_096;
+
+/// Encoded requests, and where each one's answer goes.
+#[derive(Debug, Default)]
+pub struct Batch {
+    pub tickets: Vec<Ticket>,
+    pub commands: Vec<u8>,
+}
+
+/// The encoded answers to a batch, and its place in the order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decided {
+    pub slot: Slot,
+    pub lane: NodeId,
+    pub results: Bytes,
+}
+
+/// The end of a batch. Without a decision, all its requests are unknown.
+#[derive(Debug)]
+pub struct Finished {
+    pub tickets: Vec<Ticket>,
+    pub decided: Option<Decided>,
+}
+
+/// How a front feeds its peer.
+#[derive(Debug)]
+pub struct Front {
+    /// An account's requests always go to the same one.
+    pub partitions: Vec<UnboundedSender<Batch>>,
+    pub finished: Receiver<Finished>,
+    /// How often it takes what the door has admitted.
+    pub gather: Duration,
+    /// The most requests in a batch.
+    pub batch_size: usize,
+}
+
+impl Front {
+    /// Opens the door and serves for good.
+    pub fn run(self, cluster: &Cluster, me: NodeId, credentials: Credentials) -> anyhow::Result<()> {
+        let config = DoorConfig {
+            cluster: cluster.id,
+            grid: cluster.grid,
+            me,
+            threads: cluster.door_threads.context("set `door_threads` in the cluster file")?,
+            turns: Turns {
+                budget_per_s: cluster.turn_budget_per_s,
+                longest: Duration::from_micros(cluster.longest_turn_micros),
+            },
+            room: DOOR_ROOM,
+            slot: cluster.settings.slot(),
+        };
+        let listener = TcpListener::bind(cluster.node(me).gateways.listen_on()?)?;
+        rustix::net::listen(&listener, BACKLOG)?;
+        // It looks more often than once a slot, so the door need not wake it.
+        let mut doors = router::open(listener, config, credentials, Arc::new(|| ()))?;
+        let mut next_look = Instant::now();
+        loop {
+            let first = self.finished.recv_deadline(next_look).ok();
+            for finished in first.into_iter().chain(self.finished.try_iter()) {
+                answer(&mut doors, finished);
+            }
+            if Instant::now() >= next_look {
+                next_look = Instant::now() + self.gather;
+                self.pass_on_requests(&mut doors);
+            }
+            doors.flush(Some(types::ShardMap::new(types::HashKey::new([1; 16]), 1)));
+        }
+    }
+
+    fn pass_on_requests(&self, doors: &mut Doors) {
+        let count = self.partitions.len();
+        let mut batches: Vec<_> = iter::repeat_with(Batch::default).take(count).collect();
+        let send = |partition: usize, batch| self.partitions[partition].send(batch).expect("no worker ends");
+        doors.take_requests(|ticket, request| {
+            let partition = (request.account.0 % count as u64) as usize;
+            let batch = &mut batches[partition];
+            batch.tickets.push(ticket);
+            request.encode(&mut batch.commands);
+            if batch.tickets.len() == self.batch_size {
+                send(partition, mem::take(batch));
+            }
+        });
+        for (partition, batch) in batches.into_iter().enumerate() {
+            if !batch.tickets.is_empty() {
+                send(partition, batch);
+            }
+        }
+    }
+}
+
+fn answer(doors: &mut Doors, Finished { tickets, decided }: Finished) {
+    let Some(Decided { slot, lane, results }) = decided else {
+        return tickets
+            .into_iter()
+            .for_each(|ticket| doors.answer(ticket, Answer::undecided(Outcome::UNKNOWN)));
+    };
+    let mut results = Results::new(Position::new(slot, lane, ShardId(0), 0), &results);
+    for ticket in tickets {
+        doors.answer(ticket, results.take().expect("each command has a result"));
+    }
+}

@@ -1,0 +1,44 @@
+//! What arrives on the streams of the arbiter and of operators.
+
+use arbitrary::Arbitrary;
+use net::{Service, greeting};
+use server::admin::NodeReport;
+use types::fault_injection::Faults;
+use types::{ArbiterRequest, Record};
+
+use crate::cluster::{Channel, HASH_KEY, ID, settings};
+use crate::edit::{Edit, edited};
+use crate::script::{self, Script};
+
+#[derive(Arbitrary, Debug)]
+pub enum Call<'a> {
+    Greeting(Vec<Edit>),
+    ToArbiter(&'a [u8]),
+    FromArbiter(Script),
+    Faults(&'a [u8]),
+    Status(&'a [u8]),
+}
+
+pub fn receive(call: Call<'_>) {
+    match call {
+        Call::Greeting(edits) => {
+            let honest = greeting::encode(Service::Admin, true);
+            if let Some(&bytes) = edited(&honest, &edits).first_chunk()
+                && greeting::check(Service::Admin, bytes).is_ok()
+            {
+                assert_eq!(honest, bytes, "no part of a greeting is ignored");
+            }
+        }
+        Call::ToArbiter(bytes) => {
+            let stored = Record::genesis(ID, settings(1), HASH_KEY);
+            if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
+                && let Some(next) = arbiter::decide(&stored, &request)
+            {
+                assert_eq!((next.cluster, next.epoch), (ID, stored.epoch.next()));
+            }
+        }
+        Call::FromArbiter(script) => script::play(script, Channel::Arbiter),
+        Call::Faults(bytes) => _ = postcard::from_bytes::<Faults>(bytes).map(|faults| faults.validate()),
+        Call::Status(bytes) => _ = postcard::from_bytes::<NodeReport>(bytes),
+    }
+}

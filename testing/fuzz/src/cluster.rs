@@ -1,0 +1,293 @@
+//! A small cluster of real nodes over real storage, with a meddler on one of its channels.
+//!
+//! Everything else is instant and reliable. Bad timing is the simulator's subject; bad bytes are this one's.
+
+use ledger::Memory;
+use protocol::{Action, CallId, Config, LoanRequest, Node, Now, TransferReply, TransferRequest};
+use storage::{Identity, MemoryDisk, Store};
+use types::feed::{Call, Reply};
+use types::{
+    AccountId, ArbiterReply, ArbiterRequest, ClusterId, Digest, Entry, Grid, HashKey, Kind, Moment, NodeId,
+    Record, Request, RequestId, Settings, Ticket, Tuning, UnixTime,
+};
+
+use crate::edit::{Edit, edited, edited_message};
+
+pub const ID: ClusterId = ClusterId(7);
+pub const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
+
+/// Stands for the caller in the name of a backup's call. No node has this number.
+const BACKUP: NodeId = NodeId(u8::MAX);
+
+/// Where the edits land.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Datagrams, and the link streams in them.
+    Frames,
+    /// A joiner's requests and its source's replies.
+    Transfer,
+    /// The arbiter's replies.
+    Arbiter,
+    /// A node's files, between two of its lives.
+    Folder,
+}
+
+/// Edits that wait for their message.
+pub struct Ambush {
+    pub channel: Channel,
+    /// How many messages pass first.
+    pub after: u8,
+    /// How many more are edited, each a byte further on. A cluster takes long to start, so it is put to use.
+    pub sweep: u8,
+    pub edits: Vec<Edit>,
+}
+
+/// Budgets so small that a few dozen slots fill them.
+pub const HASH_KEY: HashKey = HashKey::new([1; 16]);
+
+pub fn settings(shards: u8) -> Settings {
+    Settings {
+        shards,
+        retry_window_millis: 20,
+        id_memory: 16 << 10,
+        account_memory: 16 << 10,
+        frame_bytes: 2 << 10,
+        checkpoint_every: 2 << 10,
+        ..Settings::default()
+    }
+}
+
+/// Limits so short that a few slots reach them.
+pub fn tuning() -> Tuning {
+    Tuning { crash_after: 4, hung_after: 40, log_bytes: 128 << 10, part_bytes: 1 << 10, ..Tuning::default() }
+}
+
+struct Process {
+    node: Node,
+    store: Store<MemoryDisk>,
+}
+
+pub struct Cluster {
+    grid: Grid,
+    tuning: Tuning,
+    record: Record,
+    disks: Vec<MemoryDisk>,
+    processes: Vec<Option<Process>>,
+    now: Now,
+    /// Numbers requests, calls and lives.
+    serial: u64,
+    pub ambush: Option<Ambush>,
+}
+
+impl Cluster {
+    /// A cluster whose nodes are all members of an open epoch.
+    pub fn serving(grid: Grid, tuning: Tuning) -> Self {
+        let mut cluster = Self {
+            grid,
+            tuning,
+            record: Record::genesis(ID, settings(grid.shards), HASH_KEY),
+            disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
+            processes: (0..grid.size()).map(|_| None).collect(),
+            now: Now { monotonic: Moment(0), wall: START, slot_clock_error: 0 },
+            serial: 0,
+            ambush: None,
+        };
+        grid.nodes().iter().for_each(|node| cluster.restart(node));
+        let began = (0..100).any(|_| {
+            cluster.run_slot();
+            cluster.processes.iter().all(|it| it.as_ref().is_some_and(|it| it.node.is_serving()))
+        });
+        assert!(began, "an honest cluster starts");
+        cluster
+    }
+
+    /// The node that `number` stands for, in this grid.
+    pub fn pick(&self, number: u8) -> NodeId {
+        NodeId(number % self.grid.size() as u8)
+    }
+
+    /// Ends a node's process, and returns its disk.
+    pub fn kill(&mut self, node: NodeId) -> &MemoryDisk {
+        self.processes[node.index()] = None;
+        &self.disks[node.index()]
+    }
+
+    /// Starts a node afresh. It stays down if it refuses its folder.
+    pub fn restart(&mut self, me: NodeId) {
+        let (grid, settings, disk) = (self.grid, settings(self.grid.shards), self.kill(me).clone());
+        let config = Config {
+            cluster: ID,
+            grid,
+            me,
+            settings,
+            tuning: self.tuning,
+            datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; grid.size()],
+            receive_buffer_bytes: 64 << 10,
+            seed: self.next_serial(),
+        };
+        let identity = Identity { cluster: ID, node: me, shard: grid.shard_of(me) };
+        let store = Store::open(disk, identity, settings, self.tuning, Memory::default()).ok();
+        self.processes[me.index()] = store.map(|store| Process { node: Node::new(config, self.now), store });
+    }
+
+    /// Gives a lane a few requests, which between them fill every kind of checkpoint part.
+    pub fn submit(&mut self, lane: NodeId, count: u8) {
+        for _ in 0..count {
+            let serial = self.next_serial();
+            let (kind, payload): (_, &[u8]) = match serial % 3 {
+                0 => (Kind::OPEN, b"\0\0\0\0\0\0\0\0a profile"),
+                1 => (Kind::AUTHORIZE, b""),
+                _ => (Kind::READ_PROFILE, b""),
+            };
+            let (id, account) =
+                (RequestId::new(self.now.wall.millis(), serial.into()), AccountId(serial % 16));
+            if let Some(node) = self.node(lane) {
+                node.handle_request(Ticket(serial), Request { kind, id, account, amount: 9, payload });
+            }
+        }
+    }
+
+    pub fn run_slot(&mut self) {
+        let slot = self.record.settings.slot();
+        self.now = Now { monotonic: self.now.monotonic + slot, wall: self.now.wall + slot, ..self.now };
+        // The second turn does what a node puts off until its frames have left.
+        for _ in 0..2 {
+            self.grid.nodes().iter().for_each(|node| self.turn(node));
+        }
+    }
+
+    /// Has every node describe itself, as an operator might.
+    pub fn survey(&self) {
+        self.processes.iter().flatten().for_each(|process| _ = process.node.status(self.now));
+    }
+
+    /// Calls a node as a backup would. Nobody reads the reply.
+    pub fn borrow(&mut self, lender: NodeId, request: LoanRequest) {
+        let call = CallId(self.next_serial() << 32 | u64::from(BACKUP.0));
+        if let Some(node) = self.node(lender) {
+            node.handle_loan(call, request);
+        }
+    }
+
+    /// Calls a node as a reader of the feed would. `None` if it is down, or cannot read its files.
+    pub fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
+        let Process { node, store } = self.processes[node.index()].as_ref()?;
+        store.answer_reader(call, node.frontier()).ok()
+    }
+
+    fn turn(&mut self, me: NodeId) {
+        let (now, mut datagram) = (self.now, Vec::new());
+        let Some(node) = self.node(me) else { return };
+        node.advance(now, || true);
+        node.poll_answers(|_, _| {});
+        while let Some(to) = self.node(me).and_then(|node| node.poll_datagram(now, &mut datagram)) {
+            if let Some(edits) = self.edits_for(Channel::Frames) {
+                datagram = edited(&datagram[..datagram.len() - size_of::<Digest>()], &edits);
+                datagram.extend(Digest::default().then(&datagram).0.to_le_bytes());
+            }
+            if let Some(receiver) = self.node(to) {
+                _ = receiver.handle_datagram(now, me, &datagram);
+            }
+        }
+        while let Some(action) = self.node(me).and_then(Node::poll_action) {
+            self.act(me, action);
+        }
+    }
+
+    fn act(&mut self, me: NodeId, action: Action) {
+        let now = self.now;
+        match action {
+            Action::Disk(job) => {
+                let process = self.processes[me.index()].as_mut().expect("only a running node acts");
+                match process.store.run(job) {
+                    Ok(done) => process.node.handle_disk(now, done),
+                    Err(_) => _ = self.kill(me),
+                }
+            }
+            Action::Arbiter(request) => {
+                let reply = self.arbitrate(&request);
+                self.node(me).expect("only a running node acts").handle_arbiter(now, reply);
+            }
+            Action::Call { call, to, request } => self.call((me, call), to, request),
+            Action::Reply { call, reply } => self.reply(call, reply),
+            Action::Tell(event) => drop(event.to_string()),
+            Action::Discard(_) => {}
+            Action::Stop(_) => _ = self.kill(me),
+        }
+    }
+
+    fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
+        if let Some(next) = arbiter::decide(&self.record, request) {
+            self.record = next.clone();
+        }
+        let reply = ArbiterReply::Current { record: self.record.clone(), clock: self.now.wall };
+        match self.edits_for(Channel::Arbiter) {
+            Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),
+            None => reply,
+        }
+    }
+
+    /// The source's name for a call holds the caller's number and its name for it, and so routes the reply.
+    fn call(&mut self, (from, call): (NodeId, CallId), to: NodeId, request: TransferRequest) {
+        let request = match self.edits_for(Channel::Transfer) {
+            Some(edits) => edited_message(&request, &edits),
+            None => Some(request),
+        };
+        let (now, routed) = (self.now, CallId(self.next_serial() << 32 | call.0 << 8 | u64::from(from.0)));
+        match (self.node(to), request) {
+            (Some(source), Some(request)) => source.handle_call(now, from, routed, request),
+            _ => self.reply(routed, TransferReply::NotNow),
+        }
+    }
+
+    fn reply(&mut self, routed: CallId, reply: TransferReply) {
+        let reply = match self.edits_for(Channel::Transfer) {
+            Some(edits) => edited_message(&reply, &edits).map(|forged| with_digests(forged, &reply)),
+            None => Some(reply),
+        };
+        let (now, to, call) = (self.now, NodeId(routed.0 as u8), CallId(u64::from(routed.0 as u32 >> 8)));
+        if let Some(joiner) = self.node(to) {
+            joiner.handle_reply(now, call, reply);
+        }
+    }
+
+    fn edits_for(&mut self, channel: Channel) -> Option<Vec<Edit>> {
+        let ambush = self.ambush.as_mut().filter(|ambush| ambush.channel == channel)?;
+        if ambush.after > 0 {
+            ambush.after -= 1;
+            return None;
+        }
+        if ambush.sweep == 0 {
+            return self.ambush.take().map(|ambush| ambush.edits);
+        }
+        ambush.sweep -= 1;
+        let next = ambush.edits.iter().map(Edit::further_on).collect();
+        Some(std::mem::replace(&mut ambush.edits, next))
+    }
+
+    fn node(&mut self, node: NodeId) -> Option<&mut Node> {
+        self.processes.get_mut(node.index())?.as_mut().map(|process| &mut process.node)
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+/// Puts right the digests of a forged stretch's entries after the first, and of the end that it claims.
+fn with_digests(mut forged: TransferReply, honest: &TransferReply) -> TransferReply {
+    if let (TransferReply::Entries(stretch), TransferReply::Entries(honest)) = (&mut forged, honest)
+        && let Some((first, later)) = stretch.entries.split_first_mut()
+    {
+        let mut end = first.point;
+        for entry in later {
+            *entry = Entry::new(end.digest, entry.epoch, entry.point.slot, entry.time, entry.body.clone());
+            end = entry.point;
+        }
+        if stretch.held == honest.held && stretch.held.slot == end.slot {
+            stretch.held = end;
+        }
+    }
+    forged
+}

@@ -1,0 +1,54 @@
+//! A ledger's blocks of the feed, on their way to a reader.
+
+use std::collections::BTreeMap;
+
+use client::feed::{Change, Cursor, FeedPosition, Merge};
+use ledger::{Ledger, Memory};
+use types::feed::{Page, Stamp};
+use types::{Malformed, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::{HASH_KEY, settings};
+use crate::edit::{Edit, edited};
+use crate::ledgers::{Slot, log};
+
+/// A block's length and checksum.
+pub const PREFIX_BYTES: usize = 12;
+
+/// Honest blocks sum to their balances, and a reader survives any others.
+pub fn read((edits, slots): (Vec<Edit>, Vec<Slot>)) {
+    let mut ledger =
+        Ledger::new(ShardId(0), &settings(1), HASH_KEY, &Memory::default()).expect("the budgets are small");
+    ledger.leave_trails();
+    log(&slots).for_each(|entry| ledger.apply(&entry, |_, _| {}));
+    let (mut honest, mut forged) = (Vec::new(), Vec::new());
+    for trail in ledger.take_trails(usize::MAX) {
+        let start = honest.len();
+        trail.encode(&mut honest);
+        let contents = edited(&honest[start + PREFIX_BYTES..], &edits);
+        forged.extend((contents.len() as u32).to_le_bytes());
+        forged.extend(xxh3_64(&contents).to_le_bytes());
+        forged.extend(contents);
+    }
+    _ = changes(forged);
+    _ = changes(edited(&honest, &edits));
+
+    let changes = changes(honest).expect("honest blocks can be read");
+    if slots.iter().all(Slot::is_honest) {
+        let mut sums = BTreeMap::<_, i64>::new();
+        for change in changes {
+            let sum = sums.entry(change.account).or_default();
+            *sum += change.available_change;
+            assert_eq!(*sum, change.balance, "{change:?}");
+        }
+    }
+}
+
+fn changes(blocks: Vec<u8>) -> Result<Vec<Change>, Malformed> {
+    let from = FeedPosition::start_of(types::Slot(0));
+    let (mut merge, mut changes) = (Merge::new(1, from), Vec::new());
+    let page = Page { blocks: blocks.into(), idle_through: Stamp::default() };
+    merge.handle(ShardId(0), Cursor::new(from).accept(page)?);
+    while merge.poll_slot(&mut changes)? {}
+    Ok(changes)
+}

@@ -1,0 +1,38 @@
+//! What the operator's tools read: a file of accounts, another doctor's probes, and a position in the feed.
+
+use std::time::Duration;
+
+use admin::doctor::Link;
+use admin::import::{Line, Rows};
+use client::feed::FeedPosition;
+use types::Request;
+
+pub fn accounts(input: &[u8]) {
+    let Ok(mut rows) = Rows::new(input) else { return };
+    let (mut previous, last) = (Line(1), Line(input.split(|&byte| byte == b'\n').count() as u64));
+    while let Ok(Some(line)) = rows.advance() {
+        assert!(previous < line && line <= last, "a bookmark relies on rows having rising lines");
+        previous = line;
+        if let Ok(row) = rows.row() {
+            assert!(row.balance >= row.limit && row.profile.len() <= Request::MAX_PROFILE_BYTES);
+        }
+    }
+}
+
+pub fn probes(input: &[u8]) {
+    const MOST: usize = 1_472;
+    let mut link = Link::default();
+    for (datagram, millis) in input.split(|&byte| byte == b'\n').zip(0..) {
+        let now = Duration::from_millis(millis);
+        link.receive(now, datagram);
+        link.probe(now);
+        assert!(link.padded_probe(now, MOST).is_none_or(|probe| probe.len() <= MOST));
+    }
+    assert!(link.traffic(28).is_none_or(|traffic| (0.0..=100.0).contains(&traffic.loss_percent)));
+}
+
+pub fn position(input: &[u8]) {
+    if let Ok(position) = String::from_utf8_lossy(input).parse::<FeedPosition>() {
+        assert_eq!(position.to_string().parse(), Ok(position));
+    }
+}

@@ -1,0 +1,96 @@
+//! Times the calls that a failover makes, to real processes of both backends.
+//!
+//!     cargo build --release
+//!     cargo run --release -p clockwork-harness --example arbiter_speed -- target/release/clockwork
+
+use std::error::Error;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use arbiter::Arbiter;
+use clockwork_harness::{Keeper, Layout, LocalCluster};
+use types::{ArbiterRequest, Grid, NodeId, Record};
+
+const CALLS: usize = 300;
+const FAULTS: usize = 25;
+/// Lets the members find each other, and the caller's streams grow warm.
+const REST: Duration = Duration::from_millis(1_200);
+/// How long nodes take to miss a replica.
+const CRASH_AFTER: Duration = Duration::from_millis(50);
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let binary: PathBuf = std::env::args_os().nth(1).ok_or("name the clockwork binary")?.into();
+    measure(&binary, Keeper::BuiltIn)?;
+    measure(&binary, Keeper::OwnEtcd)
+}
+
+fn measure(binary: &Path, keeper: Keeper) -> Result<(), Box<dyn Error>> {
+    println!("{keeper:?}");
+    let (folder, layout) =
+        (tempfile::tempdir()?, Layout::small(Grid { replicas: 1, shards: 1 }).kept_by(keeper));
+    let mut local = LocalCluster::create(binary, folder.path(), &layout)?;
+    local.arbiters().try_for_each(|process| local.start(process))?;
+    let cluster = local.cluster().clone();
+    let credentials = cluster.credentials_of(&cluster.identity_of(NodeId(0)))?;
+    let connect = || arbiter::connect(&cluster, credentials.clone());
+    let caller = &mut *connect();
+    caller.keep_warm()?;
+    let mut record = read(caller);
+    thread::sleep(REST);
+
+    show("first read", (0..CALLS).map(|_| time(|| read(&mut *connect()))));
+    show("read", (0..CALLS).map(|_| time(|| read(caller))));
+    show("swap", (0..CALLS).map(|_| time(|| swap(caller, &mut record))));
+    for (name, is_silent) in [("leader killed", false), ("leader silent", true)] {
+        let mut times = Vec::new();
+        for _ in 0..FAULTS {
+            let Some(leader) = local.etcd_leader() else { continue };
+            times.push(time(|| {
+                if is_silent {
+                    local.pause(leader)
+                } else {
+                    local.kill(leader)
+                }
+                thread::sleep(CRASH_AFTER);
+                read(caller);
+                swap(caller, &mut record);
+            }));
+            local.restart(leader)?;
+            thread::sleep(REST);
+        }
+        show(&format!("{name}, 50 ms, read and swap"), times.into_iter());
+    }
+    Ok(())
+}
+
+fn ask(caller: &mut dyn Arbiter, request: &ArbiterRequest) -> Record {
+    loop {
+        if let Ok(report) = caller.ask(request) {
+            return report.record.expect("the record was created");
+        }
+    }
+}
+
+fn read(caller: &mut dyn Arbiter) -> Record {
+    ask(caller, &ArbiterRequest::Read)
+}
+
+fn swap(caller: &mut dyn Arbiter, record: &mut Record) {
+    *record = ask(caller, &ArbiterRequest::Swap(Record { epoch: record.epoch.next(), ..record.clone() }));
+}
+
+fn time<T>(work: impl FnOnce() -> T) -> Duration {
+    let began = Instant::now();
+    work();
+    began.elapsed()
+}
+
+fn show(what: &str, times: impl Iterator<Item = Duration>) {
+    let mut times: Vec<_> = times.collect();
+    times.sort_unstable();
+    if let Some(longest) = times.last() {
+        let [p50, p90] = [50, 90].map(|percent| times[times.len() * percent / 100]);
+        println!("  {what}: {} times, p50 {p50:.1?}, p90 {p90:.1?}, longest {longest:.1?}", times.len());
+    }
+}

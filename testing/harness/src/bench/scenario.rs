@@ -1,0 +1,346 @@
+//! What happens to the cluster, and what that shows.
+
+use std::fmt;
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use load::{Figures, Wait};
+use serde::Serialize;
+use server::admin;
+use types::NodeSet;
+
+use crate::Process;
+use crate::bench::comeback::Comeback;
+use crate::bench::history::History;
+use crate::bench::measurement::{Measurement, Run};
+use crate::bench::overload::Overload;
+use crate::bench::setup::OVERTIME;
+use crate::bench::units::{Bytes, Count, Seconds, ratio};
+use crate::bench::usage::Usage;
+
+const FAULT_AT: f64 = 1.0 / 3.0;
+/// Requests that were due this long before an event, or this long after it, may have waited for it.
+const BEFORE: Duration = Duration::from_millis(100);
+const AFTER: Duration = Duration::from_millis(500);
+/// A killed replica stays down this long, so that its return and its death are measured apart.
+const DOWN_FOR: Duration = Duration::from_secs(1);
+/// A node that has handed over may take some seconds more to free its memory.
+const DRAIN_LIMIT: Duration = Duration::from_secs(30);
+/// The load goes on at least this long after the replica is back.
+const BACK_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Scenario {
+    /// No fault
+    #[default]
+    Steady,
+    /// SIGKILL
+    Kill,
+    /// SIGTERM, at which a node hands over
+    Drain,
+    /// SIGSTOP, for good
+    Freeze,
+    /// SIGSTOP, and SIGCONT after --pause-ms
+    Pause,
+    /// Every node loses --loss of its datagrams
+    Loss,
+    /// SIGKILL, and a restart with the disk
+    Restart,
+    /// SIGKILL, and a restart with an empty disk. At the end that replica alone must know every balance
+    Wipe,
+    /// --rate, then --overload-rate, then --rate again
+    Overload,
+    /// No load, once the accounts are open and have been used
+    Idle,
+    /// SIGKILL when the log is long, and a restart after the load
+    Replay,
+}
+
+impl Scenario {
+    pub fn takes_a_replica(self) -> bool {
+        !matches!(self, Self::Steady | Self::Loss | Self::Overload | Self::Idle)
+    }
+
+    pub fn overtime(self) -> Duration {
+        if matches!(self, Self::Restart | Self::Wipe) { OVERTIME } else { Duration::ZERO }
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("every scenario has a name").get_name())
+    }
+}
+
+/// What only this scenario shows.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "a run has one")]
+pub(crate) enum Finding {
+    Nothing,
+    Gone {
+        around_fault: Figures,
+        afterwards: Figures,
+    },
+    Paused {
+        paused_s: f64,
+        around_fault: Figures,
+        comeback: Comeback,
+    },
+    Lossy {
+        lost_share: f64,
+        repairs_sent: u64,
+        meanwhile: Figures,
+    },
+    Returned {
+        around_fault: Figures,
+        while_copying: Option<Figures>,
+        while_away: Figures,
+        around_admission: Figures,
+        comeback: Comeback,
+        /// When the measured load ended, from its start.
+        #[serde(skip)]
+        measured_until: Duration,
+    },
+    Overloaded(Overload),
+    Idle {
+        cores_per_node: f64,
+        usage: Box<Usage>,
+    },
+    Replayed {
+        comeback: Comeback,
+    },
+}
+
+/// Plays the setup's scenario on a measurement whose load has begun.
+pub(crate) fn play(measurement: &mut Measurement<'_>, history: &History) -> Result<(Run, Finding)> {
+    match measurement.setup.scenario {
+        Scenario::Steady => Ok((measurement.finish()?, Finding::Nothing)),
+        Scenario::Kill | Scenario::Drain | Scenario::Freeze => take_away(measurement),
+        Scenario::Pause => pause(measurement),
+        Scenario::Loss => lose_datagrams(measurement),
+        Scenario::Restart | Scenario::Wipe => kill_and_bring_back(measurement),
+        Scenario::Overload => {
+            let run = measurement.finish()?;
+            let overload = Overload::of(measurement.setup, &run, history.read()?.records());
+            Ok((run, Finding::Overloaded(overload)))
+        }
+        Scenario::Idle => idle(measurement),
+        Scenario::Replay => replay(measurement),
+    }
+}
+
+fn around(run: &Run, event: Range<Instant>) -> Figures {
+    run.span(event.start - BEFORE..event.end + AFTER).figures
+}
+
+fn until_the_end(measurement: &Measurement<'_>, run: &Run, from: Instant) -> Range<Instant> {
+    from..run.instants(&measurement.setup.steps[0].measured).end
+}
+
+fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let leader = measurement
+        .setup
+        .with_etcd_leader
+        .then(|| measurement.harness.local().etcd_leader().context("etcd has no leader"));
+    let victims =
+        leader.transpose()?.into_iter().chain(measurement.setup.victims().iter().map(Process::Node));
+    if measurement.setup.scenario == Scenario::Freeze {
+        measurement.sampler().spare(measurement.setup.victims());
+    }
+    let at = Instant::now();
+    match measurement.setup.scenario {
+        Scenario::Freeze => victims.for_each(|process| measurement.harness.freeze(process)),
+        Scenario::Drain => drain(measurement, victims.collect())?,
+        _ => measurement.harness.kill_together(victims),
+    }
+    let run = measurement.finish()?;
+    let afterwards = run.span(until_the_end(measurement, &run, at + AFTER)).figures;
+    let finding = Finding::Gone { around_fault: around(&run, at..at), afterwards };
+    Ok((run, finding))
+}
+
+fn drain(measurement: &mut Measurement<'_>, victims: Vec<Process>) -> Result<()> {
+    victims.iter().for_each(|&process| measurement.harness.terminate(process));
+    let began = Instant::now();
+    while victims.iter().any(|&process| measurement.harness.exit_status(process).is_none()) {
+        ensure!(began.elapsed() < DRAIN_LIMIT, "the replica does not drain");
+        thread::sleep(AFTER);
+    }
+    for process in victims {
+        let exit = measurement.harness.exit_status(process).expect("every victim has ended");
+        ensure!(exit.success(), measurement.harness.local().ending(process, exit));
+    }
+    measurement.harness.look_for_deaths()
+}
+
+fn pause(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let victims = measurement.setup.victims();
+    let before: Vec<_> = victims
+        .iter()
+        .map(|node| admin::status(measurement.harness.cluster(), node))
+        .collect::<Result<_, _>>()?;
+    measurement.sampler().spare(victims);
+    let stopped = Instant::now();
+    victims.iter().for_each(|node| measurement.harness.freeze(node));
+    thread::sleep(measurement.setup.pause.saturating_sub(stopped.elapsed()));
+    victims.iter().for_each(|node| measurement.harness.thaw(node));
+    let woken = Instant::now();
+    measurement.sampler().spare(NodeSet::default());
+    let comeback = Comeback::watch(measurement, woken, &before)?;
+
+    let run = measurement.finish()?;
+    let around_fault = around(&run, stopped..comeback.admission.end);
+    Ok((run, Finding::Paused { paused_s: (woken - stopped).as_secs_f64(), around_fault, comeback }))
+}
+
+fn lose_datagrams(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    for node in measurement.setup.grid.nodes().iter() {
+        let mut faults = admin::status(measurement.harness.cluster(), node)?.faults;
+        faults.network.loss_percent = measurement.setup.loss_percent;
+        admin::set_faults(measurement.harness.cluster(), node, faults)?;
+    }
+    let at = Instant::now();
+    let run = measurement.finish()?;
+    let span = until_the_end(measurement, &run, at);
+    let Usage { datagrams_sent, datagrams_lost, repairs_sent, .. } = run.usage(span.clone());
+    let lost_share = ratio(datagrams_lost as f64, datagrams_sent as f64);
+    let meanwhile = run.span(span).figures;
+    Ok((run, Finding::Lossy { lost_share, repairs_sent, meanwhile }))
+}
+
+fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let (victims, wipes, killed) =
+        (measurement.setup.victims(), measurement.setup.scenario == Scenario::Wipe, Instant::now());
+    measurement.harness.kill_together(victims.iter());
+    if wipes {
+        victims.iter().try_for_each(|node| measurement.harness.wipe(node))?;
+    }
+    measurement.sleep_until(killed + DOWN_FOR)?;
+    let started = Instant::now();
+    measurement.start_nodes(victims)?;
+    let comeback = Comeback::watch(measurement, started, &[])?;
+
+    let end = measurement.instant_at(1.0).max(Instant::now() + BACK_FOR);
+    measurement.sleep_until(end + AFTER)?;
+    if wipes {
+        // The last requests, the final reads and the profiles now have only the wiped replica to come from.
+        measurement.harness.kill_together((measurement.setup.grid.nodes() - victims).iter());
+    }
+    measurement.harness.ask_load_to_stop();
+    let run = measurement.finish()?;
+    let finding = Finding::Returned {
+        around_fault: around(&run, killed..killed),
+        while_copying: comeback.copying.clone().map(|copying| run.span(copying).figures),
+        while_away: run.span(started..comeback.admission.start).figures,
+        around_admission: around(&run, comeback.admission.clone()),
+        comeback,
+        measured_until: end - run.origin,
+    };
+    Ok((run, finding))
+}
+
+fn idle(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    let load = measurement.finish_load()?;
+    let from = Instant::now() + Duration::from_secs(measurement.setup.warm_seconds.into());
+    let span = from..from + measurement.setup.length();
+    measurement.sleep_until(span.end)?;
+    let run = measurement.finish_after(load);
+    let usage = Box::new(run.usage(span));
+    let cores_per_node = usage.node_cores.total() / measurement.setup.grid.size() as f64;
+    Ok((run, Finding::Idle { cores_per_node, usage }))
+}
+
+/// The log behind the last checkpoint grows and falls like a saw's teeth. The replica is killed near the tip of
+/// one, once it has seen how high they are, or else at the end of the load.
+fn replay(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    const NEAR: f64 = 0.8;
+    let victims = measurement.setup.victims();
+    let watched = victims.iter().next().expect("a replica has a node");
+    measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
+    let (mut last, mut tip) = (0.0, f64::INFINITY);
+    while last < NEAR * tip && Instant::now() < measurement.instant_at(1.0) {
+        measurement.sleep_until(Instant::now() + load::TICK)?;
+        let fullness = admin::status(measurement.harness.cluster(), watched)?.status.log_fullness;
+        tip = if fullness < last { last } else { tip };
+        last = fullness;
+    }
+    measurement.harness.kill_together(victims.iter());
+    let load = measurement.finish_load()?;
+    let started = Instant::now();
+    measurement.start_nodes(victims)?;
+    let comeback = Comeback::watch(measurement, started, &[])?;
+    Ok((measurement.finish_after(load), Finding::Replayed { comeback }))
+}
+
+/// The longest wait in some span, and the misses if there were any.
+struct Longest<'a>(&'a Figures);
+
+impl fmt::Display for Longest<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Figures { max_decided_ms, refused, unknown, .. } = *self.0;
+        write!(f, "{}", Wait(max_decided_ms))?;
+        if refused + unknown > 0 {
+            write!(f, " ({refused} refused, {unknown} unknown)")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nothing => Ok(()),
+            Self::Gone { around_fault, afterwards } => {
+                let (longest, rate, p99) =
+                    (Longest(around_fault), Count(afterwards.answered_per_s), Wait(afterwards.p99_ms));
+                writeln!(f, "fault     longest wait {longest}; afterwards {rate}/s at p99 {p99}")
+            }
+            Self::Paused { paused_s, around_fault, comeback } => {
+                let (paused, longest, back) =
+                    (Wait(paused_s * 1e3), Longest(around_fault), Seconds(comeback.seconds));
+                writeln!(
+                    f,
+                    "fault     paused for {paused}; longest wait {longest}; {} evicted",
+                    comeback.evictions
+                )?;
+                let [copied, fetched] =
+                    [comeback.copied_bytes, comeback.fetched_bytes].map(|it| Bytes(it as f64));
+                writeln!(
+                    f,
+                    "back in   {back} from SIGCONT, with {copied} of state copied and {fetched} of log fetched"
+                )
+            }
+            Self::Lossy { lost_share, repairs_sent, meanwhile } => {
+                write!(
+                    f,
+                    "fault     {:.2}% of datagrams lost, {repairs_sent} repairs; ",
+                    100.0 * lost_share
+                )?;
+                let (p99, p999) = (Wait(meanwhile.p99_ms), Wait(meanwhile.p999_ms));
+                writeln!(f, "meanwhile p99 {p99}, p99.9 {p999}, longest {}", Longest(meanwhile))
+            }
+            Self::Returned {
+                around_fault, while_copying, while_away, around_admission, comeback, ..
+            } => {
+                let (kill, admission) = (Longest(around_fault), Longest(around_admission));
+                write!(f, "fault     longest wait {kill} at the kill, {admission} at admission; ")?;
+                if let Some(figures) = while_copying {
+                    write!(f, "p99 {} while it copied, ", Wait(figures.p99_ms))?;
+                }
+                write!(f, "p99 {} until it was ready\n{comeback}", Wait(while_away.p99_ms))
+            }
+            Self::Overloaded(overload) => overload.fmt(f),
+            Self::Idle { cores_per_node, .. } => writeln!(f, "idle      {cores_per_node:.3} cores a node"),
+            Self::Replayed { comeback } => comeback.fmt(f),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What needs an operator's decision, and the tools for it.
+
+use anyhow::{Context, Result, ensure};
+use protocol::Stuck;
+
+use crate::chaos::setup::{Because, grid};
+use crate::rig::Harness;
+
+stories! {
+    /// A copy never comes back after everything has died. The rest wait until the operator lets them go on.
+    accept_loss(harness: grid(2, 1)) {
+        harness.kill_arbiter_while_all_serve()?;
+        harness.kill_everything();
+        harness.wipe("r1s0")?;
+        harness.start("arbiter")?;
+        harness.start("r0s0")?;
+        harness.wait_until("r0s0", "waits for r1s0", |status| matches!(status.stuck, Some(Stuck::Missing { .. })))?;
+        harness.expect_no_service("r0s0")?;
+        harness.operate(&["recover", "accept-loss", "--shard", "0", "--lose-acknowledged-answers"])?;
+        harness.expect_service()?;
+        harness.start("r1s0")?;
+        harness.prove_alone("r1s0")
+    }
+
+    /// The arbiter loses its record. Service goes on until a tie needs breaking, and again once it is rebuilt.
+    rebuild_the_record(harness: grid(2, 1)) {
+        harness.allow_alarm("has no record");
+        harness.kill_arbiter_while_all_serve()?;
+        harness.wipe("arbiter")?;
+        harness.start("arbiter")?;
+        harness.expect_log("arbiter", "has no record")?;
+        outlive_a_lost_record(harness)
+    }
+
+    /// The arbiter's record is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
+    record_rolled_back(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
+        const ALARM: &str = "the arbiter has no record of epoch";
+        harness.allow_alarm("has no record");
+        let old = harness.record().context("the arbiter has no record to save")?;
+        harness.save_disk("arbiter")?;
+        harness.kill("r1s0");
+        harness.wait_until_left_out("r1s0")?;
+        harness.start("r1s0")?;
+        harness.wait_until_all_serve()?;
+        harness.roll_back("arbiter")?;
+        harness.start("arbiter")?;
+        harness.expect_service()?;
+        let seen = harness.calm()?.epoch;
+        ensure!(seen > old.epoch, "the saved record is still the newest");
+
+        harness.kill("r1s0");
+        harness.expect_log("r0s0", ALARM)?;
+        harness.expect_no_service("r0s0")?;
+        harness.start("r1s0")?;
+        harness.expect_log("r1s0", ALARM)?;
+        harness.expect_no_service("r0s0")?;
+        for node in harness.nodes() {
+            ensure!(harness.status(&node)?.epoch == seen, "{node} has left epoch {seen}");
+        }
+        ensure!(harness.record() == Some(old), "a node has replaced the old record");
+        ensure!(harness.operate(&["recover", "rebuild-record"]).is_err(), "a record was rebuilt over another");
+
+        harness.wipe("arbiter")?;
+        harness.start("arbiter")?;
+        harness.expect_log("arbiter", "has no record")?;
+        harness.operate(&["recover", "rebuild-record"])?;
+        harness.prove_alone("r1s0")
+    }
+
+    /// With `min_copies = 2` a lone survivor refuses, so that even losing its disk loses no answer.
+    min_copies(harness: grid(2, 1).set("min_copies", 2)) {
+        harness.kill_and_fail_over(&["r1s0"])?;
+        let before = harness.counts().refused;
+        harness.wait("requests are refused", |harness| Ok(harness.counts().refused > before))?;
+        harness.expect_no_service("r0s0")?;
+        harness.start("r1s0")?;
+        harness.expect_service()
+    }
+
+    /// `inspect` lists the same commands at the same positions from the disks of a survivor and a rejoined node.
+    inspect_agrees(harness: grid(2, 1).long_log().set("checkpoint_every", "32 MiB")) {
+        harness.kill_and_fail_over(&["r1s0"])?;
+        harness.expect_service()?;
+        harness.start("r1s0")?;
+        harness.wait_until_all_serve()?;
+        harness.expect_service()?;
+        harness.kill_everything();
+        expect_the_same_commands(harness, ["r0s0", "r1s0"])
+    }
+}
+
+fn expect_the_same_commands(harness: &mut Harness, nodes: [&str; 2]) -> Result<()> {
+    let (mut from, mut to) = (0, u64::MAX);
+    for node in nodes {
+        let report = harness.inspect(node)?;
+        from = from.max(report.checkpoint.context("a member has a checkpoint")?.applied.slot.0 + 1);
+        to = to.min(report.log.committed.slot.0);
+    }
+    let options = ["--commands", "--from", &from.to_string(), "--to", &to.to_string()];
+    let [first, second] = nodes.map(|node| harness.run_inspect(node, &options));
+    let (first, second) = (first?, second?);
+    ensure!(first == second, "the commands of slots {from} to {to} differ");
+    ensure!(first.contains("authorize"), "slots {from} to {to} list no authorization");
+    harness.note(format_args!("both list the same {} lines", first.lines().count()));
+    Ok(())
+}
+
+/// For a 2x1 whose arbiter has no record: it serves until a tie needs breaking, and again once the record is rebuilt.
+pub(super) fn outlive_a_lost_record(harness: &mut Harness) -> Result<()> {
+    harness.expect_service()?;
+    harness.kill("r1s0");
+    harness.expect_log("r0s0", "the arbiter has no record")?;
+    harness.expect_no_service("r0s0")?;
+    harness.start("r1s0")?;
+    harness.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
+    harness.operate(&["recover", "rebuild-record"])?;
+    harness.prove_alone("r1s0")
+}

@@ -1,0 +1,153 @@
+//! A mix of faults drawn from the seed.
+//!
+//! Faults that only stop or delay are piled up freely, far beyond f: the cluster may then refuse, but never be
+//! wrong. A disk is destroyed only once its node is dead and the arbiter's record has left it out, which is the
+//! one moment when it is sure to hold no answer's only copy. What is drawn never depends on what the cluster does,
+//! so a seed always tells the same story.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use storage::DiskFault;
+
+use crate::chaos::Scenario;
+use crate::chaos::setup::{Setup, grid};
+use crate::rig::{DataFile, Harness};
+
+pub(super) const MIX: Scenario = Scenario {
+    name: "random",
+    about: "The seed draws a grid, its settings and rounds of faults.",
+    setup,
+    story: |harness| story(harness, strike),
+};
+
+pub(super) const MIX_WITH_DRAINS: Scenario = Scenario {
+    name: "random_with_drains",
+    about: "The same, but half of the blows are SIGTERM.",
+    setup,
+    story: |harness| story(harness, strike_or_drain),
+};
+
+const ROUNDS: usize = 6;
+/// Other faults may keep the epoch from changing, so the wait for an eviction has to end.
+const EVICTION_WAIT: Duration = Duration::from_millis(800);
+
+struct Dice(Xoshiro256PlusPlus);
+
+impl Dice {
+    fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.0).expect("there is always a choice").clone()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Ruin {
+    Wipe,
+    RollBack,
+    Tear,
+    Flip(DataFile),
+}
+
+fn setup(seed: u64) -> Setup {
+    let mut dice = Dice::new(!seed);
+    let (replicas, shards) = dice.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
+    grid(replicas, shards)
+        .deadline(dice.pick(&[30, 150, 2_000]))
+        .set("crash_after", dice.pick(&[4, 20, 50, 50, 200]))
+        .set("mtu", dice.pick(&[1_500, 65_536]))
+        .set("part_bytes", dice.pick(&["16 KiB", "2 MiB"]))
+        .set("min_copies", dice.pick(&[1, 1, 1, 2]))
+}
+
+fn story(harness: &mut Harness, strike: fn(&mut Harness, &mut Dice) -> Result<()>) -> Result<()> {
+    let mut dice = Dice::new(harness.seed);
+    harness.nodes().iter().try_for_each(|node| harness.save_disk(node))?;
+    for _ in 0..ROUNDS {
+        for _ in 0..dice.pick(&[1, 2, 3, 4]) {
+            strike(harness, &mut dice)?;
+            harness.let_run(dice.pick(&[0, 5, 30, 60, 150, 400]))?;
+        }
+        harness.heal()?;
+        // Otherwise the next round falls on a cluster that is still failing over or rejoining.
+        if dice.0.random_bool(0.5) {
+            harness.wait_until_all_serve()?;
+            harness.expect_service()?;
+            // Amid other faults a disk is often spared, so a healthy cluster gets this one more often.
+            if dice.0.random_bool(0.5) {
+                let node = dice.pick(&harness.nodes());
+                ruin_disk(harness, &mut dice, &node)?;
+            }
+        } else {
+            harness.let_run(dice.pick(&[10, 50, 200]))?;
+        }
+    }
+    Ok(())
+}
+
+fn strike_or_drain(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
+    if dice.0.random_bool(0.5) {
+        return strike(harness, dice);
+    }
+    // No node leaves soon after an admission, and each round ends in some.
+    harness.let_run(dice.pick(&[0, 1_600]))?;
+    harness.terminate(dice.pick(&harness.nodes()));
+    harness.let_run(dice.pick(&[0, 10, 15, 100]))
+}
+
+fn strike(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
+    use DiskFault::{FailSync, Full, HangSync, Slow};
+    let (node, other) = (&dice.pick(&harness.nodes()), &dice.pick(&harness.nodes()));
+    match dice.0.random_range(0..19) {
+        0 | 1 => harness.kill(node),
+        2 => {
+            harness.kill(node);
+            harness.start(node)?;
+        }
+        3 => harness.kill("arbiter"),
+        4 => harness.kill_everything(),
+        5 | 6 => harness.pause(node, dice.pick(&[5, 40, 40, 60, 300])),
+        7 => harness.freeze(dice.pick(&[node, "arbiter"])),
+        8 => harness.partition(node)?,
+        9 => harness.cut(node, other)?,
+        10 => harness.cut_from_arbiter(node)?,
+        11 => harness.lose_bursts(node, dice.pick(&[3, 4, 30]))?,
+        12 => harness.add_noise(node, dice.pick(&[1, 5, 30]))?,
+        13 | 14 => harness.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
+        15 | 16 => {
+            harness.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?
+        }
+        _ => ruin_disk(harness, dice, node)?,
+    }
+    Ok(())
+}
+
+fn ruin_disk(harness: &mut Harness, dice: &mut Dice, node: &str) -> Result<()> {
+    let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
+    let ruin = dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]);
+    harness.kill(node);
+    let killed = Instant::now();
+    harness
+        .wait("the wait ends", |harness| Ok(harness.is_left_out(node) || killed.elapsed() > EVICTION_WAIT))?;
+    if !harness.is_left_out(node) {
+        harness.note(format_args!("{node} is still needed, so its disk is spared"));
+        return Ok(());
+    }
+    // A node that died halfway through a copy may have no file to damage.
+    let is_whole = harness.inspect(node).is_ok_and(|report| {
+        report.damage.is_empty() && report.checkpoint.is_some_and(|checkpoint| checkpoint.parts > 0)
+    });
+    match ruin {
+        Ruin::RollBack => harness.roll_back(node)?,
+        Ruin::Tear if is_whole => harness.tear_log(node)?,
+        Ruin::Flip(kind) if is_whole => harness.flip_bit(node, kind)?,
+        _ => harness.wipe(node)?,
+    }
+    harness.start(node)
+}

@@ -1,0 +1,134 @@
+//! The cluster and the load that a story begins with.
+
+use std::fmt;
+use std::time::Duration;
+
+use config::{Override, Size};
+use load::traffic::Mix;
+use types::{Grid, Settings, Tuning};
+
+use crate::rig::{Workload, hash_key};
+use crate::{Keeper, Layout};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub grid: Grid,
+    pub workload: Workload,
+    /// Why it does not have production timing, if so.
+    pub relaxed: Option<Because>,
+    keeper: Keeper,
+    overrides: Vec<Override>,
+}
+
+/// Why a scenario cannot run with production timing, under which a busy host gets healthy nodes evicted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Because {
+    NothingMayBeDisturbed,
+    EvictionIsTheEvidence,
+    NodeMustNotBeMissed,
+    TooManyNodes,
+}
+
+impl Because {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::NothingMayBeDisturbed => "it fails on any change of epoch or refusal that it did not cause",
+            Self::EvictionIsTheEvidence => "a false eviction would pass for the one that it demands",
+            Self::NodeMustNotBeMissed => "a node must be back from a restart or a copy before it is evicted",
+            Self::TooManyNodes => "its nodes cannot keep a schedule of 1 ms on two cores",
+        }
+    }
+}
+
+/// A small cluster that takes checkpoints often, with the timeouts and the skew bound of a production cluster.
+pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
+    Setup {
+        grid: Grid { replicas, shards },
+        workload: Workload::default(),
+        relaxed: None,
+        keeper: Keeper::BuiltIn,
+        overrides: Vec::new(),
+    }
+}
+
+impl Setup {
+    /// Sets one key of the cluster file.
+    pub fn set(mut self, key: &str, value: impl fmt::Display) -> Self {
+        self.overrides.push(Override::new(key, value));
+        self
+    }
+
+    /// With three members of etcd in place of the built-in arbiter.
+    pub fn with_etcd(self) -> Self {
+        Self { keeper: Keeper::OwnEtcd, ..self }
+    }
+
+    pub fn at_rate(self, rate: u32) -> Self {
+        Self { workload: Workload { rate, ..self.workload }, ..self }
+    }
+
+    /// With holds, partial approvals and controls in the load.
+    pub fn with_cards(self) -> Self {
+        Self { workload: Workload { mix: Mix::Cards, ..self.workload }, ..self }
+    }
+
+    pub fn deadline(self, millis: u64) -> Self {
+        Self { workload: Workload { deadline: Duration::from_millis(millis), ..self.workload }, ..self }
+    }
+
+    /// With limits on time so long that even a busy host causes no eviction.
+    pub fn relaxed(self, because: Because) -> Self {
+        Self { relaxed: Some(because), ..self }
+            .set("crash_after", 700)
+            .set("hung_after", 10_000)
+            .set("skew_bound_micros", 100_000)
+    }
+
+    /// With the strict rule: one frame more than the loss bound marks a node as crashed.
+    pub fn strict_timing(self) -> Self {
+        self.set("crash_after", Tuning::default().loss_bound + 1)
+    }
+
+    /// With a log that outlasts any short absence.
+    pub fn long_log(self) -> Self {
+        self.set("log_bytes", "128 MiB")
+    }
+
+    /// With the longest profiles that there can be.
+    pub fn long_profiles(mut self) -> Self {
+        self.workload.accounts.profile_bytes = types::Request::MAX_PROFILE_BYTES as u16;
+        self
+    }
+
+    /// With 4 MB of accounts in each shard, which take two seconds to copy.
+    pub fn slow_copy(mut self) -> Self {
+        self.workload.accounts.count = 4_000 * u32::from(self.grid.shards);
+        self.workload.accounts.profile_bytes = 1_000;
+        self.set("part_bytes", "64 KiB").set("copy_bytes_per_s", "2 MiB")
+    }
+
+    pub(crate) fn layout(&self, seed: u64) -> Layout {
+        const COMMAND_BYTES: u64 = types::Request::HEAD_BYTES as u64;
+        const ID_BYTES: u64 = 48;
+        let rate = u64::from(self.workload.rate) / u64::from(self.grid.shards);
+        let window_seconds = Settings::default().retry_window_millis / 1_000;
+        Layout::small(self.grid)
+            .kept_by(self.keeper.clone())
+            .hashed_with(hash_key(seed))
+            .set("fault_seed", seed >> 1) // The file's integers are signed.
+            .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))
+            .set("log_bytes", Size((16 * rate * COMMAND_BYTES).next_multiple_of(MIB).max(32 * MIB)))
+            .set("checkpoint_every", Size((rate * COMMAND_BYTES / 2).max(16 * KIB)))
+            .with(&self.overrides)
+    }
+}
+
+impl fmt::Display for Setup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.workload.rate)?;
+        self.relaxed.map_or(Ok(()), |_| f.write_str(", relaxed timing"))
+    }
+}

@@ -1,0 +1,338 @@
+//! The folder and the processes of one local cluster.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use config::{Cluster, Draft, EtcdMember, Override};
+use rustix::process::{Pid, Signal, kill_process};
+use tls::Authority;
+use types::NodeId;
+
+use crate::ports::Ports;
+use crate::{Keeper, Layout, LocalEdge, LocalError, etcd, spawner};
+
+/// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Process {
+    /// The built-in arbiter. It sorts first, so that it is the first to start and to stop.
+    Arbiter,
+    /// A member of the cluster's own etcd, by its place in the cluster file.
+    Etcd(usize),
+    /// A node.
+    Node(NodeId),
+    /// The edge, if one has been added.
+    Edge,
+}
+
+impl From<NodeId> for Process {
+    fn from(node: NodeId) -> Self {
+        Self::Node(node)
+    }
+}
+
+/// A cluster on this machine. Dropping it kills its processes and keeps its folder.
+///
+/// Every method but `start` does nothing to a process that is not running, and `start` does nothing to one
+/// that is.
+#[derive(Debug)]
+pub struct LocalCluster {
+    binary: PathBuf,
+    folder: PathBuf,
+    cluster: Cluster,
+    arbiters: Vec<Process>,
+    edge: Option<LocalEdge>,
+    /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
+    children: BTreeMap<Process, Child>,
+    _ports: Ports,
+    folder_lock: File,
+}
+
+impl LocalCluster {
+    /// Lays out a new cluster in `folder`, to be run by the `clockwork` at `binary`. Nothing is left running.
+    pub fn create(binary: &Path, folder: &Path, layout: &Layout) -> Result<Self, LocalError> {
+        let (folder, lock) = lock_folder(folder)?;
+        let path = Self::file_in(&folder);
+        if path.exists() {
+            return Err(LocalError::Exists(folder));
+        }
+        let mut ports = Ports::reserve(layout.grid)?;
+        let draft = match &layout.keeper {
+            Keeper::BuiltIn | Keeper::BuiltInWithoutRecord => ports.draft(layout.grid),
+            Keeper::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
+            Keeper::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
+        };
+        let draft = draft.with(&layout.overrides);
+        // The file comes last, so whoever sees it finds a whole cluster. Only etcd's own members need it sooner.
+        let cluster = draft.check(&path)?;
+        match layout.keeper {
+            Keeper::BuiltIn => arbiter::initialize(&cluster, layout.hash_key)?,
+            Keeper::Etcd(_) => etcd::create_record(&cluster, layout.hash_key)?,
+            Keeper::BuiltInWithoutRecord | Keeper::OwnEtcd => {}
+        }
+        etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
+        let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
+        if layout.keeper == Keeper::OwnEtcd {
+            local.arbiters = (0..etcd::MEMBERS).map(Process::Etcd).collect();
+            local.found_etcd(layout.hash_key)?;
+        }
+        Ok(local)
+    }
+
+    /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started, and an etcd is
+    /// left to somebody else.
+    pub fn resume(binary: &Path, folder: &Path, overrides: &[Override]) -> Result<Self, LocalError> {
+        let (folder, lock) = lock_folder(folder)?;
+        let path = Self::file_in(&folder);
+        let (before, written) = (Cluster::load(&path)?, Draft::read(&path)?);
+        let (ports, moves) = match Ports::reclaim(&before) {
+            Some(ports) => (ports, Vec::new()),
+            None => {
+                let ports = Ports::reserve(before.grid)?;
+                let moves = ports.moves(&before);
+                (ports, moves)
+            }
+        };
+        let draft = written.with(&moves).with(overrides);
+        let cluster = draft.check(&path)?;
+        if (cluster.id, cluster.grid, cluster.settings) != (before.id, before.grid, before.settings) {
+            return Err(LocalError::Fixed(folder));
+        }
+        if cluster != before {
+            draft.write(&path)?;
+        }
+        Ok(Self::new(binary, folder, cluster, ports, lock))
+    }
+
+    fn new(binary: &Path, folder: PathBuf, cluster: Cluster, ports: Ports, lock: File) -> Self {
+        let children = BTreeMap::new();
+        let arbiters = cluster.arbiter.built_in().map(|_| Process::Arbiter).into_iter().collect();
+        Self {
+            binary: binary.into(),
+            folder,
+            cluster,
+            arbiters,
+            edge: None,
+            children,
+            _ports: ports,
+            folder_lock: lock,
+        }
+    }
+
+    /// Where a cluster in `folder` has its cluster file.
+    pub fn file_in(folder: &Path) -> PathBuf {
+        folder.join(config::FILE_NAME)
+    }
+
+    /// The path of its cluster file.
+    pub fn file(&self) -> PathBuf {
+        Self::file_in(&self.folder)
+    }
+
+    /// What its cluster file says.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Takes up an operator's changes to that file. A node that it no longer has must have been reaped.
+    pub fn reread(&mut self) -> Result<(), LocalError> {
+        self.cluster = Cluster::load(&self.file())?;
+        Ok(())
+    }
+
+    /// The processes that keep the record, running or not.
+    pub fn arbiters(&self) -> impl Iterator<Item = Process> + use<> {
+        self.arbiters.clone().into_iter()
+    }
+
+    /// Makes `edge` one of its processes. It is in no file, so a resumed cluster has none.
+    pub fn add_edge(&mut self, edge: LocalEdge) {
+        self.edge = Some(edge);
+    }
+
+    /// Those, every node and any edge, running or not.
+    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
+        let nodes = self.cluster.grid.nodes().iter().map(Process::Node);
+        self.arbiters().chain(nodes).chain(self.edge.as_ref().map(|_| Process::Edge))
+    }
+
+    /// Such as `arbiter`, `etcd0` or `r0s0`.
+    pub fn name(&self, process: impl Into<Process>) -> &str {
+        match process.into() {
+            Process::Arbiter => "arbiter",
+            Process::Etcd(member) => &self.etcd_member(member).name,
+            Process::Node(node) => &self.cluster.node(node).name,
+            Process::Edge => "edge",
+        }
+    }
+
+    /// Where the process keeps its files.
+    pub fn data_dir(&self, process: impl Into<Process>) -> &Path {
+        match process.into() {
+            Process::Arbiter => &self.cluster.arbiter.data_dir,
+            Process::Etcd(member) => &self.etcd_member(member).data_dir,
+            Process::Node(node) => &self.cluster.node(node).data_dir,
+            Process::Edge => panic!("an edge keeps no files"),
+        }
+    }
+
+    /// The file that gets the process's output, in all its lives.
+    pub fn log_file(&self, process: impl Into<Process>) -> PathBuf {
+        self.folder.join(format!("{}.log", self.name(process)))
+    }
+
+    /// That output so far.
+    pub fn log(&self, process: impl Into<Process>) -> String {
+        String::from_utf8_lossy(&fs::read(self.log_file(process)).unwrap_or_default()).into_owned()
+    }
+
+    /// The process's id, until it is killed or [reaped](Self::reap).
+    pub fn pid(&self, process: impl Into<Process>) -> Option<u32> {
+        self.children.get(&process.into()).map(Child::id)
+    }
+
+    /// Starts every process that is not running.
+    pub fn start_all(&mut self) -> Result<(), LocalError> {
+        self.processes().try_for_each(|process| self.start(process))
+    }
+
+    /// Starts the process, and does not wait for it.
+    pub fn start(&mut self, process: impl Into<Process>) -> Result<(), LocalError> {
+        self.start_from(process, &self.file())
+    }
+
+    /// The same, with a cluster file of its own.
+    pub fn start_from(&mut self, process: impl Into<Process>, file: &Path) -> Result<(), LocalError> {
+        let process = process.into();
+        if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
+            return Ok(());
+        }
+        let mut command = self.command(process);
+        command.env_remove(config::IDENTITY_VARIABLE);
+        let path = self.log_file(process);
+        let log = File::options().create(true).append(true).open(&path).map_err(about(&path))?;
+        command.arg("--cluster").arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        let child = spawner::spawn(command).map_err(|error| LocalError::Start(self.binary.clone(), error))?;
+        self.children.insert(process, child);
+        Ok(())
+    }
+
+    /// Sends SIGKILL, and waits until the process has let go of its ports and its folder.
+    pub fn kill(&mut self, process: impl Into<Process>) {
+        self.kill_together([process]);
+    }
+
+    /// Sends SIGKILL to all of them before it waits for any.
+    pub fn kill_together(&mut self, processes: impl IntoIterator<Item = impl Into<Process>>) {
+        let mut doomed: Vec<_> =
+            processes.into_iter().filter_map(|process| self.children.remove(&process.into())).collect();
+        for child in &mut doomed {
+            child.kill().expect("a parent may signal its child");
+        }
+        for child in &mut doomed {
+            child.wait().expect("a parent may wait for its child");
+        }
+    }
+
+    /// Kills everything. The arbiter goes first, so that no node evicts another on the way down.
+    pub fn kill_all(&mut self) {
+        self.kill_together(self.processes());
+    }
+
+    /// Kills the process and starts it again.
+    pub fn restart(&mut self, process: impl Into<Process>) -> Result<(), LocalError> {
+        let process = process.into();
+        self.kill(process);
+        self.start(process)
+    }
+
+    /// Kills the process and removes its data folder.
+    pub fn wipe(&mut self, process: impl Into<Process>) -> Result<(), LocalError> {
+        let process = process.into();
+        self.kill(process);
+        match fs::remove_dir_all(self.data_dir(process)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome.map_err(about(self.data_dir(process))),
+        }
+    }
+
+    /// Sends SIGTERM, which drains a node.
+    pub fn terminate(&mut self, process: impl Into<Process>) {
+        self.signal(process.into(), Signal::TERM);
+    }
+
+    /// Freezes the process with SIGSTOP.
+    pub fn pause(&mut self, process: impl Into<Process>) {
+        self.signal(process.into(), Signal::STOP);
+    }
+
+    /// Wakes it with SIGCONT.
+    pub fn unpause(&mut self, process: impl Into<Process>) {
+        self.signal(process.into(), Signal::CONT);
+    }
+
+    /// How the process ended, if that was not by [`kill`](Self::kill) and it has not been [reaped](Self::reap).
+    pub fn exit_status(&mut self, process: impl Into<Process>) -> Option<ExitStatus> {
+        self.children.get_mut(&process.into()).and_then(exit_of)
+    }
+
+    /// The processes that have ended by themselves, or by somebody else's hand, since the last call.
+    pub fn reap(&mut self) -> Vec<(Process, ExitStatus)> {
+        let mut ended = Vec::new();
+        self.children
+            .retain(|&process, child| exit_of(child).map(|exit| ended.push((process, exit))).is_none());
+        ended
+    }
+
+    fn command(&self, process: Process) -> Command {
+        let mut command = Command::new(&self.binary);
+        match process {
+            Process::Arbiter => command.arg("arbiter"),
+            Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
+            Process::Node(_) => command.args(["node", "--name", self.name(process)]),
+            Process::Edge => return self.edge.as_ref().expect("an edge was added").command(&self.binary),
+        };
+        command
+    }
+
+    fn etcd_member(&self, member: usize) -> &EtcdMember {
+        &self.cluster.arbiter.etcd().expect("only a cluster with etcd has its members").members[member]
+    }
+
+    fn signal(&mut self, process: Process, signal: Signal) {
+        if let Some(child) = self.children.get_mut(&process)
+            && exit_of(child).is_none()
+        {
+            kill_process(Pid::from_child(child), signal).expect("a parent may signal its child");
+        }
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.kill_all();
+        // Closing would leave it locked for as long as a child that another thread has forked has a copy.
+        _ = self.folder_lock.unlock();
+    }
+}
+
+fn exit_of(child: &mut Child) -> Option<ExitStatus> {
+    child.try_wait().expect("a parent may wait for its child")
+}
+
+fn about(path: &Path) -> impl Fn(io::Error) -> LocalError {
+    move |error| LocalError::File(path.into(), error)
+}
+
+fn lock_folder(folder: &Path) -> Result<(PathBuf, File), LocalError> {
+    fs::create_dir_all(folder).map_err(about(folder))?;
+    let folder = std::path::absolute(folder).map_err(about(folder))?;
+    let lock = File::open(&folder).map_err(about(&folder))?;
+    match lock.try_lock() {
+        Ok(()) => Ok((folder, lock)),
+        Err(TryLockError::WouldBlock) => Err(LocalError::InUse(folder)),
+        Err(TryLockError::Error(error)) => Err(LocalError::File(folder, error)),
+    }
+}

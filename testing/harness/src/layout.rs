@@ -1,0 +1,155 @@
+//! How large a local cluster is.
+
+use std::fmt::Display;
+use std::path::Path;
+
+use config::{EtcdUrl, Override, Size};
+use types::{Grid, HashKey, Tuning};
+
+use crate::LocalError;
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+/// Who keeps a local cluster's record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Keeper {
+    /// The built-in arbiter.
+    #[default]
+    BuiltIn,
+    /// The same, with no record yet: a restore gives it one.
+    BuiltInWithoutRecord,
+    /// Three members of etcd that are among the cluster's processes.
+    OwnEtcd,
+    /// An etcd that somebody else runs.
+    Etcd(Vec<EtcdUrl>),
+}
+
+/// The shape and the settings of a new local cluster. Faults are allowed in it.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub(crate) grid: Grid,
+    pub(crate) keeper: Keeper,
+    pub(crate) hash_key: HashKey,
+    pub(crate) overrides: Vec<Override>,
+}
+
+impl Layout {
+    /// For tests: each shard has room for about 3 million remembered requests and 800,000 bare accounts.
+    pub fn small(grid: Grid) -> Self {
+        Self::sized(grid, 64 * MIB, 128 * MIB, 32 * MIB)
+    }
+
+    /// As large as `memory` and the disk under the existing `folder` allow. Memory is touched only as it fills.
+    pub fn filling(grid: Grid, memory: u64, folder: &Path) -> Result<Self, LocalError> {
+        let disk = net::host::free_disk(folder).map_err(|error| LocalError::File(folder.into(), error))?;
+        let cores = net::host::usable_cores();
+        Ok(Self::sharing(grid, memory, disk).sharing_cores(cores))
+    }
+
+    /// The shards that suit a machine of so many `cores`. One shard's thread cannot keep up with the bursts of
+    /// what 32 cores can offer, and each further one costs every node more frames and the disk more syncs.
+    pub fn shards_for(cores: usize) -> u8 {
+        (cores / 16).clamp(1, 4) as u8
+    }
+
+    /// Gives the cluster this key in place of a random one, so that a test knows which shard has an account.
+    #[must_use]
+    pub fn hashed_with(self, hash_key: HashKey) -> Self {
+        Self { hash_key, ..self }
+    }
+
+    /// Says who keeps the record.
+    #[must_use]
+    pub fn kept_by(self, keeper: Keeper) -> Self {
+        Self { keeper, ..self }
+    }
+
+    /// Turns the feed on, with room for about ten million changes of each shard.
+    #[must_use]
+    pub fn with_feed(self) -> Self {
+        self.set("feed_bytes", Size(256 * MIB))
+    }
+
+    /// Sets one key of the cluster file.
+    #[must_use]
+    pub fn set(self, key: &str, value: impl Display) -> Self {
+        self.with(&[Override::new(key, value)])
+    }
+
+    /// Sets several.
+    #[must_use]
+    pub fn with(mut self, overrides: &[Override]) -> Self {
+        self.overrides.extend_from_slice(overrides);
+        self
+    }
+
+    fn sharing(grid: Grid, memory: u64, free_disk: u64) -> Self {
+        /// Four million requests a second, for the two minutes of a retry window.
+        const MOST_IDS: u64 = 20 * GIB;
+        const MOST_LOG: u64 = 8 * GIB;
+        const LEAST_LOG: u64 = 16 * MIB;
+        let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
+        let replica_memory = memory / 100 * 85 / replicas;
+        let ids = (replica_memory / 100 * 45).min(MOST_IDS);
+        // Checkpoints and the load tool's histories need most of the disk.
+        let log = (free_disk / 4 / replicas).min(MOST_LOG);
+        let for_a_node = |bytes: u64| (bytes / shards / MIB).max(1) * MIB;
+        Self::sized(grid, for_a_node(replica_memory - ids), for_a_node(ids), for_a_node(log).max(LEAST_LOG))
+            // A replica's nodes come back together, and here they share one disk.
+            .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
+    }
+
+    /// A node by itself would size its door as if it had the machine to itself, and a network with few packets.
+    fn sharing_cores(self, cores: usize) -> Self {
+        /// One replica's doors must be able to take all gateways. More threads than that only cost.
+        const CORES_FOR_A_THREAD: usize = 8;
+        /// The doors then take about an eighth of the machine.
+        const MESSAGES_PER_S_FOR_A_CORE: usize = 21_250;
+        const MOST_CORES: usize = 64;
+        let (grid, cores) = (self.grid, cores.min(MOST_CORES));
+        self.set("door_threads", cores.div_ceil(CORES_FOR_A_THREAD * usize::from(grid.shards))).set(
+            "turn_budget_per_s",
+            (cores * MESSAGES_PER_S_FOR_A_CORE / grid.size()).max(MESSAGES_PER_S_FOR_A_CORE),
+        )
+    }
+
+    fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
+        Self {
+            grid,
+            keeper: Keeper::default(),
+            hash_key: HashKey::new(rand::random()),
+            overrides: Vec::new(),
+        }
+        .set("allow_faults", true)
+        .set("touch_id_memory", false)
+        .set("account_memory", Size(accounts))
+        .set("id_memory", Size(ids))
+        .set("log_bytes", Size(log))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ports::Ports;
+
+    #[test]
+    fn every_grid_fits_small_and_large_machines() {
+        for (replicas, shards) in [(1, 1), (2, 1), (3, 1), (2, 8), (2, 32)] {
+            let grid = Grid { replicas, shards };
+            let ports = Ports::reserve(grid).unwrap();
+            for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
+                let draft = ports.draft(grid).with(
+                    &Layout::sharing(grid, memory, disk).sharing_cores((memory / GIB) as usize).overrides,
+                );
+                let config::Cluster { settings, tuning, .. } =
+                    draft.check(Path::new("cluster.toml")).unwrap();
+                let nodes = grid.size() as u64;
+                let used = nodes * (settings.account_memory + settings.id_memory);
+                assert!((memory / 4 * 3..memory / 10 * 9).contains(&used), "{grid:?} in {memory}");
+                assert!(nodes * tuning.log_bytes <= disk / 2, "{grid:?} on {disk}");
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Loopback ports that stay ours while their node is down.
+//!
+//! Asking the system for a free port and closing it again is not enough: until the node binds it, and whenever
+//! the node is dead, an outgoing connection or another cluster can be given the same one. So ports come from
+//! below the range that the system hands out, in aligned blocks, one for each process. The owner of a block
+//! keeps its first port bound, which is a lock that every local cluster honours and that no crash leaves behind.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::{fs, io};
+
+use config::{Address, Cluster, Draft, EtcdUrl, NodeConfig, Override};
+use rand::seq::SliceRandom;
+use socket2::{Domain, Socket, Type};
+use types::{Grid, NodeId};
+
+use crate::LocalError;
+
+const HOST: &str = "127.0.0.1";
+const BLOCK: u16 = NodeConfig::PORTS as u16 + 1;
+/// Well-known services live below it.
+const LOWEST: u16 = 12_000;
+
+/// The arbiter's block, then each node's, and then any of etcd's members.
+#[derive(Debug)]
+pub(crate) struct Ports(Vec<Block>);
+
+#[derive(Debug)]
+struct Block {
+    first: u16,
+    _lock: UdpSocket,
+}
+
+impl Ports {
+    /// Finds free blocks for a new cluster.
+    pub(crate) fn reserve(grid: Grid) -> Result<Self, LocalError> {
+        Self::reserve_blocks(1 + grid.size())
+    }
+
+    /// Adds a block for each member of an etcd, and returns their URLs.
+    pub(crate) fn add_etcd(&mut self, members: usize) -> Result<Vec<EtcdUrl>, LocalError> {
+        let Self(blocks) = Self::reserve_blocks(members)?;
+        let urls = blocks.iter().map(|block| EtcdUrl::secure(block.address(0))).collect();
+        self.0.extend(blocks);
+        Ok(urls)
+    }
+
+    /// A block for a process that is not in the cluster file, and its first addresses.
+    pub(crate) fn reserve_apart<const N: usize>() -> Result<(Self, [Address; N]), LocalError> {
+        let ports = Self::reserve_blocks(1)?;
+        let addresses = std::array::from_fn(|index| ports.0[0].address(index));
+        Ok((ports, addresses))
+    }
+
+    fn reserve_blocks(wanted: usize) -> Result<Self, LocalError> {
+        let mut candidates: Vec<u16> = (LOWEST..=u16::MAX - BLOCK).step_by(BLOCK.into()).collect();
+        candidates.shuffle(&mut rand::rng());
+        // The system's own range is a last resort, for machines on which it covers everything.
+        let (low, high) = ephemeral_range();
+        candidates.sort_by_key(|&first| first + BLOCK > low && first <= high);
+        let free = candidates.into_iter().filter_map(Block::lock).filter(Block::is_free);
+        let blocks: Vec<_> = free.take(wanted).collect();
+        if blocks.len() == wanted { Ok(Self(blocks)) } else { Err(LocalError::NoPorts) }
+    }
+
+    /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
+    pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
+        let addresses = cluster.nodes.iter().map(|node| &node.frames).chain(cluster.arbiter.built_in());
+        let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
+        let firsts: BTreeSet<_> = above_lowest
+            .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
+            .map(|offset| LOWEST + offset - 1)
+            .collect();
+        firsts.into_iter().map(Block::lock).collect::<Option<_>>().map(Self)
+    }
+
+    /// A new cluster file with the reserved ports.
+    pub(crate) fn draft(&self, grid: Grid) -> Draft {
+        Draft::new(grid, &self.0[0].address(0), |node| std::array::from_fn(|index| self.of(node, index)))
+    }
+
+    /// What moves `cluster` to the reserved ports. Addresses are in no record and on no node's disk.
+    pub(crate) fn moves(&self, cluster: &Cluster) -> Vec<Override> {
+        let arbiter =
+            cluster.arbiter.built_in().map(|_| Override::new("arbiter.address", self.0[0].address(0)));
+        let mut moves = Vec::from_iter(arbiter);
+        for (id, node) in cluster.grid.nodes().iter().zip(&cluster.nodes) {
+            for (index, (key, _)) in node.addresses().enumerate() {
+                moves.push(Override::new(&format!("nodes.{}.{key}", node.name), self.of(id, index)));
+            }
+        }
+        moves
+    }
+
+    fn of(&self, node: NodeId, index: usize) -> Address {
+        self.0[1 + node.index()].address(index)
+    }
+}
+
+impl Block {
+    fn lock(first: u16) -> Option<Self> {
+        UdpSocket::bind((HOST, first)).ok().map(|lock| Self { first, _lock: lock })
+    }
+
+    /// A child that another thread forks just now keeps the probes open for a moment, so they must not be in the
+    /// node's way: the TCP one shares its port with a later listener, and the UDP one is on another address,
+    /// where it still meets any service that listens on all of them.
+    fn is_free(&self) -> bool {
+        let probe = |port| -> io::Result<()> {
+            UdpSocket::bind(("127.0.0.2", port))?;
+            let stream = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+            stream.set_reuse_address(true)?;
+            stream.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+        };
+        (self.first + 1..self.first + BLOCK).all(|port| probe(port).is_ok())
+    }
+
+    fn address(&self, index: usize) -> Address {
+        Address::new(HOST, self.first + 1 + index as u16).expect("a loopback address with a port is valid")
+    }
+}
+
+fn ephemeral_range() -> (u16, u16) {
+    const LINUX_DEFAULT: (u16, u16) = (32_768, 60_999);
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = text.split_whitespace().filter_map(|end| end.parse().ok());
+    ends.next().zip(ends.next()).unwrap_or(LINUX_DEFAULT)
+}

@@ -1,0 +1,216 @@
+//! The one way in which chaos scenarios, benchmarks and tests run a real cluster.
+//!
+//! A [`Harness`] owns a [`LocalCluster`], its temporary folder and any load on it. Every fault goes through the harness,
+//! so it can tell a process that was meant to end from one that crashed, and list the steps that led to a failure.
+//! Processes are named as an operator names them: `r0s0`, `r1s0`, ... and `arbiter`, or `etcd0` to `etcd2`.
+
+mod changes;
+mod detour;
+mod disks;
+mod failover;
+mod faults;
+mod flood;
+mod intruders;
+mod open_loop;
+mod processes;
+mod scenario;
+mod storm;
+mod strangers;
+mod timeline;
+mod traffic;
+mod waits;
+mod wiretap;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use config::Cluster;
+use load::Load;
+use server::admin::Line;
+use tempfile::TempDir;
+use types::NodeId;
+
+pub use self::detour::Meddling;
+pub use self::disks::DataFile;
+use self::processes::Life;
+pub use self::processes::Target;
+pub use self::scenario::ScenarioResult;
+use self::timeline::Origin;
+pub use self::timeline::{Sighting, Step, Timeline};
+use self::traffic::Traffic;
+pub use self::traffic::{Workload, hash_key};
+use self::waits::PATIENCE;
+use crate::{Layout, LocalCluster, LocalEdge, Process};
+
+/// A cluster of real processes under test. Dropping it kills them and removes their folder.
+pub struct Harness {
+    /// Decides the generated traffic and whatever else is random. The host still decides the timing.
+    pub seed: u64,
+    load: Option<Load>,
+    /// It comes before `temporary`, so that the processes end before their folder goes.
+    local: LocalCluster,
+    temporary: Option<TempDir>,
+    binary: PathBuf,
+    folder: PathBuf,
+    timeout: Duration,
+    interrupt: Arc<AtomicBool>,
+    lives: BTreeMap<Process, Life>,
+    /// How each process ended that had no reason to, until a wait reports it.
+    crashes: Vec<String>,
+    workload: Workload,
+    traffic: Traffic,
+    origin: Origin,
+    timeline: Timeline,
+    /// Alarms whose text has this are part of the scenario.
+    expected_alarm: Option<&'static str>,
+    check: Option<check::Report>,
+    second_opinion: Option<check::SecondOpinion>,
+}
+
+impl Harness {
+    /// Lays out a cluster in a new folder under `parent`, whose name has `label` in it. Nothing is started yet.
+    pub fn create(binary: &Path, parent: &Path, label: &str, layout: &Layout) -> Result<Self> {
+        let folder = TempDir::with_prefix_in(format!("clockwork-{label}-"), parent)
+            .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+        let mut harness =
+            Self::new(binary, folder.path(), LocalCluster::create(binary, folder.path(), layout)?);
+        harness.temporary = Some(folder);
+        Ok(harness)
+    }
+
+    /// Takes up the cluster in `folder`, such as one that was restored there. The folder stays the caller's.
+    pub fn resume(binary: &Path, folder: &Path) -> Result<Self> {
+        Ok(Self::new(binary, folder, LocalCluster::resume(binary, folder, &[])?))
+    }
+
+    fn new(binary: &Path, folder: &Path, local: LocalCluster) -> Self {
+        Self {
+            seed: 0,
+            load: None,
+            local,
+            temporary: None,
+            binary: binary.into(),
+            folder: folder.into(),
+            timeout: PATIENCE,
+            interrupt: Arc::default(),
+            lives: BTreeMap::new(),
+            crashes: Vec::new(),
+            workload: Workload::default(),
+            traffic: Traffic::default(),
+            origin: Origin::now(),
+            timeline: Timeline::default(),
+            expected_alarm: None,
+            check: None,
+            second_opinion: None,
+        }
+    }
+
+    /// Lets a wait last this long, in place of a minute.
+    #[must_use]
+    pub fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.timeout = timeout;
+        self
+    }
+
+    /// Makes waits fail once `flag` is set, as a handler of Ctrl-C would set it.
+    #[must_use]
+    pub fn interrupted_by(mut self, flag: Arc<AtomicBool>) -> Self {
+        self.interrupt = flag;
+        self
+    }
+
+    /// Kills every process, and hands over the temporary folder, if it has one, for the caller to keep or drop.
+    pub fn into_folder(mut self) -> Option<TempDir> {
+        self.temporary.take()
+    }
+
+    /// The folder that has the cluster file, the logs and the data folders.
+    pub fn path(&self) -> &Path {
+        &self.folder
+    }
+
+    /// For looking at the processes and their files. Only the harness changes them.
+    pub fn local(&self) -> &LocalCluster {
+        &self.local
+    }
+
+    /// Makes `edge` one of the cluster's processes, and does not start it.
+    pub fn add_edge(&mut self, edge: LocalEdge) {
+        self.local.add_edge(edge);
+    }
+
+    /// What the cluster file says.
+    pub fn cluster(&self) -> &Cluster {
+        self.local.cluster()
+    }
+
+    /// The name of every node.
+    pub fn nodes(&self) -> Vec<String> {
+        self.local.cluster().nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
+    /// A kept connection to each node.
+    pub fn lines(&self) -> Result<Vec<Line>> {
+        self.cluster().grid.nodes().iter().map(|node| Ok(Line::to(self.local.cluster(), node)?)).collect()
+    }
+
+    /// Runs `clockwork` with these words and the cluster file, as an operator would.
+    pub fn operate(&mut self, words: &[&str]) -> Result<()> {
+        self.note(format_args!("the operator runs `clockwork {}`", words.join(" ")));
+        let said =
+            self.output_of(Command::new(&self.binary).args(words).arg("--cluster").arg(self.local.file()))?;
+        // The nodes that it has drained may end.
+        let drained = said.lines().filter_map(|line| line.strip_prefix("Drained ")?.strip_suffix('.'));
+        for name in drained.flat_map(|names| names.split(',')) {
+            self.life(self.process(name)).is_terminated = true;
+        }
+        Ok(())
+    }
+
+    /// Lets alarms that mention `text` pass.
+    pub fn allow_alarm(&mut self, text: &'static str) {
+        self.expected_alarm = Some(text);
+    }
+
+    /// How many times the process has logged `text`, in all its lives.
+    pub fn count_in_log(&self, name: &str, text: &str) -> usize {
+        self.local.log(self.process(name)).matches(text).count()
+    }
+
+    /// Puts a remark on the time line.
+    pub fn note(&mut self, what: impl Display) {
+        self.timeline.steps.push(Step { at: self.origin.elapsed(), what: what.to_string(), is_fault: false });
+    }
+
+    fn note_fault(&mut self, what: impl Display) {
+        self.timeline.steps.push(Step { at: self.origin.elapsed(), what: what.to_string(), is_fault: true });
+    }
+
+    fn output_of(&self, command: &mut Command) -> Result<String> {
+        let output = command.output()?;
+        ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    fn node(&self, name: &str) -> NodeId {
+        self.local.cluster().find(name).expect("a scenario names the nodes of its own grid")
+    }
+}
+
+impl Drop for Harness {
+    /// The folder is about to go, so a test that has failed gets the logs in its output.
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for process in self.local.processes() {
+                eprintln!("---- {}\n{}", self.local.name(process), self.local.log(process));
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! What a scenario can wait for, and demand.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::process::ExitStatus;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use protocol::{Stage, State, Status};
+use server::admin::NodeReport;
+use types::{Epoch, NodeId, NodeSet, Record};
+
+use super::Harness;
+
+/// Far longer than anything takes, even on a small and busy machine.
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// Benchmarks time what they wait for, so they look more often.
+const MEASURE_EVERY: Duration = Duration::from_millis(5);
+
+/// What must stay the same while faults are within their bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Calm {
+    /// The latest epoch of any node.
+    pub epoch: Epoch,
+    /// How many epochs the nodes have sealed, in all.
+    pub seals: u64,
+    refused: u64,
+    unknown: u64,
+}
+
+impl Harness {
+    /// Waits until `look` finds something, and returns that. It fails at once if a process dies that had no reason to.
+    pub fn wait_for<T>(
+        &mut self,
+        what: &str,
+        mut look: impl FnMut(&mut Self) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let started = Instant::now();
+        loop {
+            self.expect_to_go_on()?;
+            self.expect_modest_history()?;
+            if let Some(found) = look(self)? {
+                return Ok(found);
+            }
+            ensure!(started.elapsed() < self.timeout, "waited in vain until {what}{}", self.describe_nodes());
+            thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// The same, until `is_so`.
+    pub fn wait(&mut self, what: &str, mut is_so: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+        self.wait_for(what, |harness| Ok(is_so(harness)?.then_some(())))
+    }
+
+    /// Waits until `is_so`, for as long as a benchmark may last. It too fails at once if a process dies.
+    pub fn wait_without_timeout(&mut self, mut is_so: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
+        while !is_so(self)? {
+            thread::sleep(MEASURE_EVERY);
+            self.expect_to_go_on()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until all of `nodes` serve, in one epoch. Of the processes, only they and the arbiter must stay alive.
+    pub fn wait_until_in_service(&mut self, nodes: NodeSet) -> Result<()> {
+        Ok(self.local.wait_until_serving(nodes, self.timeout)?)
+    }
+
+    /// Waits until the node's own account of itself satisfies `is_so`.
+    pub fn wait_until(&mut self, name: &str, what: &str, is_so: impl Fn(&Status) -> bool) -> Result<()> {
+        let (node, what) = (self.node(name), format!("{name} {what}"));
+        self.wait(&what, |harness| Ok(harness.ask(node).is_some_and(|status| is_so(&status))))?;
+        self.note(what);
+        Ok(())
+    }
+
+    /// Lets the load run.
+    pub fn let_run(&mut self, millis: u64) -> Result<()> {
+        thread::sleep(Duration::from_millis(millis));
+        self.look_for_deaths()
+    }
+
+    /// Waits until the node says that it serves.
+    pub fn wait_until_serving(&mut self, name: &str) -> Result<()> {
+        self.wait_until(name, "serves", |status| status.state == State::Serving)
+    }
+
+    /// Waits until every node serves, in one epoch that has all of them as members.
+    pub fn wait_until_all_serve(&mut self) -> Result<()> {
+        self.wait("every node serves", |harness| Ok(harness.statuses_if_all_serve().is_some()))?;
+        self.note("every node serves");
+        Ok(())
+    }
+
+    /// Waits until the arbiter's record no longer names the node.
+    pub fn wait_until_left_out(&mut self, name: &str) -> Result<()> {
+        let what = format!("{name} is left out");
+        self.wait(&what, |harness| Ok(harness.is_left_out(name)))?;
+        self.note(what);
+        Ok(())
+    }
+
+    /// Waits until etcd has a leader, and names it.
+    pub fn etcd_leader(&mut self) -> Result<String> {
+        let leader = self.wait_for("etcd has a leader", |harness| Ok(harness.local.etcd_leader()))?;
+        Ok(self.local.name(leader).to_owned())
+    }
+
+    /// Waits until the node has copied some of a checkpoint and has more to copy. Returns its source.
+    pub fn wait_until_copying(&mut self, name: &str) -> Result<String> {
+        let node = self.node(name);
+        let source = self.wait_for(&format!("{name} is copying"), |harness| {
+            let progress = harness.ask(node).and_then(|status| status.progress);
+            let midway =
+                progress.filter(|it| it.stage == Stage::Copying && it.bytes_done > 0 && it.bytes_left > 0);
+            Ok(midway.and_then(|progress| progress.source))
+        })?;
+        let source = self.local.name(source).to_owned();
+        self.note(format_args!("{name} is copying from {source}"));
+        Ok(source)
+    }
+
+    /// Waits until the node has published a checkpoint that it began after this call.
+    pub fn wait_for_checkpoint(&mut self, name: &str) -> Result<()> {
+        let now = self.status(name)?.applied.slot;
+        self.wait_until(name, "has a new checkpoint", |status| {
+            status.checkpoint.is_some_and(|it| it.slot > now)
+        })
+    }
+
+    /// Waits until the process has logged `text` in its present life.
+    pub fn expect_log(&mut self, name: &str, text: &str) -> Result<()> {
+        let process = self.process(name);
+        self.wait(&format!("{name} logs {text:?}"), |harness| Ok(harness.recent_log(process).contains(text)))
+    }
+
+    /// Waits until the process has ended by itself.
+    pub fn wait_until_ended(&mut self, name: &str) -> Result<ExitStatus> {
+        let process = self.process(name);
+        let exit = self.wait_for(&format!("{name} stops"), |harness| Ok(harness.life(process).exit))?;
+        self.note(format_args!("{name} has stopped"));
+        Ok(exit)
+    }
+
+    /// Waits until the process has stopped by itself, with a failure and a message that has `text`.
+    pub fn expect_exit(&mut self, name: &str, text: &str) -> Result<()> {
+        let (exit, log) = (self.wait_until_ended(name)?, self.recent_log(self.process(name)));
+        ensure!(exit.code().is_some_and(|code| code != 0), "{name} ended with {exit}");
+        ensure!(log.contains(text), "{name} stopped without saying {text:?}");
+        Ok(())
+    }
+
+    /// Where things stand now, for [`Harness::expect_undisturbed`].
+    pub fn calm(&mut self) -> Result<Calm> {
+        let statuses = self.nodes().iter().map(|name| self.status(name)).collect::<Result<Vec<_>>>()?;
+        let load::Counts { refused, unknown, .. } = self.counts();
+        let epoch = statuses.iter().map(|status| status.epoch).max().expect("a grid has a node");
+        Ok(Calm { epoch, seals: statuses.iter().map(|status| status.counters.seals).sum(), refused, unknown })
+    }
+
+    /// Demands service, and that since `before` no epoch was sealed and no request was refused or left unknown.
+    pub fn expect_undisturbed(&mut self, before: Calm) -> Result<()> {
+        self.expect_service()?;
+        let now = self.calm()?;
+        ensure!(now == before, "the cluster was disturbed: {before:?} became {now:?}");
+        Ok(())
+    }
+
+    /// Demands service, and that the load has had no refusal and no unknown since `before`.
+    pub fn expect_no_miss_since(&mut self, before: load::Counts) -> Result<()> {
+        self.expect_service()?;
+        let now = self.counts();
+        ensure!((now.refused, now.unknown) == (before.refused, before.unknown), "{before:?} became {now:?}");
+        Ok(())
+    }
+
+    /// What the node says of its protocol state, once it answers.
+    pub fn status(&mut self, name: &str) -> Result<Status> {
+        Ok(self.report(name)?.status)
+    }
+
+    /// All that the node says of itself, once it answers.
+    pub fn report(&mut self, name: &str) -> Result<NodeReport> {
+        let node = self.node(name);
+        self.wait_for(&format!("{name} tells its status"), |harness| Ok(harness.ask_for_report(node)))
+    }
+
+    /// The members in the arbiter's record, if it can be read.
+    pub fn members(&self) -> Option<NodeSet> {
+        Some(self.record()?.member_set())
+    }
+
+    /// The arbiter's record, if it can be read.
+    pub fn record(&self) -> Option<Record> {
+        let operator = self.cluster().credentials_for(tls::Role::Operator).ok()?;
+        arbiter::connect(self.cluster(), operator).report().ok()?.record
+    }
+
+    /// Whether the arbiter's record can be read, and does not name the node.
+    pub fn is_left_out(&self, name: &str) -> bool {
+        self.members().is_some_and(|members| !members.contains(self.node(name)))
+    }
+
+    /// With no load, the copies of each shard must come to rest at one slot, with one digest.
+    pub(super) fn wait_until_copies_agree(&mut self) -> Result<()> {
+        let grid = self.cluster().grid;
+        self.wait("the copies of each shard have applied the same slots", |harness| {
+            let Some(statuses) = harness.statuses_if_all_serve() else { return Ok(false) };
+            let mut digests = BTreeMap::new();
+            for (node, Status { applied, .. }) in grid.nodes().iter().zip(statuses) {
+                let digest = *digests.entry((grid.shard_of(node), applied.slot)).or_insert(applied.digest);
+                ensure!(digest == applied.digest, "copies differ at slot {}", applied.slot);
+            }
+            Ok(digests.len() == usize::from(grid.shards))
+        })
+    }
+
+    fn expect_to_go_on(&mut self) -> Result<()> {
+        ensure!(!self.interrupt.load(Ordering::Relaxed), "stopped before the end");
+        self.look_for_deaths()
+    }
+
+    fn ask(&self, node: NodeId) -> Option<Status> {
+        Some(self.ask_for_report(node)?.status)
+    }
+
+    fn ask_for_report(&self, node: NodeId) -> Option<NodeReport> {
+        self.is_awake(node).then(|| server::admin::status(self.cluster(), node).ok())?
+    }
+
+    pub(super) fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {
+        let all = self.cluster().grid.nodes();
+        let serves = |status: &Status| status.state == State::Serving && status.members == all;
+        let statuses: Vec<_> = all.iter().map(|node| self.ask(node).filter(serves)).collect::<Option<_>>()?;
+        statuses.iter().all(|status| status.epoch == statuses[0].epoch).then_some(statuses)
+    }
+
+    fn describe_nodes(&self) -> String {
+        let mut text = String::new();
+        for node in self.cluster().grid.nodes().iter() {
+            let account = self.ask(node).map_or("does not answer".into(), |status| {
+                let Status { state, epoch, members, hears, applied, held, unfit, stuck, progress, .. } = status;
+                format!(
+                    "is {} in epoch {epoch} of {members:?}, hears {hears:?}, applied {}, holds {}; unfit: {unfit:?}; \
+                     stuck: {stuck:?}; progress: {progress:?}",
+                    state.name(),
+                    applied.slot,
+                    held.slot
+                )
+            });
+            write!(text, "\n  {} {account}", self.local.name(node)).expect("a string takes any text");
+        }
+        text
+    }
+}

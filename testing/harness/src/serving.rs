@@ -1,0 +1,63 @@
+//! Whether a local cluster serves, and if not, why.
+
+use std::process::ExitStatus;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use server::admin;
+use types::NodeSet;
+
+use crate::{LocalCluster, LocalError, Process};
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+
+impl LocalCluster {
+    /// Whether all of `nodes` serve, in one epoch.
+    pub fn is_serving(&self, nodes: NodeSet) -> bool {
+        self.obstacle(nodes).is_none()
+    }
+
+    /// Waits until they do. It gives up early if one of them, or the arbiter, ends by itself.
+    pub fn wait_until_serving(&mut self, nodes: NodeSet, limit: Duration) -> Result<(), LocalError> {
+        let deadline = Instant::now() + limit;
+        while let Some(obstacle) = self.obstacle(nodes) {
+            for process in nodes.iter().map(Process::Node).chain(self.arbiters()) {
+                if let Some(exit) = self.exit_status(process) {
+                    return Err(LocalError::Ended(self.ending(process, exit)));
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(LocalError::NotServing(limit, obstacle));
+            }
+            thread::sleep(BETWEEN_LOOKS);
+        }
+        Ok(())
+    }
+
+    /// A sentence about how the process ended, with its last words unless it was killed.
+    pub fn ending(&self, process: Process, exit: ExitStatus) -> String {
+        let name = self.name(process);
+        let log = self.log(process);
+        match (exit.code(), log.lines().next_back()) {
+            (Some(_), Some(words)) => format!("{name} has stopped: {}", words.trim_start_matches("error: ")),
+            _ => format!("{name} has ended ({exit}); its log is {}", self.log_file(process).display()),
+        }
+    }
+
+    fn obstacle(&self, nodes: NodeSet) -> Option<String> {
+        let mut first_epoch = None;
+        nodes.iter().find_map(|node| {
+            let report = match admin::status(self.cluster(), node) {
+                Ok(report) => report,
+                Err(error) => return Some(error.to_string()),
+            };
+            let (name, status) = (self.name(node), report.status);
+            let is_in_step = *first_epoch.get_or_insert(status.epoch) == status.epoch;
+            (!report.is_serving || !is_in_step).then(|| {
+                let stage = status.progress.map(|it| format!(" ({})", it.stage.name())).unwrap_or_default();
+                let stuck = status.stuck.map(|stuck| format!(", and {stuck}")).unwrap_or_default();
+                format!("{name} is {}{stage} in epoch {}{stuck}", status.state.name(), status.epoch)
+            })
+        })
+    }
+}

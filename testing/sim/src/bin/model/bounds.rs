@@ -1,0 +1,76 @@
+//! How far the search goes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use types::{Grid, Record};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub grid: Grid,
+    /// Over all shards and epochs, those that are cut off included.
+    pub entries: u8,
+    /// The last epoch. The search begins in epoch 1, with every node a member.
+    pub epochs: u8,
+    /// New incarnations, for whatever reason.
+    pub restarts: u8,
+    /// How many of those may begin with a disk that is empty, rolled back or given up.
+    pub bad_disks: u8,
+    /// Stands in for [`Record::ENDED_KEPT`], which no search could reach.
+    pub cuts_kept: u8,
+    /// The step that an operator may take, once.
+    pub recover: Option<Recovery>,
+}
+
+/// A command of `clockwork recover`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    AcceptLoss,
+    /// The arbiter may lose its record.
+    RebuildRecord,
+}
+
+impl FromStr for Bounds {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = |text: &str| text.parse::<u8>().map_err(|_| format!("`{text}` is not a small number"));
+        let mut fields = text.split(',');
+        let grid = fields.next().and_then(|grid| grid.split_once('x'));
+        let (replicas, shards) = grid.ok_or("begin with the grid, such as 2x1")?;
+        let grid = Grid { replicas: number(replicas)?, shards: number(shards)? };
+        let cuts_kept = Record::ENDED_KEPT as u8;
+        let mut bounds =
+            Self { grid, entries: 2, epochs: 2, restarts: 0, bad_disks: 0, cuts_kept, recover: None };
+        for field in fields {
+            match field.split_once('=') {
+                Some(("entries", value)) => bounds.entries = number(value)?,
+                Some(("epochs", value)) => bounds.epochs = number(value)?,
+                Some(("restarts", value)) => bounds.restarts = number(value)?,
+                Some(("bad_disks", value)) => bounds.bad_disks = number(value)?,
+                Some(("cuts_kept", value)) => bounds.cuts_kept = number(value)?,
+                Some(("recover", "accept-loss")) => bounds.recover = Some(Recovery::AcceptLoss),
+                Some(("recover", "rebuild-record")) => bounds.recover = Some(Recovery::RebuildRecord),
+                _ => return Err(format!("`{field}` is no bound; --help lists them")),
+            }
+        }
+        if !(1..=Grid::MAX_NODES).contains(&grid.size()) || bounds.cuts_kept == 0 {
+            return Err("have 1 to 64 nodes, and keep at least one cut".to_owned());
+        }
+        Ok(bounds)
+    }
+}
+
+impl fmt::Display for Bounds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { grid: Grid { replicas, shards }, entries, epochs, restarts, bad_disks, cuts_kept, .. } =
+            self;
+        write!(f, "{replicas}x{shards},entries={entries},epochs={epochs},restarts={restarts},")?;
+        write!(f, "bad_disks={bad_disks},cuts_kept={cuts_kept}")?;
+        f.write_str(match self.recover {
+            None => "",
+            Some(Recovery::AcceptLoss) => ",recover=accept-loss",
+            Some(Recovery::RebuildRecord) => ",recover=rebuild-record",
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! An exhaustive check of seal, cut, join and cold start, at small bounds: `cargo xtask model --help`.
+//!
+//! The simulator samples runs of the whole system. This tries *every* run of the part where a rare order of
+//! events could lose an answer. There are no clocks: a member may seal, a process may restart and an old report
+//! may be believed at any moment, and a node that takes no more steps has crashed or is cut off.
+//!
+//! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`], [`protocol::recover`]
+//! and [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
+//! fetches from or how it takes up a record must be made here too**.
+//!
+//! Within an epoch, Rules 1 and 2 are taken as given: all copies of a shard merge the same entries. Every
+//! member applies on arrival, and an entry counts as answered with its last confirmation. To wait for the commit
+//! is only to do less.
+
+mod bounds;
+mod model;
+mod operator;
+mod promises;
+mod proposals;
+mod steps;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod world;
+
+use std::num::NonZero;
+use std::process::ExitCode;
+
+use clap::Parser;
+use stateright::Checker;
+
+use crate::bounds::Bounds;
+use crate::model::Protocol;
+
+/// Checks every run within the bounds, and prints the steps that lead to any broken promise.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask model")]
+struct Args {
+    /// Such as 2x1,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1. Add recover=accept-loss or
+    /// recover=rebuild-record for an operator who runs that command. By default, the full suite.
+    bounds: Vec<Bounds>,
+    /// By default, one for each core.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+/// Each spends its states on something else.
+const SUITE: [&str; 16] = [
+    "2x1,entries=2,epochs=3,restarts=2,bad_disks=2",
+    "2x1,entries=2,epochs=3,restarts=3,bad_disks=2,cuts_kept=1",
+    "2x1,entries=3,epochs=3,restarts=1,bad_disks=1",
+    "2x1,entries=1,epochs=4,restarts=2,bad_disks=2,cuts_kept=2",
+    "3x1,entries=2,epochs=3",
+    "3x1,entries=2,epochs=2,restarts=1,bad_disks=1",
+    "3x1,entries=1,epochs=3,restarts=1,bad_disks=1",
+    "3x1,entries=1,epochs=2,restarts=3,bad_disks=2",
+    "2x2,entries=2,epochs=3",
+    "2x2,entries=1,epochs=2,restarts=2,bad_disks=1",
+    "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss",
+    "3x1,entries=1,epochs=2,restarts=3,bad_disks=1,recover=accept-loss",
+    "2x2,entries=1,epochs=2,restarts=2,recover=accept-loss",
+    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-record",
+    "2x1,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-record",
+    "3x1,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-record",
+];
+
+fn main() -> ExitCode {
+    let mut args = Args::parse();
+    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    if args.bounds.is_empty() {
+        args.bounds = SUITE.map(|bounds| bounds.parse().expect("the suite is well written")).into();
+    }
+    for bounds in args.bounds {
+        #[allow(clippy::disallowed_types, reason = "the time is only printed")]
+        let began = std::time::Instant::now();
+        let checker = Protocol::new(bounds).check(threads);
+        let (states, seconds) = (checker.unique_state_count(), began.elapsed().as_secs_f32());
+        let witnessed = promises::witnessed(&checker).join(", ");
+        println!("{bounds}: {states} states in {seconds:.1} s; seen: {witnessed}");
+        if let Some((promise, story)) = promises::broken(&checker) {
+            println!("It is not true that {promise}:\n{story}");
+            return ExitCode::FAILURE;
+        }
+    }
+    ExitCode::SUCCESS
+}

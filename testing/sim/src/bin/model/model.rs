@@ -1,0 +1,272 @@
+//! The protocol as stateright sees it: where it begins, and which steps are possible when.
+
+use protocol::datagram::Standing;
+use protocol::trim::{Mark, still_counts};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use types::planted::Bug;
+use types::{ClusterId, Epoch, Incarnation, NodeId, NodeSet, Point, Record, Settings, Slot};
+
+use crate::bounds::{Bounds, Recovery};
+use crate::promises;
+use crate::proposals::Proposals;
+use crate::steps::{Deed, Step};
+use crate::tree::{Log, Tree};
+use crate::world::{Arbiter, Contents, Node, Role, Word, World};
+
+/// An entry goes in one of its epoch's first slots. Two are enough to have idle slots, and to use one twice.
+const SLOTS: u64 = 2;
+
+/// A mistake in the part that is modelled, beside those that [`Bug`] can plant. Each must break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A sealed copy goes on confirming.
+    ConfirmAfterSeal,
+    /// A copy returns the results that it worked out on arrival before the entry is on its disk.
+    ResultsBeforeSync,
+    /// A joiner that is short of the cut is admitted, and the cut made to fit it.
+    JoinerLowersCut,
+    /// An epoch starts after the lowest cut, and not the highest.
+    StartAfterLowestCut,
+    /// A joiner applies whatever it fetches.
+    JoinerAppliesAll,
+    /// A restarted node fetches under its disk's record, before it has read the arbiter's.
+    FetchBeforeReadingRecord,
+    /// A member's disk that is short of the last cut catches up within the epoch.
+    OldDiskCatchesUp,
+    /// A disk that was filled during the epoch counts in a cold start.
+    NewDiskIsBelievable,
+    /// A joiner installs a checkpoint of a later epoch than it knows.
+    CheckpointFromAnyEpoch,
+    /// A node that gives up its disk keeps its incarnation.
+    GivingUpKeepsIncarnation,
+    /// Lifts the assumption: a disk may be rolled back although no member of the shard keeps a good one.
+    NoGoodDisk,
+}
+
+pub struct Protocol {
+    pub bounds: Bounds,
+    pub proposals: Proposals,
+    pub flaw: Option<Flaw>,
+    #[cfg(test)]
+    pub bug: Option<Bug>,
+}
+
+impl Protocol {
+    pub fn new(bounds: Bounds) -> Self {
+        Self {
+            bounds,
+            proposals: Proposals::default(),
+            flaw: None,
+            #[cfg(test)]
+            bug: None,
+        }
+    }
+
+    /// Searches breadth first, until every state is seen or a promise is broken.
+    pub fn check(self, threads: usize) -> impl Checker<Self> {
+        self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+    }
+
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn member_deeds(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+        let Node { role, memory: Contents { record, log, committed }, .. } = world.nodes[me.index()];
+        let (tree, shard) = (&world.tree, self.bounds.grid.shard_of(me));
+        if role == Role::Open {
+            offer(Deed::Seal);
+            let next = tree.first_after(log, tree.slot(committed)).and_then(|next| tree.last_of(next));
+            if next.is_some_and(|entry| entry.is_answered() || Bug::AnswerBeforeCommit.is_planted()) {
+                offer(Deed::Commit);
+            }
+        } else if !self.has(Flaw::ConfirmAfterSeal) {
+            return;
+        }
+        let copies = record.member_set() & self.bounds.grid.copies_of(shard);
+        let merged =
+            tree.iter().find(|(_, it)| (it.follows, it.epoch, it.copies) == (log, record.epoch, copies));
+        if let Some((longer, _)) = merged {
+            offer(Deed::Hold(longer));
+        } else if tree.len() < self.bounds.entries.into() {
+            let slots = record.first_slot.0.max(tree.slot(log).0 + 1)..record.first_slot.0 + SLOTS;
+            slots.for_each(|slot| offer(Deed::Merge(Slot(slot))));
+        }
+    }
+
+    /// A source is chosen by a report that may be stale, and answers as whatever it has since become.
+    /// So here any sibling will do.
+    fn joiner_deeds(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+        let (node, grid) = (&world.nodes[me.index()], self.bounds.grid);
+        for from in grid.copies_of(grid.shard_of(me)).without(me).iter() {
+            let source = &world.nodes[from.index()];
+            if source.role == Role::Bare || world.forked.contains(from) || node.is_blind() {
+                continue;
+            }
+            if node.role == Role::Bare {
+                let is_known = |&log: &Log| {
+                    world.tree.epoch(log) <= node.memory.record.epoch
+                        || self.has(Flaw::CheckpointFromAnyEpoch)
+                };
+                // A checkpoint is published together with its record, which matters if the arbiter can forget that.
+                let may_forget = self.bounds.recover == Some(Recovery::RebuildRecord);
+                let is_unsynced = may_forget && source.disk.record != source.memory.record;
+                let newest = if is_unsynced { source.disk.committed } else { source.memory.committed };
+                let checkpoints = world.tree.beginnings(newest).filter(is_known);
+                checkpoints.for_each(|log| offer(Deed::Install(log)));
+            } else if source.memory.record.epoch == node.memory.record.epoch
+                && !self.may_be_too_old(world, me)
+            {
+                offer(Deed::Fetch(from));
+            }
+        }
+    }
+
+    /// `Fetched::keep_committed`. The call was made by this process, before the epoch that it now knows.
+    fn late_replies(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+        let (node, shard) = (&world.nodes[me.index()], self.bounds.grid.shard_of(me));
+        if node.role == Role::Joiner && node.has_yet_to_see.is_none() && !world.damaged.contains(me) {
+            let Contents { record, log, .. } = node.memory;
+            let committed = world.tree.iter().filter(|(_, it)| it.was_applied && it.epoch < record.epoch);
+            let next = committed.filter(|(_, it)| (it.shard, it.follows) == (shard, log));
+            let mark = |log| Mark { epoch: world.tree.epoch(log), point: world.tree.point(log) };
+            let counting =
+                next.map(|(longer, _)| longer).filter(|&it| still_counts(&record, shard, mark(it)));
+            counting.for_each(|longer| offer(Deed::FetchLate(longer)));
+        }
+    }
+
+    /// `Node::may_be_too_old`.
+    fn may_be_too_old(&self, world: &World, me: NodeId) -> bool {
+        let Node { memory: Contents { record, log, .. }, born_in, has_yet_to_see, .. } =
+            world.nodes[me.index()];
+        let is_short = world.tree.slot(log) < record.last_cut(self.bounds.grid.shard_of(me)).slot;
+        let is_old = record.members.contains_key(&me) && born_in < record.epoch && is_short;
+        (has_yet_to_see.is_some() && !self.has(Flaw::FetchBeforeReadingRecord))
+            || (is_old && !self.has(Flaw::OldDiskCatchesUp))
+    }
+
+    fn faults(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+        let (node, shard) = (&world.nodes[me.index()], self.bounds.grid.shard_of(me));
+        if world.restarts() >= self.bounds.restarts.into() {
+            return;
+        }
+        offer(Deed::Restart { has_written: false });
+        if node.disk != node.memory {
+            offer(Deed::Restart { has_written: true });
+        }
+        if world.bad_disks >= self.bounds.bad_disks || node.role == Role::Bare {
+            return;
+        }
+        // The assumption: a shard may lose every disk, but if one hides its loss, some member's must be good.
+        let members = world.record().member_set() & self.bounds.grid.copies_of(shard);
+        let may_hide = !(members - world.damaged).without(me).is_empty() || self.has(Flaw::NoGoodDisk);
+        if !may_hide && !(members & world.rolled_back).without(me).is_empty() {
+            return;
+        }
+        offer(Deed::Wipe);
+        if node.role == Role::Joiner && node.has_yet_to_see.is_none() {
+            offer(Deed::GiveUp);
+        }
+        // The assumption: no disk hides its loss in a run in which the arbiter loses its record.
+        if self.bounds.recover == Some(Recovery::RebuildRecord) {
+            return;
+        }
+        let logs = world.tree.iter().filter(|(_, entry)| entry.shard == shard).map(|(log, _)| log);
+        let logs = logs.chain([Log::EMPTY]).filter(|&log| may_hide || self.is_plainly_old(world, me, log));
+        logs.for_each(|log| offer(Deed::RollBack(log)));
+    }
+
+    /// Whether a disk that is rolled back to `log` shows it, by being short of the last cut.
+    pub fn is_plainly_old(&self, world: &World, node: NodeId, log: Log) -> bool {
+        !world.tree.begins_with(log, Log::at(world.record().last_cut(self.bounds.grid.shard_of(node))))
+    }
+
+    /// Stateright calls from threads of its own, and a bug is planted in one thread.
+    fn plant(&self) {
+        #[cfg(test)]
+        types::planted::plant(self.bug);
+    }
+}
+
+impl Model for Protocol {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let (grid, incarnation) = (self.bounds.grid, Incarnation(0));
+        let genesis = self.proposals.share(Record::genesis(
+            ClusterId(1),
+            Settings::default(),
+            types::HashKey::new([1; 16]),
+        ));
+        let standing = Standing::Joining { held: Point::default(), ready: true, believable: true };
+        let words = grid.nodes().iter().map(|from| Word { from, incarnation, epoch: Epoch(0), standing });
+        let first =
+            self.proposals(genesis, words.collect(), None).iter().find(|it| it.member_set() == grid.nodes());
+        let memory = Contents::empty(*first.expect("a new cluster can begin with all its nodes"));
+        let node = Node {
+            incarnation,
+            role: Role::Open,
+            memory,
+            disk: memory,
+            ledger: Log::EMPTY,
+            born_in: Epoch(0),
+            has_yet_to_see: None,
+        };
+        vec![World {
+            records: vec![memory.record],
+            nodes: vec![node; grid.size()],
+            tree: Tree::default(),
+            words: Vec::new(),
+            bad_disks: 0,
+            damaged: NodeSet::EMPTY,
+            rolled_back: NodeSet::EMPTY,
+            forked: NodeSet::EMPTY,
+            consent: None,
+            arbiter: Arbiter::Intact,
+            awaiting_old_arbiter: NodeSet::EMPTY,
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        self.plant();
+        let mut proposals: &[_] = &[];
+        if self.can_end_epoch(world) {
+            let behind = self.bounds.grid.nodes().iter().filter_map(|node| self.word_of(world, node));
+            let words = behind.filter(|word| word.epoch != world.record().epoch).chain(world.words.clone());
+            proposals = self.proposals(world.record(), words.collect(), world.consent);
+        }
+        // A swap of long ago may be delivered again, or only now.
+        if !world.is_record_lost() {
+            steps.extend(proposals.iter().chain(&world.records).map(|&record| Step::Swap(record)));
+        }
+        self.operator_steps(world, &mut |step| steps.push(Step::Operator(step)));
+
+        for (me, node) in self.bounds.grid.nodes().iter().zip(&world.nodes) {
+            if world.forked.contains(me) {
+                continue;
+            }
+            let mut offer = |deed| steps.push(Step::By(me, deed));
+            let lost_swaps = if Bug::AssumeSwapWon.is_planted() { proposals } else { &[] };
+            let oldest = node.has_yet_to_see.unwrap_or(node.memory.record.epoch.next());
+            let newer = world.records_on_their_way(me).chain(lost_swaps).filter(|it| it.epoch >= oldest);
+            newer.for_each(|&record| offer(Deed::Learn(record)));
+            match node.role {
+                Role::Open | Role::Sealed => self.member_deeds(world, me, &mut offer),
+                Role::Bare | Role::Joiner => self.joiner_deeds(world, me, &mut offer),
+            }
+            self.late_replies(world, me, &mut offer);
+            self.faults(world, me, &mut offer);
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        self.plant();
+        self.take(world, step).filter(|next| next != world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        promises::all()
+    }
+}

@@ -1,0 +1,93 @@
+//! Every record that anyone could propose: the real `plan`, asked about every view that a node could have.
+
+use dashmap::DashMap;
+use protocol::datagram::Report;
+use protocol::plan::{Plan, View, plan};
+use protocol::recover::Consent;
+use protocol::{Heard, Unfit};
+use types::{Grid, Record, UnixTime};
+
+use crate::model::{Flaw, Protocol};
+use crate::world::{Shared, Word};
+
+/// All that a proposal can rest on.
+type Grounds = (Shared, Vec<Word>, Option<Consent>);
+
+/// What has been worked out already. Few states differ in what has been said.
+#[derive(Default)]
+pub struct Proposals {
+    by_words: DashMap<Grounds, &'static [Shared]>,
+    records: DashMap<Record, Shared>,
+}
+
+impl Proposals {
+    pub fn share(&self, record: Record) -> Shared {
+        *self.records.entry(record.clone()).or_insert_with(|| Shared(Box::leak(Box::new(record))))
+    }
+}
+
+impl Protocol {
+    /// The records that could follow `record`, once `words` have been said. A proposer may or may not have the
+    /// operator's `consent`.
+    pub fn proposals(&self, record: Shared, words: Vec<Word>, consent: Option<Consent>) -> &'static [Shared] {
+        let key = (record, words, consent);
+        if let Some(known) = self.proposals.by_words.get(&key) {
+            return *known;
+        }
+        let without_consent = consent.map_or(&[][..], |_| self.proposals(record, key.1.clone(), None));
+        let mut found: Vec<Record> = without_consent.iter().map(|next| next.0.clone()).collect();
+        let views = self.views(&key.1);
+        for (grid, heard) in views.iter().flat_map(|heard| self.grids(heard).map(move |grid| (grid, heard))) {
+            // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
+            let time = UnixTime(0);
+            let Ok(plan) =
+                plan(View { grid, record: &record, heard, loss_accepted: consent.as_slice(), time })
+            else {
+                continue;
+            };
+            let next = self.record_of(plan, heard);
+            if !found.contains(&next) {
+                found.push(next);
+            }
+        }
+        let found = found.into_iter().map(|next| self.proposals.share(next)).collect::<Vec<_>>();
+        *self.proposals.by_words.entry(key).or_insert_with(|| found.leak())
+    }
+
+    /// A proposer may know of fewer replicas than there are. It then hears nothing of the others.
+    fn grids(&self, heard: &[Option<Heard>]) -> impl Iterator<Item = Grid> {
+        let whole = self.bounds.grid;
+        let grids = (1..=whole.replicas).map(move |replicas| Grid { replicas, ..whole });
+        grids.filter(|grid| heard[grid.size()..].iter().all(Option::is_none))
+    }
+
+    /// Each node is unheard, or was last heard saying any of its words. It is fit, draining, or unfit, which
+    /// stands for every other reason to leave out a node that was heard.
+    fn views(&self, words: &[Word]) -> Vec<Vec<Option<Heard>>> {
+        let hears = self.bounds.grid.nodes();
+        let fit = Report { hears, ..Report::default() };
+        let healths = [fit, Report { is_draining: true, ..fit }, Report { unfit: Some(Unfit::Clock), ..fit }];
+        hears.iter().fold(vec![Vec::new()], |views, node| {
+            let own = words.iter().filter(|word| word.from == node);
+            let choices = own.flat_map(|word| healths.map(|health| Some(word.heard(health)))).chain([None]);
+            choices.flat_map(|choice| views.iter().map(move |view| [view, &[choice][..]].concat())).collect()
+        })
+    }
+
+    fn record_of(&self, Plan { mut record, fetching, .. }: Plan, heard: &[Option<Heard>]) -> Record {
+        if self.has(Flaw::JoinerLowersCut) {
+            for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
+                let ended = record.ended.last_mut().expect("a plan ends an epoch");
+                let cut = &mut ended.cuts[self.bounds.grid.shard_of(node).index()];
+                *cut = heard.report.standing.held().map_or(*cut, |held| held.min(*cut));
+                record.members.insert(node, heard.incarnation);
+            }
+        }
+        if self.has(Flaw::StartAfterLowestCut) {
+            let cuts = self.bounds.grid.shard_ids().map(|shard| record.last_cut(shard).slot);
+            record.first_slot = cuts.min().unwrap_or_default().next();
+        }
+        record.ended.drain(..record.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
+        record
+    }
+}

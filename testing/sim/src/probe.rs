@@ -1,0 +1,246 @@
+//! Proof that the rare paths were reached. A check that no run puts to the test shows nothing.
+
+use std::fmt;
+
+use protocol::{Counters, Drain, Event, Hindrance, Reason, Stuck, Unfit};
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+use types::Outcome;
+
+use crate::fault::Fault;
+
+/// Something that some run must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Probe {
+    SealedForSilence,
+    SealedForRestart,
+    SealedOnHearsay,
+    SealedForDeafness,
+    SealedForAbsence,
+    SealedForUnfitness,
+    SealedForJoiner,
+    SealedForTime,
+    SealedForDrain,
+    Proposed,
+    ProposedCold,
+    Began,
+    Evicted,
+    Drained,
+    Leaving,
+    StayedAsLastCopy,
+    ReplicasChanged,
+    Trimmed,
+    Undone,
+    Recovered,
+    RecoveredWithUndecidedEntries,
+    FoundDamage,
+    FoundRot,
+    Copying,
+    CopyingWithReuse,
+    TooFarBehind,
+    CaughtUp,
+    Unpinned,
+    Checkpointed,
+    StuckForMissingCopy,
+    StuckWithNoGoodDisk,
+    StuckBySplit,
+    UnfitDisk,
+    UnfitClock,
+    FitAgain,
+    ArbiterLost,
+    ArbiterBack,
+    LossAccepted,
+    Diverged,
+    Forked,
+
+    ResentCommands,
+    LateSlots,
+    Repairs,
+    LossesBeyondBound,
+    CheckpointsCompared,
+    Throttled,
+
+    SwapLost,
+    SwapUnacknowledged,
+    SameMembersAgain,
+    LoneSurvivor,
+    LedgerTimeJumped,
+    ReceiveBufferOverflowed,
+    StruckMidTurn,
+    StoppedByDisk,
+    Ambushed,
+
+    Unknown,
+    InsufficientFunds,
+    UnknownAccount,
+    AlreadyReversed,
+    NothingToReverse,
+    Overflow,
+    AccountExists,
+    Unavailable,
+    Overloaded,
+    TooOld,
+    IdConflict,
+    Invalid,
+    Frozen,
+    OverPaymentCap,
+    OverDailyCap,
+    UnknownHold,
+    ExceedsHold,
+    AlreadyExpired,
+    BalanceBelowLimit,
+}
+
+impl Probe {
+    /// Those at which a fault may lie in wait: all but the declines of holds and controls, which come last.
+    pub const CUES: &[Self] = Self::VARIANTS.split_at(Self::Frozen as usize).0;
+
+    pub fn of_event(event: &Event) -> Option<Self> {
+        Some(match event {
+            Event::Sealed { reason, .. } => Self::of_reason(reason),
+            Event::Proposed { cold: false, .. } => Self::Proposed,
+            Event::Proposed { cold: true, .. } => Self::ProposedCold,
+            Event::Began { .. } => Self::Began,
+            Event::Evicted { .. } => Self::Evicted,
+            Event::Drained { .. } => Self::Drained,
+            Event::Draining(Drain::Leaving) => Self::Leaving,
+            Event::Draining(Drain::Staying(Hindrance::LastCopy { .. })) => Self::StayedAsLastCopy,
+            Event::Replicas(_) => Self::ReplicasChanged,
+            Event::Trimmed { undone: 0, .. } => Self::Trimmed,
+            Event::Trimmed { .. } => Self::Undone,
+            Event::Recovered { undecided: 0, .. } => Self::Recovered,
+            Event::Recovered { .. } => Self::RecoveredWithUndecidedEntries,
+            Event::Damaged { .. } => Self::FoundDamage,
+            Event::Rot { .. } | Event::FeedDamaged { .. } => Self::FoundRot,
+            Event::Copying { reused: 0, .. } => Self::Copying,
+            Event::Copying { .. } => Self::CopyingWithReuse,
+            Event::TooFarBehind { .. } => Self::TooFarBehind,
+            Event::CaughtUp { .. } => Self::CaughtUp,
+            Event::Unpinned(_) => Self::Unpinned,
+            Event::Checkpointed { .. } => Self::Checkpointed,
+            Event::Stuck(Stuck::Missing { .. }) => Self::StuckForMissingCopy,
+            Event::Stuck(Stuck::NoGoodDisk { .. }) => Self::StuckWithNoGoodDisk,
+            Event::Stuck(Stuck::Split(_)) => Self::StuckBySplit,
+            Event::Unfit(Unfit::Disk) => Self::UnfitDisk,
+            Event::Unfit(Unfit::Clock) => Self::UnfitClock,
+            Event::Fit => Self::FitAgain,
+            Event::ArbiterLost => Self::ArbiterLost,
+            Event::ArbiterBack => Self::ArbiterBack,
+            Event::LossAccepted { .. } => Self::LossAccepted,
+            Event::Diverged { .. } => Self::Diverged,
+            _ => return None,
+        })
+    }
+
+    fn of_reason(reason: &Reason) -> Self {
+        match reason {
+            Reason::Silent(_) => Self::SealedForSilence,
+            Reason::Restarted(_) => Self::SealedForRestart,
+            Reason::Heard(_) => Self::SealedOnHearsay,
+            Reason::Deaf(_) => Self::SealedForDeafness,
+            Reason::Absent(_) => Self::SealedForAbsence,
+            Reason::Unfit(..) => Self::SealedForUnfitness,
+            Reason::Drained(_) => Self::SealedForDrain,
+            Reason::Joiner(_) => Self::SealedForJoiner,
+            Reason::ClockSetBack => Self::SealedForTime,
+        }
+    }
+
+    pub fn of_outcome(outcome: Outcome) -> Option<Self> {
+        Some(match outcome {
+            Outcome::UNKNOWN => Self::Unknown,
+            Outcome::INSUFFICIENT_FUNDS => Self::InsufficientFunds,
+            Outcome::UNKNOWN_ACCOUNT => Self::UnknownAccount,
+            Outcome::ALREADY_REVERSED => Self::AlreadyReversed,
+            Outcome::NOTHING_TO_REVERSE => Self::NothingToReverse,
+            Outcome::OVERFLOW => Self::Overflow,
+            Outcome::ACCOUNT_EXISTS => Self::AccountExists,
+            Outcome::UNAVAILABLE => Self::Unavailable,
+            Outcome::OVERLOADED => Self::Overloaded,
+            Outcome::TOO_OLD => Self::TooOld,
+            Outcome::ID_CONFLICT => Self::IdConflict,
+            Outcome::INVALID => Self::Invalid,
+            Outcome::FROZEN => Self::Frozen,
+            Outcome::OVER_PAYMENT_CAP => Self::OverPaymentCap,
+            Outcome::OVER_DAILY_CAP => Self::OverDailyCap,
+            Outcome::UNKNOWN_HOLD => Self::UnknownHold,
+            Outcome::EXCEEDS_HOLD => Self::ExceedsHold,
+            Outcome::ALREADY_EXPIRED => Self::AlreadyExpired,
+            Outcome::BALANCE_BELOW_LIMIT => Self::BalanceBelowLimit,
+            _ => return None,
+        })
+    }
+}
+
+const ROWS: usize = Probe::COUNT + Fault::COUNT;
+
+/// How often each probe was reached and each fault struck, and in how many runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tally {
+    times: [u64; ROWS],
+    runs: [u64; ROWS],
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self { times: [0; ROWS], runs: [0; ROWS] }
+    }
+}
+
+impl Tally {
+    pub(crate) fn reach(&mut self, probe: Probe) {
+        self.count(probe as usize, 1);
+    }
+
+    pub(crate) fn strike(&mut self, fault: Fault) {
+        self.count(Probe::COUNT + fault as usize, 1);
+    }
+
+    pub(crate) fn has_reached(&self, probe: Probe) -> bool {
+        self.times[probe as usize] > 0
+    }
+
+    /// Takes the totals of a process that ends.
+    pub(crate) fn add_counters(&mut self, counters: &Counters) {
+        self.count(Probe::ResentCommands as usize, counters.resent);
+        self.count(Probe::LateSlots as usize, counters.slots_late);
+        self.count(Probe::Repairs as usize, counters.repairs_sent);
+        self.count(Probe::LossesBeyondBound as usize, counters.losses_beyond_bound);
+        self.count(Probe::CheckpointsCompared as usize, counters.checkpoints_compared);
+    }
+
+    fn count(&mut self, row: usize, times: u64) {
+        self.times[row] += times;
+        self.runs[row] = self.times[row].min(1);
+    }
+
+    /// Adds the tally of other runs.
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for row in 0..ROWS {
+            self.times[row] += other.times[row];
+            self.runs[row] += other.runs[row];
+        }
+    }
+
+    /// The names of the probes that were never reached, and of the faults that never struck.
+    pub fn unreached(&self) -> Vec<&'static str> {
+        names().zip(self.times).filter(|&(_, times)| times == 0).map(|(name, _)| name).collect()
+    }
+}
+
+fn names() -> impl Iterator<Item = &'static str> {
+    Probe::VARIANTS.iter().map(Into::into).chain(Fault::VARIANTS.iter().map(Into::into))
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (row, name) in names().enumerate() {
+            if row == 0 || row == Probe::COUNT {
+                let heading = if row == 0 { "PROBE" } else { "FAULT" };
+                writeln!(f, "\n{heading:34} {:>9} {:>12}", "RUNS", "TIMES")?;
+            }
+            writeln!(f, "{name:34} {:>9} {:>12}", self.runs[row], self.times[row])?;
+        }
+        Ok(())
+    }
+}

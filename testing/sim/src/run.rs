@@ -1,0 +1,124 @@
+//! One seed, from beginning to end.
+
+use std::cell::Cell;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use types::Digest;
+
+use crate::dice::Dice;
+use crate::failure::{Halt, Step};
+use crate::scenario::Scenario;
+use crate::world::{Death, World};
+use crate::{Check, Failure, Profile, Tally, story};
+
+/// How much a run prints. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Trace {
+    /// Nothing.
+    Off,
+    /// Faults, records, and what the nodes tell their operator.
+    Events,
+    /// Disk jobs, calls and checkpoints.
+    Jobs,
+    /// Every answer.
+    Answers,
+}
+
+/// All that it takes to repeat a run. It is displayed as the command that does so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Decides everything.
+    pub seed: u64,
+    /// Overrides the profile that the seed would draw.
+    pub profile: Option<Profile>,
+    /// Leaves out the holds, partial approvals and controls that odd seeds have, and the feed of every third.
+    pub is_plain: bool,
+}
+
+/// How a run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The check that it failed, if any.
+    pub failure: Option<Failure>,
+    /// Whether it ended early, because a race took it beyond what is promised.
+    pub was_cut_short: bool,
+    /// What it reached.
+    pub tally: Tally,
+    /// How much time passed in it.
+    pub simulated: Duration,
+    /// How many requests the nodes decided.
+    pub decided: u64,
+    /// Covers every datagram and every answer.
+    pub fingerprint: Digest,
+}
+
+impl Run {
+    /// The run that a campaign makes of this seed.
+    pub fn new(seed: u64, profile: Option<Profile>) -> Self {
+        Self { seed, profile, is_plain: false }
+    }
+
+    /// Runs it on this thread. A panic in any crate is a failure like any other.
+    pub fn run(self, trace: Trace) -> Report {
+        let mut dice = Dice::new(self.seed);
+        let mut scenario = Scenario::draw(&mut dice, self.profile);
+        if !self.is_plain {
+            scenario.add_cards_and_feed(self.seed, &mut dice);
+        }
+        let mut world = World::new(scenario, dice, trace);
+        world.say(Trace::Events, format_args!("{:?}", world.scenario));
+
+        let ending = world.run_and_check(story::tell);
+        let decided = world.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count();
+        Report {
+            was_cut_short: matches!(ending, Err(Halt::BeyondAssumption)),
+            failure: if let Err(Halt::Failed(failure)) = ending { Some(failure) } else { None },
+            simulated: world.now(),
+            decided: decided as u64,
+            fingerprint: world.fingerprint,
+            tally: world.tally,
+        }
+    }
+}
+
+impl World {
+    /// Lets `events` happen, and then checks every answer that was given. A panic is a failure like any other.
+    pub(crate) fn run_and_check(&mut self, events: impl FnOnce(&mut Self) -> Step) -> Step {
+        catch_panic(|| {
+            let ending = events(self);
+            self.grid().nodes().iter().for_each(|node| self.stop(node, Death::PowerCut));
+            // A wrong answer is the better clue, and often the cause of whatever else went wrong.
+            self.judge.check_histories().and(ending)
+        })
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "cargo xtask sim --seed {}{}", self.seed, if self.is_plain { " --plain" } else { "" })?;
+        let profile = self.profile.and_then(|profile| profile.to_possible_value());
+        profile.map_or(Ok(()), |profile| write!(f, " --profile {}", profile.get_name()))
+    }
+}
+
+thread_local! {
+    /// The message and the place of this thread's last panic. Its payload has only the message.
+    static LAST_PANIC: Cell<String> = const { Cell::new(String::new()) };
+}
+
+fn catch_panic(body: impl FnOnce() -> Step) -> Step {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            LAST_PANIC.set(panic.to_string());
+            usual(panic);
+        }));
+    });
+    panic::catch_unwind(AssertUnwindSafe(body))
+        .unwrap_or_else(|_| Err(Halt::Failed(Failure { check: Check::Panic, what: LAST_PANIC.take() })))
+}

@@ -1,0 +1,195 @@
+//! What a line of a script can say. Nodes are named as in `status`, such as `r0s0`.
+
+use clap::{Parser, Subcommand, ValueEnum};
+use humantime::Duration;
+
+use super::setup::Setup;
+
+#[derive(Clone, Debug, Parser)]
+#[command(no_binary_name = true)]
+pub enum Line {
+    /// The cluster that the script runs on. No process runs yet, and traffic is off.
+    Cluster(Setup),
+    /// The script must fail with this `types::planted::Bug` in place.
+    Revert { bug: String },
+    #[command(flatten)]
+    Step(Command),
+}
+
+#[derive(Clone, Debug, Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Process(ProcessEvent),
+    #[command(flatten)]
+    Network(NetworkEvent),
+    #[command(flatten)]
+    Disk(DiskEvent),
+    /// Starts every node, waits until all serve, and turns traffic on for 100 ms and beyond.
+    Boot,
+    /// Turns the stream of new requests on, or turns it off and waits for the last answer.
+    Traffic { switch: Switch },
+    /// Sends so many payments with new IDs at once.
+    Send { count: u32 },
+    /// Lets time pass.
+    Run { span: Duration },
+    /// Runs until the condition holds, and fails if it does not in time.
+    Await {
+        #[command(subcommand)]
+        condition: Condition,
+        #[arg(long, global = true, default_value = "10s")]
+        within: Duration,
+    },
+    /// Fails if this happens from here on, until `allow` or `recover`.
+    Forbid {
+        #[command(subcommand)]
+        what: Forbidden,
+    },
+    /// Lifts every `forbid`.
+    Allow,
+    /// Plays commands, which are separated by ` ; `, so many times over.
+    Repeat {
+        times: u32,
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        commands: Vec<String>,
+    },
+    /// Turns the transcript off for a stretch whose details depend on chance, or on again.
+    Transcript { switch: Switch },
+    /// Ends every fault and starts every node. Data that was destroyed stays so.
+    Heal,
+    /// Heals, and demands a cluster as good as new: all serve, all requests are answered, all replicas agree.
+    Recover,
+}
+
+#[derive(Clone, Debug, Subcommand)]
+pub enum ProcessEvent {
+    /// Starts these nodes' processes.
+    Start { nodes: Vec<String> },
+    /// Cuts their machines' power. They stay down until they are started.
+    Crash { nodes: Vec<String> },
+    /// Asks them to leave. Each process ends once it has.
+    Drain { nodes: Vec<String> },
+    /// Stops their processes for a while. The script goes on meanwhile.
+    Pause {
+        nodes: Vec<String>,
+        #[arg(long = "for", default_value = "1h")]
+        span: Duration,
+        /// The whole machine is suspended, so its monotonic clock stands still too.
+        #[arg(long)]
+        suspend: bool,
+    },
+    /// Ends a pause.
+    Resume { nodes: Vec<String> },
+    /// The node loses its core again and again, for up to this long each time.
+    Starve { node: String, longest: Duration },
+    /// The node stands still for this long whenever it begins an epoch, as if busy with the backlog.
+    StallAtEpochs { node: String, span: Duration },
+    /// Puts the node's slot clock ahead, by an error that steering cannot see.
+    SkewClock { node: String, span: Duration },
+    /// Sets these machines' wall clocks so many milliseconds ahead of the true time, or behind it.
+    StepWallClock {
+        #[arg(allow_negative_numbers = true)]
+        millis: i64,
+        nodes: Vec<String>,
+    },
+    /// The machine's monotonic clock jumps forward, and its wall clock with it.
+    JumpClocks { node: String, span: Duration },
+}
+
+/// Each acts on one direction of a link. `*` in place of a node stands for all.
+#[derive(Clone, Debug, Subcommand)]
+pub enum NetworkEvent {
+    /// Nothing passes.
+    Cut { from: String, to: String },
+    /// Datagrams are lost, while calls still pass.
+    Drop {
+        from: String,
+        to: String,
+        /// Only those of more than so many bytes.
+        #[arg(long, default_value_t = 0)]
+        over: usize,
+        /// Never more than so many in a row.
+        #[arg(long, default_value_t = u32::MAX)]
+        in_a_row: u32,
+    },
+    /// Datagrams take this much longer.
+    Delay { from: String, to: String, span: Duration },
+    /// Calls for a checkpoint or for the log, and replies to such calls, take this much longer.
+    DelayCalls { from: String, to: String, span: Duration },
+    /// Ends all of the above.
+    Mend { from: String, to: String },
+    /// Every call between nodes waits on its way.
+    HoldCalls,
+    /// They arrive.
+    ReleaseCalls,
+    /// These nodes cannot reach the arbiter.
+    CutArbiter { nodes: Vec<String> },
+}
+
+#[derive(Clone, Debug, Subcommand)]
+pub enum DiskEvent {
+    /// The disk finishes nothing more, though a process that starts can still read it.
+    HangDisk { node: String },
+    /// Each job of the disk takes this much longer.
+    SlowDisk { node: String, span: Duration },
+    /// Ends both.
+    MendDisk { node: String },
+    /// Remembers these disks as they are.
+    SaveDisk { nodes: Vec<String> },
+    /// Puts them back as they were saved.
+    RollBackDisk { nodes: Vec<String> },
+    /// Empties them.
+    WipeDisk { nodes: Vec<String> },
+    /// Removes their logs' files.
+    DeleteLog { nodes: Vec<String> },
+    /// Turns every bit of their logs' files.
+    CorruptLog { nodes: Vec<String> },
+}
+
+/// Something that can be seen from outside a node.
+#[derive(Clone, Debug, Subcommand)]
+pub enum Condition {
+    /// The arbiter's record names just these nodes. They may not know it yet.
+    Members { nodes: Vec<String> },
+    /// Just these nodes serve, and the record names no other.
+    Serving { nodes: Vec<String> },
+    /// Every shard decides a new payment.
+    Payment,
+    /// Every request so far has its answer.
+    Answers,
+    /// The node says that no next epoch can be proposed.
+    Stuck { node: String },
+    /// The joiner has chosen this node to fetch from.
+    Fetching { joiner: String, source: String },
+    /// The node's log reaches the cut of the last epoch.
+    CaughtUp { node: String },
+    /// The node has a checkpoint from the present epoch.
+    Checkpoint { node: String },
+}
+
+/// Something that would do no harm to the answers, but that a script can rule out.
+#[derive(Clone, Debug, Subcommand)]
+pub enum Forbidden {
+    /// Any new epoch, or more than so many.
+    Epochs {
+        #[arg(long, default_value_t = 0)]
+        over: u32,
+    },
+    /// An epoch without one of these nodes.
+    Eviction { nodes: Vec<String> },
+    /// An epoch with one of these nodes.
+    Admission { nodes: Vec<String> },
+    /// One of these nodes declares itself unhealthy.
+    Unhealthy { nodes: Vec<String> },
+    /// One of these joiners says that it is not ready to be admitted.
+    Unready { nodes: Vec<String> },
+    /// A node asks the others to slow down.
+    Throttling,
+    /// A request is refused as invalid. Ordinary traffic has such requests, so it must be off.
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}

@@ -1,0 +1,295 @@
+//! Carries out a script's commands on the world.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use clap::Parser;
+use protocol::{Event, Stage};
+use storage::{DiskSnapshot, FileKind};
+use types::{NodeId, NodeSet, Outcome, ShardId};
+
+use super::language::{Command, Condition, DiskEvent, Forbidden, Line, NetworkEvent, ProcessEvent, Switch};
+use super::transcript::{names, summarize};
+use crate::Trace;
+use crate::failure::{Step, demand};
+use crate::story::recover;
+use crate::world::{Death, LinkFaults, Observation, Purpose, World};
+
+/// Shorter than a reply's way from the arbiter, so that a script can strike between a swap and its reply.
+const POLL: Duration = Duration::from_micros(50);
+/// For the waits that are part of other commands.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A `forbid` in force.
+struct Ban {
+    what: Forbidden,
+    /// How many of the world's observations and of the nodes' attempts came before it.
+    observations: usize,
+    attempts: usize,
+}
+
+pub struct Player<'a> {
+    world: &'a mut World,
+    bans: Vec<Ban>,
+    saved_disks: BTreeMap<NodeId, DiskSnapshot>,
+    is_transcribing: bool,
+}
+
+impl<'a> Player<'a> {
+    pub fn new(world: &'a mut World) -> Self {
+        world.keep_crashed_nodes_down();
+        Self { world, bans: Vec::new(), saved_disks: BTreeMap::new(), is_transcribing: true }
+    }
+
+    /// Plays one line, and returns its transcript.
+    pub fn play(&mut self, line: &str, command: &Command) -> Step<Vec<String>> {
+        self.world.say(Trace::Events, format_args!("== SCRIPT: {line}"));
+        let before = self.world.observations.len();
+        self.perform(command)?;
+        self.enforce_bans()?;
+        let observed = &self.world.observations[before..];
+        Ok(if self.is_transcribing { summarize(self.world.grid(), observed) } else { Vec::new() })
+    }
+
+    fn perform(&mut self, command: &Command) -> Step {
+        match command {
+            Command::Process(event) => self.act_on_processes(event)?,
+            Command::Network(event) => self.act_on_network(event),
+            Command::Disk(event) => self.act_on_disks(event),
+            Command::Boot => self.boot()?,
+            Command::Traffic { switch: Switch::On } => self.world.set_traffic(true),
+            Command::Traffic { switch: Switch::Off } => {
+                self.world.set_traffic(false);
+                self.wait_for(&Condition::Answers, PATIENCE)?;
+            }
+            Command::Send { count } => (0..*count).for_each(|_| self.pay(ShardId(0), Purpose::Traffic)),
+            Command::Run { span } => self.run(**span)?,
+            Command::Await { condition, within } => self.wait_for(condition, **within)?,
+            Command::Forbid { what } => self.bans.push(Ban {
+                what: what.clone(),
+                observations: self.world.observations.len(),
+                attempts: self.world.judge.at_nodes.attempts().len(),
+            }),
+            Command::Allow => self.bans.clear(),
+            Command::Repeat { times, commands } => self.repeat(*times, commands)?,
+            Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,
+            Command::Heal => {
+                self.world.heal()?;
+                self.world.keep_crashed_nodes_down();
+            }
+            Command::Recover => {
+                // It cuts the power in some runs, so its transcript would depend on the seed.
+                (self.bans, self.is_transcribing) = (Vec::new(), false);
+                recover(self.world)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn boot(&mut self) -> Step {
+        self.perform(&Command::Heal)?;
+        self.wait_for(&Condition::Serving { nodes: vec!["*".to_owned()] }, PATIENCE)?;
+        self.world.set_traffic(true);
+        self.run(Duration::from_millis(100))
+    }
+
+    fn repeat(&mut self, times: u32, words: &[String]) -> Step {
+        let parse = |words| match Line::try_parse_from(words) {
+            Ok(Line::Step(command)) => command,
+            other => panic!("{words:?} cannot be repeated: {other:?}"),
+        };
+        let commands: Vec<_> = words.split(|word| word == ";").map(parse).collect();
+        (0..times).flat_map(|_| &commands).try_for_each(|command| self.perform(command))
+    }
+
+    fn pay(&mut self, shard: ShardId, purpose: Purpose) {
+        let payment = self.world.workload.proof(shard, self.world.gateways_time());
+        self.world.submit(Duration::ZERO, payment, purpose);
+    }
+
+    fn act_on_processes(&mut self, event: &ProcessEvent) -> Step {
+        use ProcessEvent::*;
+        let nodes = match event {
+            Start { nodes } | Crash { nodes } | Drain { nodes } | Resume { nodes } => self.nodes(nodes),
+            Pause { nodes, .. } | StepWallClock { nodes, .. } => self.nodes(nodes),
+            SkewClock { node, .. }
+            | Starve { node, .. }
+            | StallAtEpochs { node, .. }
+            | JumpClocks { node, .. } => self.named(node),
+        };
+        for node in nodes.iter() {
+            match event {
+                Start { .. } => self.world.start(node)?,
+                Crash { .. } => self.world.stop(node, Death::PowerCut),
+                Drain { .. } => self.world.drain(node),
+                Pause { span, suspend: false, .. } => self.world.pause(node, **span),
+                Pause { span, suspend: true, .. } => self.world.suspend(node, **span),
+                Resume { .. } => self.world.pause(node, Duration::ZERO),
+                Starve { longest, .. } => self.world.starve(node, Some(**longest)),
+                StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),
+                SkewClock { span, .. } => self
+                    .world
+                    .change_layers(node, |faults| faults.clock.skew_micros = span.as_micros() as i64),
+                StepWallClock { millis, .. } => self.world.set_wall_clock(node, millis * 1_000_000),
+                JumpClocks { span, .. } => self.world.change_layers(node, |faults| {
+                    faults.clock.monotonic_jump_millis = span.as_millis() as u64;
+                    faults.clock.wall_follows = true;
+                }),
+            }
+        }
+        Ok(())
+    }
+
+    fn act_on_network(&mut self, event: &NetworkEvent) {
+        use NetworkEvent::*;
+        match event {
+            Cut { from, to } => self.change_links(from, to, |link| link.is_cut = true),
+            Drop { from, to, over, in_a_row } => self
+                .change_links(from, to, |link| (link.drops_over, link.drops_in_a_row) = (*over, *in_a_row)),
+            Delay { from, to, span } => self.change_links(from, to, |link| link.delay = **span),
+            DelayCalls { from, to, span } => self.change_links(from, to, |link| link.call_delay = **span),
+            Mend { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),
+            HoldCalls => self.world.hold_calls(),
+            ReleaseCalls => self.world.release_calls(),
+            CutArbiter { nodes } => {
+                self.nodes(nodes).iter().for_each(|node| self.world.cut_from_arbiter(node))
+            }
+        }
+    }
+
+    fn change_links(&mut self, from: &str, to: &str, change: impl Fn(&mut LinkFaults)) {
+        for from in self.named(from).iter() {
+            self.named(to).iter().for_each(|to| change(self.world.link_faults(from, to)));
+        }
+    }
+
+    fn act_on_disks(&mut self, event: &DiskEvent) {
+        use DiskEvent::*;
+        let nodes = match event {
+            HangDisk { node } | SlowDisk { node, .. } | MendDisk { node } => self.named(node),
+            SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
+            DeleteLog { nodes } | CorruptLog { nodes } => self.nodes(nodes),
+        };
+        let world = &mut *self.world;
+        let log_bytes = world.scenario.tuning.log_bytes as usize;
+        for node in nodes.iter() {
+            match event {
+                HangDisk { .. } => world.disk_trouble(node).is_hung_once_read = true,
+                SlowDisk { span, .. } => world.disk_trouble(node).delay = **span,
+                MendDisk { .. } => *world.disk_trouble(node) = Default::default(),
+                SaveDisk { .. } => drop(self.saved_disks.insert(node, world.disk(node).snapshot())),
+                RollBackDisk { .. } => world.disk(node).restore(&self.saved_disks[&node]),
+                WipeDisk { .. } => world.disk(node).wipe(),
+                DeleteLog { .. } => assert!(world.disk_to_damage(node).remove_file(FileKind::Log)),
+                CorruptLog { .. } => world.disk_to_damage(node).corrupt("log", 0..log_bytes, |byte| !byte),
+            }
+        }
+    }
+
+    fn run(&mut self, span: Duration) -> Step {
+        let end = self.world.now() + span;
+        while self.world.now() < end {
+            self.world.run_for(self.world.scenario.slots(1).min(end - self.world.now()))?;
+            self.enforce_bans()?;
+        }
+        Ok(())
+    }
+
+    fn wait_for(&mut self, condition: &Condition, limit: Duration) -> Step {
+        if let Condition::Payment = condition {
+            self.world.grid().shard_ids().for_each(|shard| self.pay(shard, Purpose::Proof));
+        }
+        let end = self.world.now() + limit;
+        while !self.holds(condition) {
+            demand!(self.world.now() < end, Progress, "waited {limit:?} in vain\n{}", self.world.describe());
+            self.run(POLL)?;
+        }
+        Ok(())
+    }
+
+    fn holds(&self, condition: &Condition) -> bool {
+        let (world, members) = (&*self.world, self.world.record().member_set());
+        let status = |name: &str| world.status(self.named(name).iter().next()?);
+        match condition {
+            Condition::Members { nodes } => members == self.nodes(nodes),
+            Condition::Serving { nodes } => members == self.nodes(nodes) && world.serving() == members,
+            Condition::Payment => world.unfinished(Purpose::Proof) == 0,
+            Condition::Answers => world.unfinished_errands() == 0,
+            Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
+            Condition::Fetching { joiner, source } => {
+                status(joiner).and_then(|it| it.progress?.source).map(NodeSet::only)
+                    == Some(self.named(source))
+            }
+            Condition::CaughtUp { node } => {
+                let cut = |node| world.record().last_cut(world.grid().shard_of(node)).slot;
+                status(node).is_some_and(|it| self.named(node).iter().all(|node| it.held.slot >= cut(node)))
+            }
+            Condition::Checkpoint { node } => status(node)
+                .and_then(|it| it.checkpoint)
+                .is_some_and(|it| it.slot > world.record().first_slot),
+        }
+    }
+
+    fn enforce_bans(&self) -> Step {
+        self.bans.iter().try_for_each(|ban| self.enforce(ban))
+    }
+
+    fn enforce(&self, ban: &Ban) -> Step {
+        let (world, grid) = (&*self.world, self.world.grid());
+        let observed = &world.observations[ban.observations..];
+        let mut epochs = observed.iter().filter_map(Observation::members);
+        match &ban.what {
+            Forbidden::Epochs { over } => {
+                demand!(epochs.count() <= *over as usize, Forbidden, "more than {over} new epochs")
+            }
+            Forbidden::Eviction { nodes } => {
+                let bad = epochs.find(|&members| !(self.nodes(nodes) - members).is_empty());
+                demand!(
+                    bad.is_none(),
+                    Forbidden,
+                    "an epoch has only {}",
+                    names(grid, bad.unwrap_or_default())
+                );
+            }
+            Forbidden::Admission { nodes } => {
+                let bad = epochs.find(|&members| !(self.nodes(nodes) & members).is_empty());
+                demand!(bad.is_none(), Forbidden, "an epoch has {}", names(grid, bad.unwrap_or_default()));
+            }
+            Forbidden::Unhealthy { nodes } => {
+                let bad = observed.iter().find(|it| {
+                    matches!(it, Observation::Event(node, Event::Unfit(_)) if self.nodes(nodes).contains(*node))
+                });
+                demand!(bad.is_none(), Forbidden, "{bad:?}");
+            }
+            Forbidden::Unready { nodes } => {
+                let progress = |node| world.status(node)?.progress;
+                let bad = self
+                    .nodes(nodes)
+                    .filter(|node| progress(node).is_some_and(|it| it.stage != Stage::Ready));
+                demand!(bad.is_empty(), Forbidden, "{} is not ready\n{}", names(grid, bad), world.describe());
+            }
+            Forbidden::Throttling => {
+                let bad = grid.nodes().filter(|node| world.status(node).is_some_and(|it| it.throttle > 0));
+                demand!(bad.is_empty(), Forbidden, "{} asks the others to slow down", names(grid, bad));
+            }
+            Forbidden::Invalid => {
+                let attempts = &world.judge.at_nodes.attempts()[ban.attempts..];
+                let bad = attempts.iter().find(|attempt| attempt.outcome == Outcome::INVALID);
+                demand!(bad.is_none(), Forbidden, "{bad:?}");
+            }
+        }
+        Ok(())
+    }
+
+    fn nodes(&self, names: &[String]) -> NodeSet {
+        names.iter().fold(NodeSet::EMPTY, |nodes, name| nodes | self.named(name))
+    }
+
+    fn named(&self, name: &str) -> NodeSet {
+        match self.world.grid().find(name) {
+            Some(node) => NodeSet::only(node),
+            None if name == "*" => self.world.grid().nodes(),
+            None => panic!("the script's cluster has no node {name}"),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A script's `cluster` line: production's timing, with small files and quick, healthy machines.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use types::{Grid, Settings, Tuning};
+
+use crate::scenario::{Machines, Profile, Scenario, Traffic, Weather};
+
+const MIB: u64 = 1 << 20;
+
+/// Most of these are the cluster file's settings of the same names.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setup {
+    #[arg(long, default_value_t = 2)]
+    replicas: u8,
+    #[arg(long, default_value_t = 1)]
+    shards: u8,
+    #[arg(long, default_value_t = Tuning::default().loss_bound)]
+    loss_bound: u32,
+    #[arg(long, default_value_t = Tuning::default().crash_after)]
+    crash_after: u32,
+    #[arg(long, default_value_t = Tuning::default().copy_streams)]
+    copy_streams: u8,
+    #[arg(long, default_value = "64MiB")]
+    copy_bytes_per_s: ByteSize,
+    #[arg(long, default_value = "32MiB")]
+    log_bytes: ByteSize,
+    #[arg(long, default_value = "8KiB")]
+    frame_bytes: ByteSize,
+    #[arg(long, default_value = "64KiB")]
+    part_bytes: ByteSize,
+    #[arg(long, default_value = "1MiB")]
+    checkpoint_every: ByteSize,
+    /// Room for so few IDs that the oldest are soon forgotten, after a retry window of 100 ms.
+    #[arg(long)]
+    id_memory: Option<ByteSize>,
+    /// The largest datagram.
+    #[arg(long, default_value_t = 1_472)]
+    mtu: usize,
+    /// What a node's socket can hold.
+    #[arg(long, default_value = "8MiB")]
+    receive_buffer: ByteSize,
+    /// How long a ledger takes to decide one new request.
+    #[arg(long, default_value = "0s")]
+    command_takes: humantime::Duration,
+    /// Requests a second from all gateways, while traffic is on.
+    #[arg(long, default_value_t = 1_000)]
+    rate: u32,
+}
+
+impl Setup {
+    pub fn scenario(&self) -> Scenario {
+        let settings = Settings {
+            shards: self.shards,
+            id_memory: self.id_memory.map_or(16 * MIB, |size| size.0),
+            retry_window_millis: self.id_memory.map_or(Settings::default().retry_window_millis, |_| 100),
+            account_memory: 16 * MIB,
+            frame_bytes: self.frame_bytes.0 as u32,
+            checkpoint_every: self.checkpoint_every.0,
+            ..Settings::default()
+        };
+        let tuning = Tuning {
+            loss_bound: self.loss_bound,
+            crash_after: self.crash_after,
+            copy_streams: self.copy_streams,
+            copy_bytes_per_s: self.copy_bytes_per_s.0,
+            log_bytes: self.log_bytes.0,
+            part_bytes: self.part_bytes.0 as u32,
+            scrub_bytes_per_s: MIB,
+            ..Tuning::default()
+        };
+        // A script brings its own faults, so the profile and the weather are never looked at.
+        let second = Duration::from_secs(1);
+        Scenario {
+            profile: Profile::Calm,
+            grid: Grid { replicas: self.replicas, shards: self.shards },
+            settings,
+            tuning,
+            machines: self.machines(),
+            traffic: self.traffic(),
+            weather: Weather { length: second, gap: second, longest: second, faults: vec![], cues: vec![] },
+        }
+    }
+
+    fn machines(&self) -> Machines {
+        Machines {
+            datagram_bytes: self.mtu,
+            receive_buffer_bytes: self.receive_buffer.0 as usize,
+            latency: Duration::from_micros(200),
+            turn: Duration::from_micros(100),
+            command: *self.command_takes,
+            most_steps: (!self.command_takes.is_zero()).then_some(2),
+            disk_job: Duration::from_micros(400),
+            arbiter_timeout: arbiter::CALL_TIMEOUT,
+            arbiter_clock_step: Duration::from_nanos(1),
+        }
+    }
+
+    fn traffic(&self) -> Traffic {
+        Traffic {
+            gateways: 2 * u32::from(self.replicas * self.shards),
+            gap: Duration::from_secs(1) / self.rate,
+            most_unfinished: 500,
+            deadline: Duration::from_secs(1),
+            patience: Duration::from_millis(100),
+            accounts: 100,
+            opening_balance: 100_000,
+            limit: 0,
+            profile_bytes: 400,
+            is_memory_tight: self.id_memory.is_some(),
+            has_cards: false,
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! What the gateways ask for.
+//!
+//! Payments go to accounts 1 to N, each once it is known to be open, or to accounts that are never opened. That
+//! is the ledger that the history checker knows. Opens and profiles also go to a few accounts with sparse
+//! numbers, and may race each other freely. In some runs, two accounts in three see holds and controls too.
+
+mod cards;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use rand::{Rng, RngCore};
+use types::{AccountId, Kind, Outcome, Request, RequestId, ShardId, ShardMap, UnixTime};
+
+use crate::dice::Dice;
+use crate::scenario::{Scenario, Traffic};
+use crate::world::HASH_KEY;
+
+/// How many earlier requests are kept, to be retried or reversed.
+const RECALLED: usize = 512;
+
+/// A request that owns its payload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ask {
+    pub kind: Kind,
+    pub id: RequestId,
+    pub account: AccountId,
+    pub amount: u64,
+    pub payload: Rc<[u8]>,
+}
+
+impl Ask {
+    pub fn read(account: AccountId) -> Self {
+        Self { kind: Kind::READ, id: RequestId(0), account, amount: 0, payload: Rc::default() }
+    }
+
+    pub fn request(&self) -> Request<'_> {
+        let Self { kind, id, account, amount, .. } = *self;
+        Request { kind, id, account, amount, payload: &self.payload }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.kind.is_read()
+    }
+
+    fn reversal(self) -> Self {
+        Self { kind: Kind::REVERSE, payload: Rc::default(), ..self }
+    }
+}
+
+impl From<Request<'_>> for Ask {
+    fn from(Request { kind, id, account, amount, payload }: Request<'_>) -> Self {
+        Self { kind, id, account, amount, payload: payload.into() }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Move {
+    Authorize,
+    Credit,
+    Read,
+    Retry,
+    Reverse,
+    /// A reversal whose authorization comes later.
+    ReverseEarly,
+    Conflict,
+    Nonsense,
+    Open,
+    WriteProfile,
+    ReadProfile,
+}
+
+/// Draws requests.
+pub struct Workload {
+    dice: Dice,
+    traffic: Traffic,
+    shard_map: ShardMap,
+    retry_window_millis: u64,
+    mix: Vec<(u32, Move)>,
+    is_open: Vec<bool>,
+    recent: VecDeque<Ask>,
+    /// The authorization whose reversal went ahead of it.
+    overtaken: Option<Ask>,
+}
+
+impl Workload {
+    pub fn new(scenario: &Scenario, mut dice: Dice) -> Self {
+        let usual = [
+            (40, Move::Authorize),
+            (12, Move::Credit),
+            (12, Move::Read),
+            (10, Move::Retry),
+            (6, Move::Reverse),
+            (2, Move::ReverseEarly),
+            (1, Move::Conflict),
+            (1, Move::Nonsense),
+            (2, Move::Open),
+            (4, Move::WriteProfile),
+            (4, Move::ReadProfile),
+        ];
+        Self {
+            mix: usual.map(|(weight, what)| (weight * dice.pick(&[1, 2, 2, 6]), what)).into(),
+            dice,
+            traffic: scenario.traffic,
+            shard_map: ShardMap::new(HASH_KEY, scenario.grid.shards),
+            retry_window_millis: scenario.settings.retry_window_millis,
+            is_open: vec![false; scenario.traffic.accounts as usize + 1],
+            recent: VecDeque::new(),
+            overtaken: None,
+        }
+    }
+
+    /// The next request, from a gateway whose clock shows `wall`.
+    pub fn next(&mut self, wall: UnixTime) -> Ask {
+        let ask = self.overtaken.take_if(|_| self.dice.one_in(4)).unwrap_or_else(|| self.draw(wall));
+        if self.recent.len() == RECALLED {
+            self.recent.pop_back();
+        }
+        self.recent.push_front(ask.clone());
+        ask
+    }
+
+    /// Learns how a request ended.
+    pub fn note(&mut self, ask: &Ask, outcome: Outcome) {
+        if ask.kind == Kind::OPEN
+            && matches!(outcome, Outcome::OK | Outcome::ACCOUNT_EXISTS)
+            && let Some(is_open) = self.is_open.get_mut(ask.account.0 as usize)
+        {
+            *is_open = true;
+        }
+    }
+
+    /// Reads of the balance and the profile of every account that is known to be open.
+    pub fn audit(&self) -> Vec<Ask> {
+        let open = (1..=self.traffic.accounts).filter(|&number| self.is_open[number as usize]);
+        let reads = open.map(AccountId).map(Ask::read);
+        reads.flat_map(|read| [Ask { kind: Kind::READ_PROFILE, ..read.clone() }, read]).collect()
+    }
+
+    /// A fresh request that `shard` must log and remember, whether or not any account is open.
+    pub fn proof(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
+        let account = self.shard_map.accounts_of(shard, self.traffic.accounts + 1).next().expect("endless");
+        let id = RequestId::new(wall.millis(), self.dice.random());
+        Ask { kind: Kind::CREDIT, id, amount: 1, ..Ask::read(account) }
+    }
+
+    /// Opens an account of `shard` that nothing else names.
+    pub fn open_in(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
+        let first = self.dice.random_range(1 << 40..1 << 60);
+        let account = self.shard_map.accounts_of(shard, first).next().expect("endless");
+        let fresh = self.proof(shard, wall);
+        self.open(Ask { account, ..fresh })
+    }
+
+    fn draw(&mut self, wall: UnixTime) -> Ask {
+        let fresh = Ask { id: self.id(wall), amount: self.dice.spread(1..=400), ..Ask::read(self.account()) };
+        if self.is_open.get(fresh.account.0 as usize) == Some(&false) {
+            return self.open(fresh);
+        }
+        let authorize = Ask { kind: Kind::AUTHORIZE, ..fresh.clone() };
+        let is_card = self.traffic.has_cards && !fresh.account.0.is_multiple_of(3) && !self.dice.one_in(4);
+        match self.dice.weighted(&self.mix) {
+            Move::Authorize if is_card => self.card(fresh, wall),
+            Move::Authorize => authorize,
+            Move::Credit if self.dice.one_in(200) => {
+                Ask { kind: Kind::CREDIT, amount: i64::MAX as u64, ..fresh }
+            }
+            Move::Credit => Ask { kind: Kind::CREDIT, ..fresh },
+            Move::Read => fresh,
+            Move::Retry => self.recall().unwrap_or(fresh),
+            Move::Reverse => self.recall_payment().map_or(fresh, Ask::reversal),
+            Move::ReverseEarly => {
+                let overtaken = if is_card { self.card(fresh, wall) } else { authorize };
+                self.overtaken.insert(overtaken).clone().reversal()
+            }
+            Move::Conflict => {
+                self.recall_payment().map_or(authorize, |paid| Ask { amount: fresh.amount, ..paid })
+            }
+            Move::Nonsense if self.dice.one_in(2) => Ask { kind: Kind(99), ..fresh },
+            Move::Nonsense => Ask { amount: self.dice.pick(&[0, u64::MAX]), ..authorize },
+            Move::Open => {
+                let account = self.any_account(fresh.account);
+                self.open(Ask { account, ..fresh })
+            }
+            Move::WriteProfile => {
+                let account = self.any_account(fresh.account);
+                Ask { kind: Kind::WRITE_PROFILE, account, payload: self.profile().into(), ..fresh }
+            }
+            Move::ReadProfile => {
+                Ask { kind: Kind::READ_PROFILE, account: self.any_account(fresh.account), ..fresh }
+            }
+        }
+    }
+
+    /// Mostly made just now, but some are old and some are from the future.
+    fn id(&mut self, wall: UnixTime) -> RequestId {
+        const YEAR_MILLIS: u64 = 365 * 24 * 3_600_000;
+        // An ID holds its memory until its own time is past, which a tight budget would wait for.
+        let farthest = if self.traffic.is_memory_tight { self.retry_window_millis } else { 120_000 };
+        let millis = match self.dice.random_range(0..100) {
+            0..3 => wall.millis() - self.dice.spread(1..=self.retry_window_millis * 16),
+            3 => wall.millis() + self.dice.spread(1..=farthest),
+            4 if self.dice.one_in(4) => wall.millis() + YEAR_MILLIS,
+            _ => wall.millis(),
+        };
+        RequestId::new(millis, self.dice.random())
+    }
+
+    /// Low numbers are hot. The one past the last is never opened.
+    fn account(&mut self) -> AccountId {
+        let accounts = self.traffic.accounts;
+        AccountId(match self.dice.random_range(0..100) {
+            0 => accounts + 1,
+            1..50 => self.dice.spread(1..=accounts),
+            _ => self.dice.random_range(1..=accounts),
+        })
+    }
+
+    /// `usual` if it may be opened, or else one of the sparse accounts, which see no payments.
+    fn any_account(&mut self, usual: AccountId) -> AccountId {
+        if usual.0 <= self.traffic.accounts && !self.dice.one_in(3) {
+            return usual;
+        }
+        AccountId(u64::MAX - (self.dice.spread(1..=64) - 1) * 0x0101_0101_0101)
+    }
+
+    fn open(&mut self, fresh: Ask) -> Ask {
+        let mut payload = self.traffic.limit.to_le_bytes().to_vec();
+        if self.dice.one_in(2) {
+            payload.extend(self.profile());
+        }
+        Ask {
+            kind: Kind::OPEN,
+            amount: self.traffic.opening_balance as u64,
+            payload: payload.into(),
+            ..fresh
+        }
+    }
+
+    /// No two are alike, so a profile that is read back names its writer.
+    fn profile(&mut self) -> Vec<u8> {
+        let mut profile = vec![0; self.traffic.profile_bytes];
+        self.dice.fill_bytes(&mut profile);
+        profile
+    }
+
+    fn recall(&mut self) -> Option<Ask> {
+        self.recent.get(self.dice.spread(1..=RECALLED as u64) as usize - 1).cloned()
+    }
+
+    fn recall_payment(&mut self) -> Option<Ask> {
+        self.recall()
+            .filter(|ask| matches!(ask.kind, Kind::AUTHORIZE | Kind::CREDIT) || ask.detail().is_some())
+    }
+}

@@ -1,0 +1,112 @@
+//! The arbiter: its shipped rule, at the end of a path that may lose or delay anything.
+
+use std::time::Duration;
+
+use protocol::Now;
+use types::{ArbiterReply, ArbiterRequest, Record, UnixTime};
+
+use super::host::{Input, Pid};
+use super::{CLUSTER, HASH_KEY, Happening, Observation, World};
+use crate::Trace;
+use crate::clock::Clock;
+use crate::dice::Dice;
+use crate::failure::Step;
+use crate::fault::Fault;
+use crate::probe::Probe;
+use crate::scenario::Scenario;
+
+pub struct Arbiter {
+    pub record: Record,
+    pub clock: Clock,
+    pub fault: Option<Fault>,
+}
+
+impl Arbiter {
+    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+        Self {
+            record: Record::genesis(CLUSTER, scenario.settings, HASH_KEY),
+            clock: Clock::draw(dice),
+            fault: None,
+        }
+    }
+}
+
+impl World {
+    pub(super) fn ask_arbiter(&mut self, pid: Pid, clocks: Now, request: ArbiterRequest) {
+        let timeout = self.scenario.machines.arbiter_timeout;
+        let is_reached = self.hosts[pid.node.index()].reaches_arbiter
+            && self.running(pid).network_layer.reaches_arbiter(clocks.monotonic);
+        let is_swap = request != ArbiterRequest::Read;
+        let way = match self.arbiter.fault {
+            _ if !is_reached => None,
+            Some(Fault::ArbiterDown) => None,
+            Some(Fault::ArbiterLossy) if self.dice.one_in(3) => None,
+            Some(Fault::ArbiterLate) if is_swap => Some(timeout + self.dice.span(timeout / 64, timeout * 2)),
+            _ => Some(self.way_to_arbiter()),
+        };
+        let is_in_time = way.is_some_and(|way| way < timeout);
+        if let Some(way) = way {
+            let asker = is_in_time.then_some((pid, self.now + timeout));
+            self.after(way, Happening::AtArbiter(asker, Box::new(request)));
+        }
+        if !is_in_time {
+            let wait = if self.dice.one_in(2) { self.latency() } else { timeout };
+            self.deliver(pid, wait, Input::Arbiter(Box::new(ArbiterReply::Unreachable)));
+        }
+    }
+
+    pub(super) fn arbitrate(&mut self, asker: Option<(Pid, Duration)>, request: &ArbiterRequest) -> Step {
+        let swapped = arbiter::decide(&self.arbiter.record, request);
+        match swapped {
+            Some(new) => self.store_record(new.clone())?,
+            None if *request != ArbiterRequest::Read => self.tally.reach(Probe::SwapLost),
+            None => {}
+        }
+        let way = self.way_to_arbiter();
+        let is_lost = self.arbiter.fault == Some(Fault::ArbiterLossy) && self.dice.one_in(2);
+        let is_heard = !is_lost && asker.is_some_and(|(_, deadline)| self.now + way <= deadline);
+        if swapped.is_some() && !is_heard {
+            self.tally.reach(Probe::SwapUnacknowledged);
+        }
+        let Some((pid, deadline)) = asker else { return Ok(()) };
+        let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
+        let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
+        let (wait, reply) = match is_heard {
+            true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
+            false => (deadline - self.now, ArbiterReply::Unreachable),
+        };
+        self.deliver(pid, wait, Input::Arbiter(Box::new(reply)));
+        Ok(())
+    }
+
+    fn way_to_arbiter(&mut self) -> Duration {
+        match self.arbiter.fault {
+            Some(Fault::ArbiterSlow) => {
+                self.dice.span(self.scenario.slots(1), self.scenario.machines.arbiter_timeout)
+            }
+            _ => self.latency(),
+        }
+    }
+
+    fn store_record(&mut self, new: Record) -> Step {
+        let old = std::mem::replace(&mut self.arbiter.record, new);
+        let (new, grid) = (&self.arbiter.record, self.grid());
+        let cuts: Vec<_> = grid.shard_ids().map(|shard| new.last_cut(shard).slot.0).collect();
+        let (epoch, members, first_slot) = (new.epoch, new.member_set(), new.first_slot);
+        self.say(
+            Trace::Events,
+            format_args!("ARBITER: epoch {epoch} has {members:?} from slot {first_slot}, after {cuts:?}"),
+        );
+
+        self.observations.push(Observation::Epoch(members));
+        if new.members == old.members {
+            self.tally.reach(Probe::SameMembersAgain);
+        }
+        if grid.replicas > 1 && members.iter().any(|member| self.member_copies(member).len() == 1) {
+            self.tally.reach(Probe::LoneSurvivor);
+        }
+        // The assumption held until now, so this record has no excuse, even if it is the one that ends it.
+        self.judge.note_record(self.now, &old, new)?;
+        self.check_assumption()
+    }
+}

@@ -1,0 +1,75 @@
+//! Showing the judge which wall clocks each process has heard, and which slots it then took up (Rule 5).
+
+use protocol::Now;
+use protocol::datagram::Header;
+use types::{ArbiterReply, ArbiterRequest, Incarnation, UnixTime};
+
+use super::World;
+use super::host::Pid;
+use crate::clock::lead;
+use crate::failure::{Step, demand};
+use crate::probe::Probe;
+
+/// No run's outage is this long, so only the wall clocks can carry ledger time so far ahead.
+const JUMP_NANOS: i64 = 60_000_000_000;
+
+impl World {
+    pub(super) fn note_own_clock(&mut self, pid: Pid, wall: UnixTime) {
+        let (now, source) = (self.now, (self.grid().replica_of(pid.node), pid.node, Incarnation::default()));
+        self.running(pid).heard.note(now, Some(source), 0, wall);
+    }
+
+    pub(super) fn note_clock_in(&mut self, pid: Pid, datagram: &[u8]) {
+        if let Ok((Header { from, incarnation, number, head: Some(head), .. }, _)) = Header::decode(datagram)
+        {
+            let (now, source) = (self.now, (self.grid().replica_of(from), from, incarnation));
+            self.running(pid).heard.note(now, Some(source), number, head.clocks.wall);
+        }
+    }
+
+    /// The judge goes by the wall clocks in datagrams, so each must be its sender's true reading.
+    pub(super) fn demand_true_clock(pid: Pid, clocks: Now, datagram: &[u8]) -> Step {
+        if let Ok((Header { head: Some(head), .. }, _)) = Header::decode(datagram) {
+            let (said, read) = (head.clocks.wall, clocks.wall);
+            demand!(said == read, LedgerTime, "{:?} said {said:?} for a wall clock of {read:?}", pid.node);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_arbiters_clock(&mut self, pid: Pid, reply: &ArbiterReply) {
+        if let ArbiterReply::Current { clock, .. } | ArbiterReply::Missing { clock } = *reply {
+            let now = self.now;
+            self.running(pid).heard.note(now, None, 0, clock);
+        }
+    }
+
+    /// Judges the slots that the process has closed and confirmed in this turn.
+    pub(super) fn judge_slots(&mut self, pid: Pid, clocks: Now) -> Step {
+        let process = self.hosts[pid.node.index()].process.as_mut().expect("it is its turn");
+        self.judge.time.note_heard(&process.heard);
+        let (core, heard, node) = (&process.core, &process.heard, pid.node);
+        let Some(record) = core.record() else { return Ok(()) };
+        let (closed, confirmed) = (core.last_closed_slot(), core.last_confirmed_slot());
+        if let Some(slot) = confirmed.filter(|_| confirmed != process.confirmed) {
+            heard.demand_allowed(|| format!("{node:?} confirmed slot {slot}"), record.time_of(slot))?;
+        }
+        if let Some(slot) = closed.filter(|_| closed != process.closed) {
+            let time = record.time_of(slot);
+            heard.demand_allowed(|| format!("{node:?} closed slot {slot}"), time)?;
+            self.judge.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
+            if lead(time, self.now) > JUMP_NANOS {
+                self.tally.reach(Probe::LedgerTimeJumped);
+            }
+        }
+        (process.closed, process.confirmed) = (closed, confirmed);
+        Ok(())
+    }
+
+    /// A proposal is judged as it is made, whether or not it wins.
+    pub(super) fn judge_proposal(&mut self, pid: Pid, request: &ArbiterRequest) -> Step {
+        let ArbiterRequest::Swap(record) = request else { return Ok(()) };
+        let what = || format!("{:?} proposed epoch {}", pid.node, record.epoch);
+        self.running(pid).heard.demand_allowed(what, record.first_time)?;
+        self.judge.time.note_proposal(self.now, pid.node, record.first_time)
+    }
+}

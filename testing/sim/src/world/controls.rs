@@ -1,0 +1,78 @@
+//! Faults with nothing left to chance, for scripts, and what a script may observe.
+
+use std::time::Duration;
+
+use protocol::Event;
+use storage::MemoryDisk;
+use types::{NodeId, NodeSet};
+
+use super::World;
+use super::disk::DiskTrouble;
+
+/// Something that an operator could see.
+#[derive(Debug)]
+pub enum Observation {
+    /// The arbiter has stored a record with these members.
+    Epoch(NodeSet),
+    Event(NodeId, Event),
+}
+
+impl Observation {
+    pub fn members(&self) -> Option<NodeSet> {
+        if let Self::Epoch(members) = self { Some(*members) } else { None }
+    }
+}
+
+/// What is wrong with one direction of one link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkFaults {
+    /// Neither datagrams nor calls pass.
+    pub is_cut: bool,
+    pub delay: Duration,
+    pub call_delay: Duration,
+    /// Datagrams of more bytes than this are lost, but no more than `drops_in_a_row` of them running.
+    pub drops_over: usize,
+    pub drops_in_a_row: u32,
+    dropped: u32,
+}
+
+impl LinkFaults {
+    /// Whether the next datagram, of this size, is lost.
+    pub(super) fn drops(&mut self, bytes: usize) -> bool {
+        let is_dropped = bytes > self.drops_over && self.dropped < self.drops_in_a_row;
+        self.dropped = if is_dropped { self.dropped + 1 } else { 0 };
+        is_dropped || self.is_cut
+    }
+}
+
+impl World {
+    /// These last until the world is healed.
+    pub fn link_faults(&mut self, from: NodeId, to: NodeId) -> &mut LinkFaults {
+        &mut self.hosts[from.index()].links[to.index()]
+    }
+
+    /// Unlike the network layer's cut, this leaves the node's other calls as quick as ever.
+    pub fn cut_from_arbiter(&mut self, node: NodeId) {
+        self.hosts[node.index()].reaches_arbiter = false;
+    }
+
+    pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {
+        &mut self.hosts[node.index()].trouble
+    }
+
+    /// The node's disk, on which it may from now on find damage without failing a check.
+    pub fn disk_to_damage(&mut self, node: NodeId) -> &MemoryDisk {
+        self.hosts[node.index()].wear.was_ever_harmed = true;
+        self.disk(node)
+    }
+
+    /// Has the node stand still for `span` whenever it begins an epoch, until the world is healed.
+    pub fn stall_at_epochs(&mut self, node: NodeId, span: Duration) {
+        self.hosts[node.index()].stall_at_epochs = Some(span);
+    }
+
+    /// Steps the node's wall clock to `nanos` ahead of where it would be.
+    pub fn set_wall_clock(&mut self, node: NodeId, nanos: i64) {
+        self.hosts[node.index()].clock.wall_step = nanos;
+    }
+}

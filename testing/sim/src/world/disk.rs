@@ -1,0 +1,102 @@
+//! Disk jobs. Each waits, takes effect, and is reported later still, so jobs overtake each other both ways.
+
+use std::time::Duration;
+
+use storage::{Disk, Job, StoreError};
+use types::NodeId;
+
+use super::host::{Input, Pid};
+use super::{Death, Happening, World};
+use crate::Trace;
+use crate::failure::{Step, demand};
+use crate::judge::DiskUse;
+use crate::probe::Probe;
+
+/// What is wrong with a disk, short of losing data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskTrouble {
+    /// Each job takes up to this much longer.
+    pub slowness: Duration,
+    /// And exactly this much.
+    pub delay: Duration,
+    pub is_hung: bool,
+    /// It is hung, but for the first reading by a process that starts.
+    pub is_hung_once_read: bool,
+    /// Whether some operation has been set to fail.
+    pub is_trapped: bool,
+}
+
+impl World {
+    pub(super) fn queue_job(&mut self, pid: Pid, job: Job) {
+        let wait = self.half_a_job(pid.node) + self.disk_trouble(pid.node).delay;
+        self.after(wait, Happening::DiskJob(pid, Box::new(job)));
+    }
+
+    pub(super) fn run_job(&mut self, pid: Pid, job: Box<Job>) -> Step {
+        if self.process(pid).is_none() {
+            return Ok(());
+        }
+        let trouble = self.disk_trouble(pid.node);
+        if trouble.is_hung || (trouble.is_hung_once_read && !matches!(*job, Job::Recover)) {
+            let wait = self.dice.about(self.scenario.slots(4));
+            self.after(wait, Happening::DiskJob(pid, job));
+            return Ok(());
+        }
+        self.say_of(Trace::Jobs, pid.node, format_args!("runs {}", Brief(&job)));
+        if let Job::Publish { checkpoint, .. } = &*job {
+            self.judge.note_disk_use(pid.node, checkpoint, self.disk_use(pid.node))?;
+        }
+        if let Job::Install { checkpoint, record } = &*job {
+            let (node, its, known) = (pid.node, checkpoint.image.applied_epoch, record.epoch);
+            demand!(its <= known, Copies, "{node:?} installs a checkpoint of epoch {its} in epoch {known}");
+        }
+        match self.running(pid).store.run(*job) {
+            Ok(done) => {
+                let wait = self.half_a_job(pid.node);
+                self.deliver(pid, wait, Input::Disk(Box::new(done)));
+                Ok(())
+            }
+            Err(error) => self.stop_for_disk(pid.node, &error),
+        }
+    }
+
+    /// Rule 11: the process stops. What it had not synced may or may not be there afterward.
+    pub(super) fn stop_for_disk(&mut self, node: NodeId, error: &StoreError) -> Step {
+        self.say_of(Trace::Events, node, format_args!("{error}"));
+        demand!(self.hosts[node.index()].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
+        self.tally.reach(Probe::StoppedByDisk);
+        self.clear_disk_traps(node);
+        let death = self.dice.pick(&[Death::Killed, Death::PowerCut]);
+        self.crash(node, death)
+    }
+
+    pub(super) fn clear_disk_traps(&mut self, node: NodeId) {
+        let host = &mut self.hosts[node.index()];
+        host.trouble.is_trapped = false;
+        host.disk.fail_after(None);
+        host.disk.fail_syncs(false);
+        host.disk.set_capacity(None);
+    }
+
+    fn disk_use(&self, node: NodeId) -> DiskUse {
+        let disk = &self.hosts[node.index()].disk;
+        let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
+        // The spare files may take as much as the log.
+        let types::Tuning { log_bytes, feed_bytes, .. } = self.scenario.tuning;
+        DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes) }
+    }
+
+    fn half_a_job(&mut self, node: NodeId) -> Duration {
+        let most = (self.scenario.machines.disk_job + self.hosts[node.index()].trouble.slowness) / 2;
+        self.dice.span(most / 8, most)
+    }
+}
+
+/// A job without its bytes.
+struct Brief<'a>(&'a Job);
+
+impl std::fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:.140}", format!("{:?}", self.0))
+    }
+}

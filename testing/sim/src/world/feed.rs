@@ -1,0 +1,197 @@
+//! A reader of the feed, with the client's own cursors and merge. It asks whichever copy the dice choose, be that
+//! paused, cut off or about to be evicted, and all that it is ever given must be right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::feed::{Change, Cursor, FeedPosition, Merge};
+use rand::Rng;
+use storage::{MemoryDisk, Store};
+use types::feed::{Call, Frontier, Reach, Reply, Stamp};
+use types::{AccountId, NodeId, ShardId, Slot};
+
+use super::{Death, World};
+use crate::failure::{Step, demand, fail};
+use crate::judge::Expect;
+use crate::scenario::Profile;
+
+pub struct FeedReader {
+    cursors: Vec<Cursor>,
+    merge: Merge,
+    changes: Vec<Change>,
+    sums: BTreeMap<AccountId, i64>,
+}
+
+impl FeedReader {
+    pub fn new(shards: u8) -> Self {
+        let from = FeedPosition::start_of(Slot(0));
+        Self {
+            cursors: vec![Cursor::new(from); shards.into()],
+            merge: Merge::new(shards, from),
+            changes: Vec::new(),
+            sums: BTreeMap::new(),
+        }
+    }
+
+    fn take(&mut self, shard: ShardId, reply: Option<Reply>) -> Step {
+        let Some(Reply::Page(page)) = reply else { return Ok(()) };
+        match self.cursors[shard.index()].accept(page) {
+            Ok(stretch) => self.merge.handle(shard, stretch),
+            Err(error) => fail!(Feed, "{shard:?}: {error}"),
+        }
+        let known = self.changes.len();
+        while self.merge.poll_slot(&mut self.changes).expect("a node wrote the block") {}
+        for (index, change) in self.changes.iter().enumerate().skip(known) {
+            let before = self.changes[..index].last();
+            demand!(
+                before.is_none_or(|it| it.position < change.position),
+                Feed,
+                "{change:?} follows {before:?}"
+            );
+            let sum = self.sums.entry(change.account).or_default();
+            *sum += change.available_change;
+            demand!(*sum == change.balance, Feed, "the changes sum to {sum} at {change:?}");
+        }
+        Ok(())
+    }
+}
+
+/// Has `store` read every file of its feed, and returns how far that then reaches.
+fn scrub(store: &Store<MemoryDisk>) -> Reach {
+    let frontier = Frontier { applied: Slot::NEVER, idle_through: Stamp::default() };
+    let mut call = Call::Scrub(Slot::NEVER);
+    loop {
+        match store.answer_reader(call, Some(frontier)).expect("the disk has been healed") {
+            Reply::Scrubbed(scrubbed) => call = scrubbed.next.map_or(Call::Reach, Call::Scrub),
+            Reply::Reach(reach) => return reach,
+            other => unreachable!("a store with a feed answered {call:?} with {other:?}"),
+        }
+    }
+}
+
+impl World {
+    /// Lost answers and copies that disagree are beyond what the feed promises.
+    fn has_feed(&self) -> bool {
+        self.scenario.tuning.feed_bytes > 0
+            && self.scenario.profile != Profile::Divergence
+            && self.judge.expect != Expect::LostAnswers
+    }
+
+    fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
+        let process = self.hosts[node.index()].process.as_ref()?;
+        process.store.answer_reader(call, process.core.frontier()).ok()
+    }
+
+    fn reach_of(&self, node: NodeId) -> Option<Reach> {
+        if let Reply::Reach(reach) = self.ask_feed(node, Call::Reach)? { Some(reach) } else { None }
+    }
+
+    /// Asks as many nodes as there are shards, each drawn at random.
+    pub(super) fn read_feed(&mut self) -> Step {
+        if !self.has_feed() {
+            return Ok(());
+        }
+        for _ in self.grid().shard_ids() {
+            let node = self.any_node();
+            let shard = self.grid().shard_of(node);
+            let reply = self.ask_feed(node, Call::Read(self.reader.cursors[shard.index()].after()));
+            self.reader.take(shard, reply)?;
+        }
+        Ok(())
+    }
+
+    /// With every node serving and no traffic: copies fill their gaps, and the feed has every answer.
+    pub fn audit_feed(&mut self) -> Step {
+        if !self.has_feed() {
+            return Ok(());
+        }
+        let (grid, budget) = (self.grid(), self.scenario.tuning.feed_bytes);
+        // Like `clockwork wait`, this has every copy read its files before it believes what the copy says of them.
+        self.hosts.iter().flat_map(|host| &host.process).for_each(|process| _ = scrub(&process.store));
+        let reaches =
+            |world: &Self| grid.nodes().iter().map(|node| world.reach_of(node)).collect::<Option<Vec<_>>>();
+        let has_overflowed = |all: &[Reach]| all.iter().any(|reach| reach.bytes > budget / 4 * 3);
+        self.demand("the copies' feeds reach equally far", |world| {
+            let is_level = |all: &[Reach], node: NodeId| {
+                all[node.index()].oldest == all[grid.node(0, grid.shard_of(node)).index()].oldest
+            };
+            reaches(world)
+                .is_some_and(|all| has_overflowed(&all) || grid.nodes().iter().all(|it| is_level(&all, it)))
+        })?;
+        let all = reaches(self).expect("they have just answered");
+        if all.iter().any(|reach| reach.oldest > Slot(1)) {
+            let was_harmed = self.hosts.iter().any(|host| host.wear.was_ever_harmed);
+            demand!(was_harmed || has_overflowed(&all), Feed, "the feed has a hole without cause: {all:?}");
+            return Ok(());
+        }
+        // The last answers are reads, which is what a real reader takes its end from.
+        let decided = self.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided());
+        let end = decided.map(|attempt| attempt.position.slot).max().expect("every node has decided a read");
+        self.demand("the reader has caught up", |world| world.reader.merge.passed() >= end)?;
+        self.compare_feed_with_answers()?;
+        if grid.replicas > 1 && !has_overflowed(&all) && self.dice.one_in(2) {
+            self.demand_silent_damage_is_repaired(&all)?;
+        }
+        (0..grid.replicas).try_for_each(|replica| self.read_feed_again(replica))
+    }
+
+    /// The reader has passed all that is damaged here, so only the node's own scrub can find it.
+    fn demand_silent_damage_is_repaired(&mut self, all: &[Reach]) -> Step {
+        let node = self.any_node();
+        (0..self.dice.random_range(1..=3)).for_each(|_| self.harm_feed(node));
+        if self.dice.one_in(3) {
+            self.stop(node, Death::Killed);
+            self.start(node)?;
+        }
+        // The round under way may have passed the damage, and a slow peer may have to send everything again.
+        let (tuning, bytes) = (self.scenario.tuning, all[node.index()].bytes);
+        let seconds = 2 * bytes / tuning.scrub_bytes_per_s + 3 * bytes / (tuning.copy_bytes_per_s / 8);
+        let limit = self.scenario.slots(10_000) + Duration::from_secs(10 + seconds);
+        self.demand_within("the damaged feed is repaired", limit, |world| {
+            // A copy of the disk is read, so that the node learns nothing from this.
+            let disk = MemoryDisk::new(0);
+            disk.restore(&world.disk(node).snapshot());
+            let on_disk = scrub(&world.open_store(node, disk).expect("nothing but the feed is harmed"));
+            let is_whole = |reach: Reach| reach.oldest == Slot(1) && reach.stranded_bytes == 0;
+            is_whole(on_disk) && world.reach_of(node).is_some_and(is_whole)
+        })
+    }
+
+    fn compare_feed_with_answers(&self) -> Step {
+        let changes = &self.reader.changes;
+        for attempt in self.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()) {
+            let found = changes.binary_search_by_key(&attempt.position.into(), |change| change.position);
+            let found = found.ok().map(|index| changes[index]);
+            let (ask, told) =
+                (&attempt.ask, found.map(|it| (it.account, it.id, it.kind, it.outcome, it.balance)));
+            let expected = (ask.account, ask.id, ask.kind, attempt.outcome, attempt.balance);
+            demand!(
+                told == (!ask.is_read()).then_some(expected),
+                Feed,
+                "the feed has {found:?} for {attempt}"
+            );
+        }
+        let mut requests: Vec<_> = changes.iter().map(|it| (it.account, it.id, it.kind.0)).collect();
+        requests.sort_unstable();
+        let repeated = requests.windows(2).find(|pair| pair[0] == pair[1]);
+        demand!(repeated.is_none(), Feed, "the feed repeats {repeated:?}");
+        Ok(())
+    }
+
+    /// One replica's files alone must give what the reader got from all.
+    fn read_feed_again(&self, replica: u8) -> Step {
+        let mut again = FeedReader::new(self.grid().shards);
+        for shard in self.grid().shard_ids() {
+            let mut last = None;
+            while let after = again.cursors[shard.index()].after()
+                && last.replace(after) != Some(after)
+            {
+                again.take(shard, self.ask_feed(self.grid().node(replica, shard), Call::Read(after)))?;
+            }
+        }
+        let (first, second) = (&self.reader.changes, &again.changes);
+        let is_same = first.starts_with(second) || second.starts_with(first);
+        demand!(is_same, Feed, "replica {replica} has another feed than the reader got");
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! The shipped client's core, with streams to the nodes and an application that keeps it busy.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::{Action, Completion, ConnectionId, Gateway, Options};
+use rand::Rng;
+use types::{Answer, Class, Outcome, UnixTime};
+
+use super::door::Line;
+use super::host::{Input, Pid};
+use super::{CLUSTER, Happening, World};
+use crate::clock::{Clock, true_time};
+use crate::dice::Dice;
+use crate::failure::Step;
+use crate::judge::Judge;
+use crate::scenario::Scenario;
+use crate::workload::Ask;
+
+/// The deadline of each attempt at a request that must be decided. With short deadlines, retries alone
+/// could keep a small cluster overloaded for ever.
+const LONG_DEADLINE: Duration = Duration::from_secs(5);
+
+/// Why a request is sent, which says how hard it is tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Once. If that leaves it in doubt, it is settled.
+    Traffic,
+    /// Until it is decided, or is refused for good.
+    Settlement,
+    /// Until it is decided, under a new ID if need be.
+    Proof,
+}
+
+/// Something that a gateway learns.
+pub enum News {
+    Request(Box<Ask>, Purpose),
+    Bytes(ConnectionId, Vec<u8>),
+    Closed(ConnectionId),
+    Timer,
+}
+
+/// One gateway's machine.
+struct Station {
+    /// A request's token is its number in the history, and its purpose.
+    core: Gateway<(usize, Purpose)>,
+    clock: Clock,
+    /// The process that took each open connection, if any did.
+    peers: BTreeMap<ConnectionId, Option<Pid>>,
+    latency: Duration,
+    /// Its streams carry nothing until then. As that only grows, they stay in order.
+    stalled_until: Duration,
+    next_timer: Duration,
+}
+
+pub struct Gateways {
+    stations: Vec<Station>,
+    is_sending: bool,
+    /// The requests that are on their way, or wait to be tried again, by purpose.
+    unfinished: [usize; 3],
+}
+
+impl Gateways {
+    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+        let station = |number| {
+            let options = Options { number, patience: scenario.traffic.patience, ..Options::default() };
+            Station {
+                core: Gateway::new(CLUSTER, scenario.grid, options, dice.random()),
+                clock: Clock::draw(dice),
+                peers: BTreeMap::new(),
+                latency: dice.about(scenario.machines.latency),
+                stalled_until: Duration::ZERO,
+                next_timer: Duration::MAX,
+            }
+        };
+        Self {
+            stations: (0..scenario.traffic.gateways).map(station).collect(),
+            is_sending: false,
+            unfinished: [0; 3],
+        }
+    }
+}
+
+impl World {
+    /// Turns the stream of new requests on or off.
+    pub fn set_traffic(&mut self, is_sending: bool) {
+        self.gateways.is_sending = is_sending;
+    }
+
+    /// How many requests of any purpose have not come to their end.
+    pub fn unfinished_errands(&self) -> usize {
+        self.gateways.unfinished.iter().sum()
+    }
+
+    /// How many requests of this purpose have not come to their end.
+    pub fn unfinished(&self, purpose: Purpose) -> usize {
+        self.gateways.unfinished[purpose as usize]
+    }
+
+    /// The time that goes into new IDs. If two clocks have carried ledger time ahead, the gateways' go along.
+    pub fn gateways_time(&self) -> UnixTime {
+        true_time(self.now) + self.judge.time.lead()
+    }
+
+    /// Has any one of the gateways send a request, after `delay`.
+    pub fn submit(&mut self, delay: Duration, ask: Ask, purpose: Purpose) {
+        let gateway = self.any_gateway();
+        self.gateways.unfinished[purpose as usize] += 1;
+        self.after(delay, Happening::AtGateway(gateway, News::Request(Box::new(ask), purpose)));
+    }
+
+    pub(super) fn make_request(&mut self) {
+        let gap = self.scenario.traffic.gap.mul_f64(self.dice.random_range(0.0..2.0));
+        self.after(gap, Happening::NewRequest);
+        if self.gateways.is_sending && self.unfinished_errands() < self.scenario.traffic.most_unfinished {
+            self.surge(1);
+        }
+    }
+
+    /// Has `count` new requests sent at once.
+    pub(super) fn surge(&mut self, count: u64) {
+        for _ in 0..count {
+            let ask = self.workload.next(self.gateways_time());
+            self.submit(Duration::ZERO, ask, Purpose::Traffic);
+        }
+    }
+
+    /// Holds up one gateway's streams, and resets some of them.
+    pub(super) fn stall_gateway(&mut self, span: Duration) {
+        let gateway = self.any_gateway();
+        let station = &mut self.gateways.stations[gateway as usize];
+        station.stalled_until = station.stalled_until.max(self.now + span);
+        let reset: Vec<_> = station.peers.keys().copied().filter(|_| self.dice.one_in(3)).collect();
+        reset.into_iter().for_each(|connection| self.reset_line(Line { gateway, connection }));
+    }
+
+    pub(super) fn reset_line(&mut self, line: Line) {
+        self.send_to_gateway(line.gateway, News::Closed(line.connection));
+    }
+
+    pub(super) fn send_to_gateway(&mut self, gateway: u32, news: News) {
+        self.after(self.stream_delay(gateway), Happening::AtGateway(gateway, news));
+    }
+
+    pub(super) fn tell_gateway(&mut self, gateway: u32, news: News) -> Step {
+        let station = &mut self.gateways.stations[gateway as usize];
+        let now = station.clock.monotonic(self.now);
+        match news {
+            News::Timer if station.next_timer != self.now => return Ok(()),
+            News::Timer => station.next_timer = Duration::MAX,
+            News::Bytes(connection, bytes) => station.core.handle_bytes(now, connection, &bytes),
+            News::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
+            News::Request(ask, purpose) => {
+                let number = self.judge.at_gateways.begin(self.now, gateway, (*ask).clone());
+                let deadline = match purpose {
+                    Purpose::Traffic => now + self.scenario.traffic.deadline,
+                    Purpose::Settlement | Purpose::Proof => now + LONG_DEADLINE,
+                };
+                if let Err(refusal) = station.core.submit(ask.request(), deadline, (number, purpose)) {
+                    self.complete(refusal)?;
+                }
+            }
+        }
+        self.drive_gateway(gateway)
+    }
+
+    fn drive_gateway(&mut self, gateway: u32) -> Step {
+        let index = gateway as usize;
+        let station = &mut self.gateways.stations[index];
+        station.core.advance(station.clock.monotonic(self.now));
+        while let Some(action) = self.gateways.stations[index].core.poll_action() {
+            self.open_or_close(gateway, action);
+        }
+        let mut written = Vec::new();
+        self.gateways.stations[index].core.poll_output(|connection, bytes| {
+            written.push((Line { gateway, connection }, bytes.to_vec()));
+            bytes.len()
+        });
+        written.into_iter().for_each(|(line, bytes)| self.send_to_node(line, bytes));
+        while let Some(completion) = self.gateways.stations[index].core.poll_completion() {
+            self.complete(completion)?;
+        }
+
+        let station = &mut self.gateways.stations[index];
+        let next = station.clock.when(station.core.next_deadline()).max(self.now + Duration::from_micros(1));
+        if next < station.next_timer {
+            station.next_timer = next;
+            self.agenda.add(next, Happening::AtGateway(gateway, News::Timer));
+        }
+        Ok(())
+    }
+
+    fn open_or_close(&mut self, gateway: u32, action: Action) {
+        match action {
+            Action::Connect(connection) => {
+                let peer = self.pid_of(connection.node);
+                self.gateways.stations[gateway as usize].peers.insert(connection, peer);
+            }
+            Action::Close(connection) => {
+                if let Some(Some(pid)) = self.gateways.stations[gateway as usize].peers.remove(&connection) {
+                    self.deliver(
+                        pid,
+                        self.stream_delay(gateway),
+                        Input::HungUp(Line { gateway, connection }),
+                    );
+                }
+            }
+        }
+    }
+
+    /// A machine that does not know the connection resets it. One without power says nothing.
+    fn send_to_node(&mut self, line: Line, bytes: Vec<u8>) {
+        let node = line.connection.node;
+        let peer = self.gateways.stations[line.gateway as usize].peers[&line.connection];
+        match self.pid_of(node).filter(|&pid| Some(pid) == peer) {
+            Some(pid) => self.deliver(pid, self.stream_delay(line.gateway), Input::FromGateway(line, bytes)),
+            None if self.hosts[node.index()].has_power => self.reset_line(line),
+            None => {}
+        }
+    }
+
+    fn complete(&mut self, completion: Completion<(usize, Purpose)>) -> Step {
+        let Completion { token: (number, purpose), outcome, position, balance, payload, node } = completion;
+        let answer = Answer { outcome, position, balance, payload: &payload };
+        let expect = self.judge.expect;
+        let attempt = self.judge.at_gateways.end(self.now, number, node, answer)?;
+        Judge::note_outcome(expect, attempt)?;
+        let ask = attempt.ask.clone();
+        self.workload.note(&ask, outcome);
+        self.gateways.unfinished[purpose as usize] -= 1;
+
+        let rest = self.dice.about(self.scenario.slots(30));
+        let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
+        match purpose {
+            Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
+                self.submit(rest, ask, Purpose::Settlement);
+            }
+            Purpose::Settlement | Purpose::Proof if is_passing => self.submit(rest, ask, purpose),
+            Purpose::Proof if outcome.class() == Class::Refused => {
+                let ask = self
+                    .workload
+                    .proof(self.record().shard_map().shard_for(ask.account), self.gateways_time());
+                // A rest would make the new ID too old for a short retry window.
+                self.submit(Duration::ZERO, ask, purpose);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn any_gateway(&mut self) -> u32 {
+        self.dice.random_range(0..self.scenario.traffic.gateways)
+    }
+
+    fn stream_delay(&self, gateway: u32) -> Duration {
+        let station = &self.gateways.stations[gateway as usize];
+        station.stalled_until.saturating_sub(self.now) + station.latency
+    }
+}

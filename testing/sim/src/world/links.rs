@@ -1,0 +1,150 @@
+//! Datagrams and calls between nodes. The shipped network layer decides what becomes of them.
+
+use std::time::Duration;
+
+use protocol::{CallId, Now, TransferReply, TransferRequest};
+use types::NodeId;
+
+use super::host::{Input, Pid};
+use super::{Happening, World};
+use crate::Trace;
+use crate::failure::{Step, demand, fail};
+
+impl World {
+    /// The time that one message takes from one machine to another.
+    pub(super) fn latency(&mut self) -> Duration {
+        self.dice.about(self.scenario.machines.latency)
+    }
+
+    pub(super) fn send_datagram(&mut self, pid: Pid, clocks: Now, to: NodeId, datagram: &[u8]) -> Step {
+        let (bytes, most) = (datagram.len(), self.scenario.machines.datagram_bytes);
+        demand!(bytes <= most, Messages, "a datagram has {bytes} bytes, where {most} fit");
+        self.fingerprint = self.fingerprint.then(datagram);
+        let host = &mut self.hosts[pid.node.index()];
+        if host.black_hole.is_some_and(|least| bytes >= least) || host.links[to.index()].drops(bytes) {
+            return Ok(());
+        }
+        if host.sends_stragglers && self.dice.one_in(20) {
+            let delay = self.dice.span(self.scenario.slots(1), self.scenario.weather.longest);
+            self.after(delay, Happening::Straggler { from: pid.node, to, datagram: datagram.to_vec() });
+        }
+        if self.running(pid).network_layer.send(clocks.monotonic, to, datagram) {
+            self.deliver_datagram(pid.node, to, datagram.to_vec());
+        }
+        Ok(())
+    }
+
+    pub(super) fn deliver_datagram(&mut self, from: NodeId, to: NodeId, datagram: Vec<u8>) {
+        if let Some(pid) = self.pid_of(to) {
+            // A link that is in good order keeps its datagrams in order, so each has a latency of its own.
+            let share = 8 + u32::from(from.0 * 3 % 9 + to.0) % 9;
+            let delay = self.scenario.machines.latency * share / 16 + self.link_faults(from, to).delay;
+            self.deliver(pid, delay, Input::Datagram(from, datagram));
+        }
+    }
+
+    pub(super) fn receive_datagram(&mut self, pid: Pid, clocks: Now, from: NodeId, datagram: &[u8]) -> Step {
+        if !self.running(pid).network_layer.can_hear(clocks.monotonic, from) {
+            return Ok(());
+        }
+        self.note_clock_in(pid, datagram);
+        if let Err(malformed) = self.running(pid).core.handle_datagram(clocks, from, datagram) {
+            fail!(Messages, "{:?} cannot read a datagram of {from:?}: {malformed}", pid.node);
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_call(
+        &mut self,
+        pid: Pid,
+        clocks: Now,
+        (to, call): (NodeId, CallId),
+        request: TransferRequest,
+    ) {
+        self.say_of(Trace::Jobs, pid.node, format_args!("calls {}: {request:?}", self.grid().name(to)));
+        let link = *self.link_faults(pid.node, to);
+        let is_open = !link.is_cut && self.running(pid).network_layer.can_send(clocks.monotonic, to);
+        match self.pid_of(to).filter(|_| is_open) {
+            Some(source) if let Some(held) = &mut self.held_calls => {
+                held.push((source, Input::Call(pid, call, request)));
+            }
+            Some(source) => {
+                let delay = self.stream_latency(pid.node) + link.call_delay;
+                self.deliver(source, delay, Input::Call(pid, call, request));
+            }
+            None => self.lose_call(pid, call),
+        }
+    }
+
+    /// Keeps every call between nodes on its way, as a stream that waits for a retransmission would.
+    pub fn hold_calls(&mut self) {
+        self.held_calls = Some(Vec::new());
+    }
+
+    pub fn release_calls(&mut self) {
+        for (source, call) in self.held_calls.take().unwrap_or_default() {
+            self.deliver(source, Duration::ZERO, call);
+        }
+    }
+
+    /// Loses every datagram that the node sends, until the world is healed. Its calls and replies still pass.
+    pub fn lose_datagrams_of(&mut self, node: NodeId) {
+        self.hosts[node.index()].black_hole = Some(0);
+    }
+
+    pub(super) fn receive_call(
+        &mut self,
+        pid: Pid,
+        clocks: Now,
+        caller: (Pid, CallId),
+        request: TransferRequest,
+    ) {
+        let process = self.running(pid);
+        if !process.network_layer.can_hear(clocks.monotonic, caller.0.node) {
+            return self.lose_call(caller.0, caller.1);
+        }
+        process.calls_taken += 1;
+        let call = CallId(process.calls_taken);
+        process.callers.insert(call, caller);
+        process.core.handle_call(clocks, caller.0.node, call, request);
+    }
+
+    pub(super) fn send_reply(&mut self, pid: Pid, clocks: Now, call: CallId, reply: TransferReply) -> Step {
+        let process = self.running(pid);
+        let Some((caller, theirs)) = process.callers.remove(&call) else {
+            fail!(AnsweredOnce, "{:?} replied to {call:?}, which is not open", pid.node);
+        };
+        if process.network_layer.can_send(clocks.monotonic, caller.node)
+            && !self.link_faults(pid.node, caller.node).is_cut
+        {
+            let delay = self.stream_latency(pid.node) + self.link_faults(pid.node, caller.node).call_delay;
+            self.deliver(caller, delay, Input::Reply(theirs, Some(Box::new(reply))));
+        } else {
+            self.lose_call(caller, theirs);
+        }
+        Ok(())
+    }
+
+    /// The caller learns at once that its call has failed.
+    pub(super) fn fail_call(&mut self, caller: Pid, call: CallId) {
+        let delay = self.latency();
+        self.deliver(caller, delay, Input::Reply(call, None));
+    }
+
+    /// The caller mostly learns that its call has failed, but sometimes never hears of it again.
+    fn lose_call(&mut self, caller: Pid, call: CallId) {
+        if !self.dice.one_in(8) {
+            self.fail_call(caller, call);
+        }
+    }
+
+    /// A stream loses nothing, but now and then it waits long for a retransmission.
+    fn stream_latency(&mut self, from: NodeId) -> Duration {
+        let is_troubled = !self.hosts[from.index()].faults.is_none() && self.dice.one_in(4);
+        if is_troubled {
+            self.dice.span(self.scenario.slots(1), self.scenario.slots(200))
+        } else {
+            self.latency()
+        }
+    }
+}

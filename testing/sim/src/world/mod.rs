@@ -1,0 +1,263 @@
+//! The machines of one run, and the loop that moves them on.
+//!
+//! Time stands still while code runs, and jumps to whatever is due next. A process has an inbox of inputs, each
+//! with the time at which it arrives, so a datagram costs no entry in the world's own agenda.
+
+mod arbiter;
+mod blows;
+mod clocks;
+mod controls;
+mod damage;
+mod disk;
+mod door;
+mod feed;
+mod gateways;
+mod host;
+mod links;
+mod nemesis;
+mod turn;
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::Rng;
+use storage::Job;
+use types::{ArbiterRequest, ClusterId, Digest, Grid, HashKey, NodeId, NodeSet, Record};
+
+use self::arbiter::Arbiter;
+pub use self::controls::{LinkFaults, Observation};
+use self::feed::FeedReader;
+pub use self::gateways::Purpose;
+use self::gateways::{Gateways, News};
+pub use self::host::Death;
+use self::host::{Host, Input, Pid, Process};
+use self::nemesis::{Move, Nemesis};
+use crate::Trace;
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+use crate::failure::{Step, demand};
+use crate::fault::Fault;
+use crate::judge::Judge;
+use crate::probe::{Probe, Tally};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+const CLUSTER: ClusterId = ClusterId(0x51b);
+pub const HASH_KEY: HashKey = HashKey::new(*b"only simulated..");
+
+/// How many slots pass between two looks at every node's status.
+const PATROL_SLOTS: u32 = 16;
+
+/// Something in the world's agenda.
+enum Happening {
+    Turn(Pid),
+    DiskJob(Pid, Box<Job>),
+    /// A request reaches the arbiter. It has an asker and a deadline unless that has given up already.
+    AtArbiter(Option<(Pid, Duration)>, Box<ArbiterRequest>),
+    Straggler {
+        from: NodeId,
+        to: NodeId,
+        datagram: Vec<u8>,
+    },
+    AtGateway(u32, News),
+    NewRequest,
+    /// A move of the nemesis, which is void if the world has been healed since.
+    Nemesis {
+        storm: u32,
+        next: Move,
+    },
+    Patrol,
+}
+
+/// A cluster, its arbiter and its gateways.
+pub struct World {
+    pub scenario: Scenario,
+    pub dice: Dice,
+    pub judge: Judge,
+    pub workload: Workload,
+    pub tally: Tally,
+    /// Every record and every event so far, in order.
+    pub observations: Vec<Observation>,
+    /// Covers everything that any node has sent or answered, and when.
+    pub fingerprint: Digest,
+    now: Duration,
+    agenda: Agenda<Happening>,
+    hosts: Vec<Host>,
+    arbiter: Arbiter,
+    gateways: Gateways,
+    reader: FeedReader,
+    nemesis: Nemesis,
+    /// The calls that a story keeps on their way, each with whom it is for.
+    held_calls: Option<Vec<(Pid, Input)>>,
+    trace: Trace,
+}
+
+impl World {
+    /// A world in which no process runs yet.
+    pub fn new(scenario: Scenario, mut dice: Dice, trace: Trace) -> Self {
+        let mut world = Self {
+            judge: Judge::new(&scenario),
+            workload: Workload::new(&scenario, Dice::new(dice.random())),
+            tally: Tally::default(),
+            observations: Vec::new(),
+            fingerprint: Digest::default(),
+            now: Duration::ZERO,
+            agenda: Agenda::new(),
+            hosts: scenario.grid.nodes().iter().map(|_| Host::new(&scenario, &mut dice)).collect(),
+            arbiter: Arbiter::new(&scenario, &mut dice),
+            gateways: Gateways::new(&scenario, &mut dice),
+            reader: FeedReader::new(scenario.grid.shards),
+            nemesis: Nemesis::default(),
+            held_calls: None,
+            scenario,
+            dice,
+            trace,
+        };
+        world.after(Duration::ZERO, Happening::Patrol);
+        world.after(Duration::ZERO, Happening::NewRequest);
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn grid(&self) -> Grid {
+        self.scenario.grid
+    }
+
+    /// What the arbiter holds.
+    pub fn record(&self) -> &Record {
+        &self.arbiter.record
+    }
+
+    /// The protocol core of a node that is running.
+    pub fn node(&self, node: NodeId) -> Option<&protocol::Node> {
+        self.hosts[node.index()].process.as_ref().map(|process| &process.core)
+    }
+
+    /// The nodes that serve in the arbiter's epoch.
+    pub fn serving(&self) -> NodeSet {
+        self.grid().nodes().filter(|node| {
+            let is_current =
+                |core: &protocol::Node| core.record().is_some_and(|it| it.epoch == self.record().epoch);
+            self.node(node).is_some_and(|core| core.is_serving() && is_current(core))
+        })
+    }
+
+    /// Whether the node says that no next epoch can be proposed.
+    pub fn is_stuck(&self, node: NodeId) -> bool {
+        self.status(node).is_some_and(|status| status.stuck.is_some())
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Step {
+        let end = self.now + span;
+        while let Some((at, happening)) = self.agenda.take_due(end) {
+            self.now = at;
+            self.happen(happening)?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Runs until `is_reached`, and fails if that takes longer than the cluster could ever need.
+    pub fn demand(&mut self, goal: &str, is_reached: impl FnMut(&mut Self) -> bool) -> Step {
+        // A node that kept failing first waits out a back-off of 3,200 slots, and a gateway a deadline.
+        self.demand_within(goal, self.scenario.slots(10_000) + Duration::from_secs(10), is_reached)
+    }
+
+    /// Runs until `is_reached`, and fails if that takes longer than `limit`. It asks less and less often.
+    pub fn demand_within(
+        &mut self,
+        goal: &str,
+        limit: Duration,
+        mut is_reached: impl FnMut(&mut Self) -> bool,
+    ) -> Step {
+        let (start, end) = (self.now, self.now + limit);
+        while !is_reached(self) {
+            demand!(self.now < end, Progress, "waited {limit:?} in vain until {goal}\n{}", self.describe());
+            self.run_for(self.scenario.slots(1) + (self.now - start) / 16)?;
+        }
+        self.say(Trace::Events, format_args!("== {goal}"));
+        Ok(())
+    }
+
+    /// Prints a line of the trace, if that much of it is wanted.
+    pub fn say(&self, detail: Trace, line: fmt::Arguments) {
+        if self.trace >= detail {
+            println!("{:>12.3} ms  {line}", self.now.as_secs_f64() * 1e3);
+        }
+    }
+
+    fn say_of(&self, detail: Trace, node: NodeId, line: fmt::Arguments) {
+        if self.trace >= detail {
+            self.say(detail, format_args!("{}: {line}", self.grid().name(node)));
+        }
+    }
+
+    fn after(&mut self, delay: Duration, happening: Happening) {
+        self.agenda.add(self.now + delay, happening);
+    }
+
+    fn happen(&mut self, happening: Happening) -> Step {
+        match happening {
+            Happening::Turn(pid) => self.take_turn(pid)?,
+            Happening::DiskJob(pid, job) => self.run_job(pid, job)?,
+            Happening::AtArbiter(asker, request) => self.arbitrate(asker, &request)?,
+            Happening::Straggler { from, to, datagram } => self.deliver_datagram(from, to, datagram),
+            Happening::AtGateway(gateway, news) => self.tell_gateway(gateway, news)?,
+            Happening::NewRequest => self.make_request(),
+            Happening::Nemesis { storm, next } => self.make_move(storm, next)?,
+            Happening::Patrol => self.patrol()?,
+        }
+        Ok(())
+    }
+
+    fn process(&mut self, pid: Pid) -> Option<&mut Process> {
+        self.hosts[pid.node.index()].process.as_mut().filter(|process| process.pid == pid)
+    }
+
+    fn pid_of(&self, node: NodeId) -> Option<Pid> {
+        self.hosts[node.index()].process.as_ref().map(|process| process.pid)
+    }
+
+    pub fn status(&self, node: NodeId) -> Option<protocol::Status> {
+        let host = &self.hosts[node.index()];
+        host.process.as_ref().map(|process| process.core.status(host.steady_now(self.now)))
+    }
+
+    /// Takes the readings that no event brings, and lets the reader of the feed go on.
+    fn patrol(&mut self) -> Step {
+        self.after(self.scenario.slots(PATROL_SLOTS), Happening::Patrol);
+        if self.scenario.weather.has(Fault::Rollback) {
+            let node = self.any_node();
+            self.photograph_disk(node);
+        }
+        for node in self.serving().iter() {
+            let status = self.status(node).expect("it serves");
+            if status.throttle > 0 {
+                self.reach(Probe::Throttled, node);
+            }
+        }
+        self.read_feed()
+    }
+
+    /// Where everything stands, for a failure's message.
+    pub fn describe(&self) -> String {
+        let Record { epoch, .. } = self.record();
+        let (members, errands) = (self.record().member_set(), self.unfinished_errands());
+        let head =
+            format!("  arbiter: epoch {epoch} with {members:?}; gateways: {errands} unfinished requests");
+        self.grid().nodes().iter().fold(head, |text, node| {
+            let status = self.status(node).map_or("down".to_owned(), |status| {
+                let protocol::Status { state, epoch, hears, applied, held, unfit, stuck, .. } = status;
+                format!(
+                    "{state:?} in epoch {epoch}, hears {hears:?}, applied {}, held {}, log {:.2} full, \
+                     throttle {}, unfit {unfit:?}, stuck {stuck:?}, {:?}",
+                    applied.slot, held.slot, status.log_fullness, status.throttle, status.progress
+                )
+            });
+            format!("{text}\n  {}: {status}", self.grid().name(node))
+        })
+    }
+}

@@ -1,0 +1,238 @@
+//! Who strikes, whom and when.
+//!
+//! Faults at random times seldom land inside a change of epoch, which lasts a few slots. So in a storm others
+//! lie in wait for a cue, such as a seal or the start of a copy, and strike the node that gave it or a sibling.
+
+use std::time::Duration;
+
+use rand::Rng;
+use types::fault_injection::{ClockFaults, Faults};
+use types::{NodeId, NodeSet};
+
+use super::disk::DiskTrouble;
+use super::{Death, Happening, LinkFaults, World};
+use crate::Trace;
+use crate::failure::Step;
+use crate::fault::Fault;
+use crate::probe::Probe;
+
+/// Each ambush gives cues for more. Without a limit a storm would leave no time to reach anything.
+const AMBUSHES: u32 = 12;
+
+#[derive(Default)]
+pub struct Nemesis {
+    /// How often the world has been healed.
+    storm: u32,
+    ambushes_left: u32,
+    /// Whether a node that crashes stays down until the world is healed.
+    restarts_none: bool,
+}
+
+/// Something that the nemesis has planned.
+#[derive(Clone, Copy, Debug)]
+pub enum Move {
+    /// Strike anyone with any of the run's faults, and plan the next such move.
+    Rage,
+    Strike(Fault, NodeId),
+    /// Strike without waiting for the victim's next outputs.
+    Blow(Fault, NodeId),
+    Mend(Fault, NodeId),
+    Restart(NodeId),
+    /// Cut or restore the node's links, and do the opposite after the period.
+    Flap {
+        node: NodeId,
+        period: Duration,
+        until: Duration,
+    },
+}
+
+/// A fault that strikes a process once it has given so many more outputs.
+#[derive(Clone, Copy, Debug)]
+pub struct Fuse {
+    outputs: u32,
+    pub fault: Fault,
+}
+
+impl Fuse {
+    /// Counts one output, and tells whether the fault is due.
+    pub fn burn(&mut self) -> bool {
+        self.outputs -= 1;
+        self.outputs == 0
+    }
+}
+
+impl World {
+    /// Lets the run's faults loose, until the world is healed.
+    pub fn begin_storm(&mut self) {
+        self.nemesis.ambushes_left = AMBUSHES;
+        self.plan(self.scenario.weather.gap / 2, Move::Rage);
+    }
+
+    /// Strikes with a fault that lasts until the world is healed.
+    pub fn strike_for_good(&mut self, fault: Fault, node: NodeId) -> Step {
+        self.keep_crashed_nodes_down();
+        self.inflict(fault, node, Duration::from_secs(3_600))
+    }
+
+    /// Until the world is healed, a process that ends is not started again.
+    pub fn keep_crashed_nodes_down(&mut self) {
+        self.nemesis.restarts_none = true;
+    }
+
+    /// Ends every fault, and starts every process. Data that was destroyed stays so.
+    pub fn heal(&mut self) -> Step {
+        self.say(Trace::Events, format_args!("== HEALED"));
+        self.nemesis = Nemesis { storm: self.nemesis.storm + 1, ..Nemesis::default() };
+        self.arbiter.fault = None;
+        self.set_wall_clocks_right();
+        for node in self.grid().nodes().iter() {
+            self.set_layers(node, |faults| *faults = Faults::default());
+            self.set_replicas(node, self.grid().replicas);
+            self.clear_disk_traps(node);
+            self.pause(node, Duration::ZERO);
+            let host = &mut self.hosts[node.index()];
+            (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
+            (host.starvation, host.stall_at_epochs, host.reaches_arbiter) = (None, None, true);
+            host.links.fill(LinkFaults::default());
+            host.process.iter_mut().for_each(|process| process.fuse = None);
+            self.start(node)?;
+        }
+        Ok(())
+    }
+
+    /// Counts a probe that `node` has reached, and springs an ambush if that is a cue.
+    pub(super) fn reach(&mut self, probe: Probe, node: NodeId) {
+        self.tally.reach(probe);
+        if self.nemesis.ambushes_left == 0
+            || !self.scenario.weather.cues.contains(&probe)
+            || self.dice.one_in(2)
+        {
+            return;
+        }
+        self.nemesis.ambushes_left -= 1;
+        self.tally.reach(Probe::Ambushed);
+        let (grid, fault) = (self.grid(), self.dice.weighted(&self.scenario.weather.faults));
+        let siblings = grid.copies_of(grid.shard_of(node)).without(node);
+        let victims = self.dice.weighted(&[(3, NodeSet::only(node)), (2, siblings), (1, grid.nodes())]);
+        let victim = self.dice.node(victims).unwrap_or(node);
+        if self.dice.one_in(2) {
+            return self.strike(fault, victim);
+        }
+        let delay = self.dice.span(self.scenario.slots(1) / 8, self.scenario.slots(8));
+        self.plan(delay, Move::Strike(fault, victim));
+    }
+
+    pub(super) fn make_move(&mut self, storm: u32, next: Move) -> Step {
+        match next {
+            _ if storm != self.nemesis.storm => {}
+            Move::Rage => {
+                let gap = self.scenario.weather.gap.mul_f64(self.dice.random_range(0.0..2.0));
+                self.plan(gap, Move::Rage);
+                let victim = self.any_node();
+                let fault = self.dice.weighted(&self.scenario.weather.faults);
+                self.strike(fault, victim);
+            }
+            Move::Strike(fault, node) => self.strike(fault, node),
+            Move::Blow(fault, node) => self.blow(node, fault)?,
+            Move::Mend(fault, node) => self.mend(fault, node),
+            Move::Restart(node) => self.start(node)?,
+            Move::Flap { node, period, until } => self.flap(node, period, until),
+        }
+        Ok(())
+    }
+
+    pub fn any_node(&mut self) -> NodeId {
+        self.dice.node(self.scenario.grid.nodes()).expect("a grid has nodes")
+    }
+
+    pub(super) fn plan(&mut self, delay: Duration, next: Move) {
+        self.after(delay, Happening::Nemesis { storm: self.nemesis.storm, next });
+    }
+
+    /// Strikes between two of the victim's next outputs, or at once if it is down, paused or already marked.
+    fn strike(&mut self, fault: Fault, node: NodeId) {
+        let fuse = Fuse { outputs: self.dice.spread(1..=2 * self.scenario.grid.size() as u64) as u32, fault };
+        match &mut self.hosts[node.index()].process {
+            Some(process)
+                if process.busy_until <= self.now + self.scenario.machines.turn && process.fuse.is_none() =>
+            {
+                process.fuse = Some(fuse);
+            }
+            _ => self.plan(Duration::ZERO, Move::Blow(fault, node)),
+        }
+    }
+
+    pub(super) fn blow(&mut self, node: NodeId, fault: Fault) -> Step {
+        let span = self.draw_span();
+        self.inflict(fault, node, span)
+    }
+
+    /// How long a fault lasts. Just around `crash_after` is where most can go wrong.
+    fn draw_span(&mut self) -> Duration {
+        let crash = self.scenario.slots(self.scenario.tuning.crash_after);
+        match self.dice.random_range(0..4) {
+            0 => self.dice.span(self.scenario.slots(1) / 4, crash),
+            1 => crash.mul_f64(self.dice.random_range(0.8..1.5)),
+            _ => self.dice.span(crash, self.scenario.weather.longest),
+        }
+    }
+
+    /// Ends the process, and plans its restart.
+    pub(super) fn crash(&mut self, node: NodeId, death: Death) -> Step {
+        self.stop(node, death);
+        if !self.nemesis.restarts_none {
+            let span = self.draw_span();
+            self.plan(span, Move::Restart(node));
+        }
+        self.check_assumption()
+    }
+
+    fn flap(&mut self, node: NodeId, period: Duration, until: Duration) {
+        let is_cut = !self.hosts[node.index()].faults.network.cut_to.is_empty();
+        let is_over = self.now >= until;
+        let cut = if is_cut || is_over { NodeSet::EMPTY } else { self.grid().nodes() };
+        self.set_layers(node, |faults| (faults.network.cut_to, faults.network.cut_from) = (cut, cut));
+        if !is_over {
+            let wait = self.dice.about(period);
+            self.plan(wait, Move::Flap { node, period, until });
+        }
+    }
+
+    /// If two wrong clocks have carried ledger time ahead, Rule 5 stops the cluster until the clocks have got there. So
+    /// they are all set to it, as an operator who cannot wait would do.
+    fn set_wall_clocks_right(&mut self) {
+        let step = self.judge.time.lead_beyond_limit();
+        let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain([&mut self.arbiter.clock]);
+        clocks.for_each(|clock| clock.wall_step = step);
+    }
+
+    fn mend(&mut self, fault: Fault, node: NodeId) {
+        self.say_of(Trace::Events, node, format_args!("MENDED: {fault:?}"));
+        let host = &mut self.hosts[node.index()];
+        match fault {
+            Fault::Stragglers => host.sends_stragglers = false,
+            Fault::BlackHole => host.black_hole = None,
+            Fault::SlowDisk => host.trouble.slowness = Duration::ZERO,
+            Fault::HungDisk => host.trouble.is_hung = false,
+            Fault::FullDisk => host.disk.set_capacity(None),
+            Fault::FewerReplicas => self.set_replicas(node, self.grid().replicas),
+            Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
+                self.arbiter.fault.take_if(|current| *current == fault);
+            }
+            _ => self.set_layers(node, |Faults { clock, network }| match fault {
+                Fault::Loss => network.loss_percent = 0.0,
+                Fault::Bursts => network.burst_length = 0,
+                Fault::Delay => (network.delay_micros, network.jitter_micros) = (0, 0),
+                Fault::Duplication => network.duplicate_percent = 0.0,
+                Fault::Reordering => network.reorder_percent = 0.0,
+                Fault::Skew | Fault::Drift | Fault::Jitter | Fault::MonotonicJump | Fault::MonotonicDrift => {
+                    *clock = ClockFaults::default()
+                }
+                _ => {
+                    (network.cut_to, network.cut_from, network.cut_arbiter) =
+                        (NodeSet::EMPTY, NodeSet::EMPTY, false)
+                }
+            }),
+        }
+    }
+}

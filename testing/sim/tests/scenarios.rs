@@ -1,0 +1,71 @@
+//! Runs each file in `scenarios/` as a test: as it is, and with each fix that it names reverted.
+
+use std::path::Path;
+use std::{env, fs};
+
+use clockwork_sim::{Script, Trace};
+use libtest_mimic::{Arguments, Failed, Trial};
+use similar::TextDiff;
+use types::planted::{Bug, plant};
+
+/// Every seed must give the same transcript, which shows that the script and not the seed meets the bug.
+const SEEDS: u64 = 4;
+
+fn main() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios");
+    let files =
+        fs::read_dir(folder).expect("the folder exists").map(|file| file.expect("it can be read").path());
+    let mut scripts: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "txt")).collect();
+    scripts.sort();
+    let trials = scripts.into_iter().map(|path| {
+        let name = path.file_stem().expect("a file has a name").to_string_lossy().into_owned();
+        Trial::test(name, move || check(&path))
+    });
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+}
+
+fn number_in(variable: &str) -> Option<u64> {
+    env::var(variable).ok().map(|value| value.parse().expect("it is a number"))
+}
+
+fn check(path: &Path) -> Result<(), Failed> {
+    let mut expected = fs::read_to_string(path)?;
+    let script = Script::parse(&expected)?;
+    let (seeds, trace) = match number_in("SCENARIO_TRACE") {
+        Some(seed) => (seed..seed + 1, Trace::Events),
+        None => (0..number_in("SCENARIO_SEEDS").unwrap_or(SEEDS), Trace::Off),
+    };
+    for seed in seeds.clone() {
+        let actual = transcribe(&script, seed, trace)?;
+        if seed == seeds.start && env::var_os("SCENARIO_REWRITE").is_some() {
+            fs::write(path, &actual)?;
+            expected = actual;
+        } else if actual != expected {
+            let diff = TextDiff::from_lines(&expected, &actual).unified_diff().to_string();
+            return Err(format!("seed {seed} gives another transcript:\n{diff}").into());
+        }
+    }
+    Ok(())
+}
+
+/// The file as this seed would have it. A rewrite can accept neither a failure nor a bug that gets through.
+fn transcribe(script: &Script, seed: u64, trace: Trace) -> Result<String, Failed> {
+    let sound = script.run(seed, trace);
+    if let Some((command, failure)) = &sound.failure {
+        return Err(format!("seed {seed} fails at `{command}`: {failure}").into());
+    }
+    let mut reverted = Vec::new();
+    for name in script.reverts() {
+        let bug: Bug = name.parse().map_err(|_| format!("{name} is not in types::planted::Bug"))?;
+        plant(Some(bug));
+        let run = script.run(seed, trace);
+        plant(None);
+        match &run.failure {
+            None => return Err(format!("seed {seed} passes even with {name} planted").into()),
+            Some((_, failure)) if trace > Trace::Off => println!("WITH {name}: {failure}"),
+            Some(_) => {}
+        }
+        reverted.push(run);
+    }
+    Ok(script.render(&sound, &reverted))
+}

@@ -1,0 +1,125 @@
+//! Each numbered rule is broken on purpose, to show that the simulator would notice.
+//!
+//! The seeds run until one fails a check that the rule stands behind. The same seed must pass without the bug.
+
+use clockwork_sim::{Check, Profile, Run, Trace};
+use types::planted::{Bug, plant};
+
+/// Several times what any bug has needed, so that a change in the draws does not lose it.
+const MOST_SEEDS: u64 = 600;
+
+fn demand_caught(bug: Bug, profile: Profile, checks: &[Check]) {
+    let runs = (0..MOST_SEEDS).map(|seed| Run { seed, profile: Some(profile), is_plain: true });
+    demand_caught_among(runs, bug, checks);
+}
+
+fn demand_caught_in_feed(bug: Bug) {
+    let runs = (0..MOST_SEEDS).map(|index| Run::new(3 * index, Some(Profile::Storm)));
+    demand_caught_among(runs, bug, &[Check::Feed]);
+}
+
+fn demand_caught_among(mut runs: impl Iterator<Item = Run>, bug: Bug, checks: &[Check]) {
+    plant(Some(bug));
+    let caught = runs.find_map(|run| {
+        Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
+    });
+    plant(None);
+    let (run, failure) =
+        caught.unwrap_or_else(|| panic!("{bug:?} got past {checks:?} in {MOST_SEEDS} seeds"));
+    println!("{bug:?} was caught by seed {}: {failure}", run.seed);
+    assert_eq!(run.run(Trace::Off).failure, None, "it fails without the bug too; replay: {run}");
+}
+
+/// Lost or forked entries show in the copies first, or else in the answers.
+const LOSS: &[Check] = &[Check::Copies, Check::History];
+
+#[test]
+fn rule_1_taking_silence_for_an_empty_slot_is_caught() {
+    demand_caught(Bug::SilenceIsEmpty, Profile::Storm, &[Check::Alarms]);
+}
+
+#[test]
+fn rule_2_reopening_a_slot_is_caught() {
+    demand_caught(Bug::ReopenSlot, Profile::Storm, &[Check::Alarms]);
+}
+
+#[test]
+fn rule_3_answering_before_the_commit_is_caught() {
+    demand_caught(Bug::AnswerBeforeCommit, Profile::Storm, LOSS);
+}
+
+#[test]
+fn rule_4_ignoring_digests_is_caught() {
+    demand_caught(Bug::IgnoreDigests, Profile::Divergence, &[Check::History]);
+}
+
+#[test]
+fn rule_5_trusting_one_clock_is_caught() {
+    demand_caught(Bug::TrustOneClock, Profile::Storm, &[Check::LedgerTime]);
+}
+
+#[test]
+fn rule_5_carrying_readings_forward_by_the_local_clock_is_caught() {
+    demand_caught(Bug::CarryReadingsForward, Profile::Storm, &[Check::LedgerTime]);
+}
+
+#[test]
+fn rule_6_an_epoch_of_joiners_alone_is_caught() {
+    demand_caught(Bug::JoinersAlone, Profile::Storm, LOSS);
+}
+
+#[test]
+fn rule_7_assuming_that_a_swap_won_is_caught() {
+    demand_caught(Bug::AssumeSwapWon, Profile::Storm, &[Check::Membership]);
+}
+
+#[test]
+fn rule_8_keeping_membership_through_a_restart_is_caught() {
+    demand_caught(Bug::RestartKeepsMembership, Profile::Storm, &[Check::Membership]);
+}
+
+#[test]
+fn rule_9_joining_without_trimming_is_caught() {
+    demand_caught(Bug::NoTrimming, Profile::Storm, &[Check::Copies, Check::Alarms]);
+}
+
+#[test]
+fn rule_9_trimming_without_undoing_is_caught() {
+    demand_caught(Bug::NoUndo, Profile::Storm, &[Check::Alarms, Check::Copies, Check::History]);
+}
+
+#[test]
+fn rule_10_a_cold_start_from_any_disk_is_caught() {
+    demand_caught(Bug::ColdStartFromAnyDisk, Profile::Storm, LOSS);
+}
+
+#[test]
+fn rule_11_truncating_corruption_is_caught() {
+    demand_caught(Bug::TruncateCorruption, Profile::Disaster, LOSS);
+}
+
+#[test]
+fn rule_12_forgetting_without_a_horizon_is_caught() {
+    demand_caught(Bug::ForgetWithoutHorizon, Profile::Storm, &[Check::History]);
+}
+
+#[test]
+fn feeding_what_is_not_committed_is_caught() {
+    demand_caught_in_feed(Bug::FeedAhead);
+}
+
+#[test]
+fn trusting_an_idle_shard_across_epochs_is_caught() {
+    demand_caught_in_feed(Bug::IdleAcrossEpochs);
+}
+
+#[test]
+fn publishing_a_checkpoint_before_its_feed_is_durable_is_caught() {
+    demand_caught_in_feed(Bug::FeedNotSynced);
+}
+
+#[test]
+fn never_scrubbing_the_feed_is_caught() {
+    let runs = (0..MOST_SEEDS).map(|index| Run::new(3 * index, Some(Profile::Calm)));
+    demand_caught_among(runs, Bug::FeedNotScrubbed, &[Check::Progress]);
+}
