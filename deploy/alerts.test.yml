@@ -37,14 +37,14 @@ tests:
       - series: clockwork_state{job="clockwork", instance="b", state="serving"}
         values: 1x80
     alert_rule_test:
-      - { alertname: ClockworkCopiesDisagree, eval_time: 30s, exp_alerts: [] }
-      - alertname: ClockworkCopiesDisagree
+      - { alertname: ClockworkReplicasDisagree, eval_time: 30s, exp_alerts: [] }
+      - alertname: ClockworkReplicasDisagree
         eval_time: 1m
         exp_alerts:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
-              summary: "Copies of a shard disagree, and it answers nothing more"
-              runbook: docs/runbook.md#clockworkcopiesdisagree
+              summary: "Replicas of a shard disagree, and it answers nothing more"
+              runbook: docs/runbook.md#clockworkreplicasdisagree
 
   - name: fires when a node is stuck for longer than a moment
     interval: 15s
@@ -82,7 +82,7 @@ tests:
               summary: "Over 1% of requests are turned away or left unknown"
               runbook: docs/runbook.md#clockworkrequestsfailing
 
-  - name: fires when one node cannot read the record
+  - name: fires when one node cannot read the configuration
     interval: 15s
     input_series:
       - series: clockwork_arbiter_up{job="clockwork", instance="a"}
@@ -96,7 +96,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
-              summary: "Nodes cannot read the record, so the next failure stops payments"
+              summary: "Nodes cannot read the configuration, so the next failure stops payments"
               runbook: docs/runbook.md#clockworkarbiterdown
 
   - name: fires when a node stays down, but not for a quick restart or another job
@@ -118,26 +118,26 @@ tests:
               summary: "a does not answer"
               runbook: docs/runbook.md#clockworknodedown
 
-  - name: fires when nobody hears all the copies of a shard
+  - name: fires when nobody hears all the replicas of a shard
     interval: 15s
     input_series:
       - series: clockwork_replicas{job="clockwork", instance="a"}
         values: 2x80
-      - series: clockwork_shard_copies{job="clockwork", instance="a", shard="0"}
+      - series: clockwork_shard_replicas{job="clockwork", instance="a", shard="0"}
         values: 1x80
-      - series: clockwork_shard_copies{job="clockwork", instance="a", shard="1"}
+      - series: clockwork_shard_replicas{job="clockwork", instance="a", shard="1"}
         values: 1x80
-      - series: clockwork_shard_copies{job="clockwork", instance="b", shard="1"}
+      - series: clockwork_shard_replicas{job="clockwork", instance="b", shard="1"}
         values: 2x80
     alert_rule_test:
-      - { alertname: ClockworkShardShortOfCopies, eval_time: 45s, exp_alerts: [] }
-      - alertname: ClockworkShardShortOfCopies
+      - { alertname: ClockworkShardShortOfReplicas, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkShardShortOfReplicas
         eval_time: 2m
         exp_alerts:
           - exp_labels: { job: clockwork, shard: "0", severity: warning }
             exp_annotations:
-              summary: "Shard 0 has fewer copies than there are replicas"
-              runbook: docs/runbook.md#clockworkshardshortofcopies
+              summary: "Shard 0 has fewer replicas than there are replicas"
+              runbook: docs/runbook.md#clockworkshardshortofreplicas
 
   - name: fires when a node is still joining, but not one that has joined
     interval: 15s
@@ -156,22 +156,22 @@ tests:
               summary: "a has been joining for 15 minutes"
               runbook: docs/runbook.md#clockworkrejoinslow
 
-  - name: fires when a node stays unfit
+  - name: fires when a node stays unhealthy
     interval: 15s
     input_series:
-      - series: clockwork_unfit{job="clockwork", instance="a", reason="disk"}
+      - series: clockwork_unhealthy{job="clockwork", instance="a", reason="disk"}
         values: 1x80
-      - series: clockwork_unfit{job="clockwork", instance="b", reason="clock"}
+      - series: clockwork_unhealthy{job="clockwork", instance="b", reason="clock"}
         values: 1 1 stale
     alert_rule_test:
-      - { alertname: ClockworkNodeUnfit, eval_time: 45s, exp_alerts: [] }
-      - alertname: ClockworkNodeUnfit
+      - { alertname: ClockworkNodeUnhealthy, eval_time: 45s, exp_alerts: [] }
+      - alertname: ClockworkNodeUnhealthy
         eval_time: 2m
         exp_alerts:
           - exp_labels: { job: clockwork, instance: a, reason: disk, severity: warning }
             exp_annotations:
-              summary: "a is unfit: disk"
-              runbook: docs/runbook.md#clockworknodeunfit
+              summary: "a is unhealthy: disk"
+              runbook: docs/runbook.md#clockworknodeunhealthy
 
   - name: fires when epochs change four times a minute, but not for a few failovers
     interval: 15s
@@ -458,22 +458,22 @@ tests:
               summary: "The disk of a is over 90% full"
               runbook: docs/runbook.md#clockworkdiskfilling
 
-  - name: fires when rot is found, but not for rot of long ago
+  - name: fires when corruption is found, but not for corruption of long ago
     interval: 15s
     input_series:
-      - series: clockwork_rot_found_total{job="clockwork", instance="a"}
+      - series: clockwork_corruption_found_total{job="clockwork", instance="a"}
         values: 0x10 1x10
-      - series: clockwork_rot_found_total{job="clockwork", instance="b"}
+      - series: clockwork_corruption_found_total{job="clockwork", instance="b"}
         values: 3x80
     alert_rule_test:
-      - { alertname: ClockworkRotFound, eval_time: 2m, exp_alerts: [] }
-      - alertname: ClockworkRotFound
+      - { alertname: ClockworkCorruptionFound, eval_time: 2m, exp_alerts: [] }
+      - alertname: ClockworkCorruptionFound
         eval_time: 4m
         exp_alerts:
           - exp_labels: { job: clockwork, instance: a, severity: warning }
             exp_annotations:
-              summary: "a found rot on its disk"
-              runbook: docs/runbook.md#clockworkrotfound
+              summary: "a found corruption on its disk"
+              runbook: docs/runbook.md#clockworkcorruptionfound
 
   - name: fires when a gap in the feed stays, but not for one that is filled
     interval: 15s

@@ -11,12 +11,12 @@ groups:
           summary: "No node takes requests"
           runbook: docs/runbook.md#clockworknotserving
 
-      - alert: ClockworkCopiesDisagree
+      - alert: ClockworkReplicasDisagree
         expr: count by (job) (clockwork_state{state="diverged"} == 1)
         labels: { severity: critical }
         annotations:
-          summary: "Copies of a shard disagree, and it answers nothing more"
-          runbook: docs/runbook.md#clockworkcopiesdisagree
+          summary: "Replicas of a shard disagree, and it answers nothing more"
+          runbook: docs/runbook.md#clockworkreplicasdisagree
 
       - alert: ClockworkEpochStuck
         expr: count by (job) (clockwork_stuck == 1)
@@ -41,7 +41,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Nodes cannot read the record, so the next failure stops payments"
+          summary: "Nodes cannot read the configuration, so the next failure stops payments"
           runbook: docs/runbook.md#clockworkarbiterdown
 
       - alert: ClockworkNodeDown
@@ -52,13 +52,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/runbook.md#clockworknodedown
 
-      - alert: ClockworkShardShortOfCopies
-        expr: max by (job, shard) (clockwork_shard_copies) < on (job) group_left max by (job) (clockwork_replicas)
+      - alert: ClockworkShardShortOfReplicas
+        expr: max by (job, shard) (clockwork_shard_replicas) < on (job) group_left max by (job) (clockwork_replicas)
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Shard {{ $labels.shard }} has fewer copies than there are replicas"
-          runbook: docs/runbook.md#clockworkshardshortofcopies
+          summary: "Shard {{ $labels.shard }} has fewer replicas than there are replicas"
+          runbook: docs/runbook.md#clockworkshardshortofreplicas
 
       - alert: ClockworkRejoinSlow
         expr: clockwork_state{state="joining"} == 1
@@ -68,13 +68,13 @@ groups:
           summary: "{{ $labels.instance }} has been joining for 15 minutes"
           runbook: docs/runbook.md#clockworkrejoinslow
 
-      - alert: ClockworkNodeUnfit
-        expr: clockwork_unfit == 1
+      - alert: ClockworkNodeUnhealthy
+        expr: clockwork_unhealthy == 1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is unfit: {{ $labels.reason }}"
-          runbook: docs/runbook.md#clockworknodeunfit
+          summary: "{{ $labels.instance }} is unhealthy: {{ $labels.reason }}"
+          runbook: docs/runbook.md#clockworknodeunhealthy
 
       - alert: ClockworkEpochsFlapping
         expr: max by (job) (increase(clockwork_seals_total[10m])) > 20
@@ -171,12 +171,12 @@ groups:
           summary: "The disk of {{ $labels.instance }} is over 90% full"
           runbook: docs/runbook.md#clockworkdiskfilling
 
-      - alert: ClockworkRotFound
-        expr: increase(clockwork_rot_found_total[1h]) > 0
+      - alert: ClockworkCorruptionFound
+        expr: increase(clockwork_corruption_found_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found rot on its disk"
-          runbook: docs/runbook.md#clockworkrotfound
+          summary: "{{ $labels.instance }} found corruption on its disk"
+          runbook: docs/runbook.md#clockworkcorruptionfound
 
       - alert: ClockworkFeedHasGap
         expr: clockwork_feed_has_gap == 1

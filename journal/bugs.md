@@ -606,7 +606,7 @@ found it, and a node's port for gateways had the same flaw with issuers and back
 
 Found by an outside audit. An entry was applied whole, however long that took, and a frame of short reads could ask for 61 MB of profiles. The epoch that the
 silence ended was followed by one that logged the same commands again. Work now stops after half a slot, frames count their answers, and repeated resending
-backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`, the tests in `protocol/src/ordering/lane.rs` and the chaos scenario `flood_of_long_answers` hold this.
+backs off ([bursts.md](bursts.md)). The scenario `slow-entry-looks-like-a-crash`, the tests in `protocol/src/ordering/sequencer.rs` and the chaos scenario `flood_of_long_answers` hold this.
 
 ## A flooder got other gateways refused
 

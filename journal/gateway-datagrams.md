@@ -20,7 +20,7 @@ So: datagrams, and few busy threads.
 
 ## The design
 
-[docs/wire.md](../docs/wire.md#the-shortcut) has the rules. These choices were reasoned about, not measured.
+[docs/wire.md](../docs/wire.md#the-datagram-transport) has the rules. These choices were reasoned about, not measured.
 
 | Choice | Instead of | Why |
 | --- | --- | --- |

@@ -65,7 +65,7 @@ Memory was flat in the last three, whose ID memory was touched at the start. In 
 
 **The rule of three times the free room is not fair among 500 connections.** It bites when a few hundred places are free,
 and each slot's answers free thousands. The door now has a ration for each connection, scaled four times a second so that
-the queue is about 60 ms long (`router/src/room.rs`). A trace of the third run shows it settle at 280 to 340 requests, and the
+the queue is about 60 ms long (`router/src/in_flight_limit.rs`). A trace of the third run shows it settle at 280 to 340 requests, and the
 queue fall from 520,000 to 120,000. In a unit test, 480 gateways then get within 5% of their max-min shares.
 
 **The real runs are still short of that.** The busiest gateway asks five times the mean, and gets it all until the ration bites,

@@ -47,7 +47,7 @@ These are the decisions a second of four equally greedy gateways, one on each la
 | Five times, unevenly over the lanes | Never settled; 365 ms of queue at the end | 3,200 to 3,280; 64 ms |
 
 Now a request is timed through the queue, the ration is scaled from what was held when it came, and a lane with a smaller ration accepts a
-longer wait, which pulls all lanes together (`router/src/rationer.rs`). At first a lane with no refusals gave up its ration while the
+longer wait, which pulls all lanes together (`router/src/quota_controller.rs`). At first a lane with no refusals gave up its ration while the
 others were still overloaded, and then took twice its share for a second and more. It now keeps it while there is a queue.
 
 **At the real ceiling** the gain is small. These ran in turn on a quiet machine: 2 × 2, 2,000 gateways,

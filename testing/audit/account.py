@@ -32,7 +32,7 @@ class Account:
         self.day_starts = self.spent = self.time = 0
         # What was approved from this position on counts toward the daily cap.
         self.counted_from = None
-        # These follow from the answers alone, so every copy of the account shares them.
+        # These follow from the answers alone, so every replica of the account shares them.
         self.approved, self.reversed = {}, set()
 
     def midnight(self):

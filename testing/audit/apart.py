@@ -17,7 +17,7 @@ from pathlib import Path
 from random import Random
 
 import clocks
-import door_tamper
+import api_tamper
 from background import Background
 from cards import CardProbe
 from cluster import Cluster
@@ -58,20 +58,20 @@ async def record_part(options):
 async def demand(options):
     """Notes what must hold for the next few seconds, and lets them pass."""
     cluster, start = Cluster(options.binary.resolve(), options.folder), now()
-    deadline, copies = start + int(options.seconds * SECOND), []
+    deadline, replicas = start + int(options.seconds * SECOND), []
     if options.what == "everybody":
-        while not is_everybody(copies) and now() < deadline:
-            copies = (await cluster.status())["nodes"]
+        while not is_everybody(replicas) and now() < deadline:
+            replicas = (await cluster.status())["nodes"]
             time.sleep(0.1)
     else:
         time.sleep(options.seconds)
-    noted = {"what": options.what, "nodes": options.nodes, "start": start, "end": now(), "copies": copies}
+    noted = {"what": options.what, "nodes": options.nodes, "start": start, "end": now(), "replicas": replicas}
     with open(options.folder / "demands", "a") as demands:
         print(json.dumps(noted), file=demands)
 
 
-def is_everybody(copies):
-    return copies and all(copy["state"] == "serving" for copy in copies)
+def is_everybody(replicas):
+    return replicas and all(copy["state"] == "serving" for copy in replicas)
 
 
 def merge(parts):
@@ -81,7 +81,7 @@ def merge(parts):
         span = min(each.sent for each in part.attempts), max(each.answered for each in part.attempts)
         correct, error = clocks.correction(readings, *span) if number else (int, 0)
         machine = f"recorder {number}"
-        whole = whole or Record(part.retry_window, doors=part.doors)
+        whole = whole or Record(part.retry_window, apis=part.apis)
         whole.attempts += (each._replace(sent=correct(each.sent), answered=correct(each.answered), machine=machine)
                            for each in part.attempts)
         whole.clock_errors[machine] = error
@@ -97,11 +97,11 @@ def add_demands(record, demands):
                    "outage": [record.silences, record.outages], "everybody": []}
         for each in windows[noted["what"]]:
             each.append(window)
-        # The last of these is made once the recorders have ended, when the copies must be alike.
-        record.copies = noted["copies"]
-        if noted["what"] == "everybody" and not is_everybody(record.copies):
+        # The last of these is made once the recorders have ended, when the replicas must be alike.
+        record.replicas = noted["replicas"]
+        if noted["what"] == "everybody" and not is_everybody(record.replicas):
             record.incidents.append(f"not every node came to serve in {window}")
-    if not record.copies:
+    if not record.replicas:
         record.incidents.append("the last demand was not for everybody")
 
 
@@ -114,12 +114,12 @@ def judge(options):
     global RECORD
     RECORD = merge(options.parts)
     add_demands(RECORD, options.demands)
-    counts = Counter((each.door, each.kind_of_answer()) for each in RECORD.attempts)
-    for door in (*DOORS, WIRE, LOAD):
-        print(f"{door:8}", ", ".join(f"{counts[door, kind]:,} {kind}" for kind in ("decided", "refused", "unknown")))
+    counts = Counter((each.api, each.kind_of_answer()) for each in RECORD.attempts)
+    for api in (*APIS, WIRE, LOAD):
+        print(f"{api:8}", ", ".join(f"{counts[api, kind]:,} {kind}" for kind in ("decided", "refused", "unknown")))
     print(f"{RECORD.ballast:,} approvals as ballast;", Counter(each.outcome for each in RECORD.attempts))
     print("clock errors:", *(f"{error / MILLISECOND:.2f} ms" for error in RECORD.clock_errors.values()), flush=True)
-    checks, has_failed = [*CHECKS, door_tamper.unnoticed], False
+    checks, has_failed = [*CHECKS, api_tamper.unnoticed], False
     with ProcessPoolExecutor(options.jobs) as pool:
         for check, broken in zip(checks, pool.map(objections, checks)):
             name = check.__name__ if check in CHECKS else "forgeries are noticed"

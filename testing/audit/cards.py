@@ -56,7 +56,7 @@ class Cardholders:
 
 
 class CardProbe(Probe):
-    """Spends half of its new requests on cards. Their day ends a few seconds into the story."""
+    """Spends half of its new requests on cards. Their day ends a few seconds into the scenario."""
 
     def __init__(self, cluster, record, random):
         super().__init__(cluster, record, random)

@@ -22,7 +22,7 @@ ETCD = ["etcd0", "etcd1", "etcd2"]
 
 
 class Stuck(Exception):
-    """The story cannot go on."""
+    """The scenario cannot go on."""
 
 
 async def until(what, condition):
@@ -43,7 +43,7 @@ def as_options(settings):
 
 
 def loopback(number):
-    """An address that no other story has."""
+    """An address that no other scenario has."""
     return "127.{}.{}.{}".format(*divmod(256 + os.getpid() % 60_000, 256), number)
 
 
@@ -98,11 +98,11 @@ class Cluster:
         # etcd wants a peer's certificate to name the address that it calls from, which is always this one.
         port = 8_000 + os.getpid() % 300 * 2 * len(ETCD)
         members = ",".join(f"https://127.0.0.1:{port + 2 * number}" for number in range(len(ETCD)))
-        await self.run(f"init --hosts {hosts} --etcd {members} --no-record {as_options(settings)}")
+        await self.run(f"init --hosts {hosts} --etcd {members} --no-configuration {as_options(settings)}")
         self.read_file()
         self.start(ETCD)
         await self.etcd_leader()
-        await self.run("init --record")
+        await self.run("init --configuration")
         self.start(self.nodes)
 
     async def add_edges(self):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from itertools import accumulate
 
 from account import Account
-from door_promises import DOOR_CHECKS
+from api_promises import API_CHECKS
 from record import *
 from upkeep_promises import UPKEEP_CHECKS
 
@@ -127,7 +127,7 @@ def refusals_have_their_reasons(record):
     for attempt in record.attempts:
         request, outcome = attempt.request, attempt.outcome
         is_forbidden = attempt.as_gateway and request.kind not in GATEWAY_KINDS
-        if attempt.is_decided() and is_forbidden or outcome == FORBIDDEN and attempt.door != WIRE and not is_forbidden:
+        if attempt.is_decided() and is_forbidden or outcome == FORBIDDEN and attempt.api != WIRE and not is_forbidden:
             yield f"{attempt} does not go by its role"
         elif is_invalid(attempt) and attempt.is_decided():
             yield f"{attempt} is invalid"
@@ -154,7 +154,7 @@ def every_doubt_is_settled(record):
 
 def lost_datagrams_cost_no_answer(record):
     for attempt in record.attempts if record.is_harmless else []:
-        if attempt.door == LOAD and not attempt.is_decided():
+        if attempt.api == LOAD and not attempt.is_decided():
             yield f"{attempt}"
 
 
@@ -167,9 +167,9 @@ def nodes_that_cannot_know_stay_silent(record):
             yield f"{attempt} was decided although {window.why}"
 
 
-def copies_end_alike(record):
+def replicas_end_alike(record):
     firsts = {}
-    for copy in record.copies:
+    for copy in record.replicas:
         first = firsts.setdefault(copy["name"].split("s")[1], copy)
         if (first["slot"], first["digest"]) != (copy["slot"], copy["digest"]):
             yield f"{copy['name']} differs from {first['name']}"
@@ -200,9 +200,9 @@ CHECKS = [
     every_doubt_is_settled,
     lost_datagrams_cost_no_answer,
     nodes_that_cannot_know_stay_silent,
-    *DOOR_CHECKS,
+    *API_CHECKS,
     *UPKEEP_CHECKS,
     restored_clusters_keep_every_promise,
-    copies_end_alike,
+    replicas_end_alike,
     nothing_else_went_wrong,
 ]

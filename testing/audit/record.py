@@ -1,4 +1,4 @@
-"""What one story leaves behind: all that was sent and answered, and what the story demanded."""
+"""What one scenario leaves behind: all that was sent and answered, and what the scenario demanded."""
 
 import time
 from dataclasses import dataclass, field
@@ -24,7 +24,7 @@ OUTCOMES = {name.lower(): globals()[name] for name in """
 
 # The ways in: the audit's own wire client, the load tool, and the three that a customer has.
 WIRE, LOAD = "wire", "load"
-DOORS = RUST, HTTP, ISO = "rust", "http", "iso8583"
+APIS = RUST, HTTP, ISO = "rust", "http", "iso8583"
 
 LARGEST, NO_CAP = 2**63 - 1, 2**64 - 1
 MILLISECOND = 10**6
@@ -89,12 +89,12 @@ class Attempt(NamedTuple):
     outcome: int = UNKNOWN
     position: tuple = (0, 0)
     balance: int = 0
-    # None if the door does not say what was moved.
+    # None if the API does not say what was moved.
     payload: bytes | None = b""
-    door: str = WIRE
+    api: str = WIRE
     # The machine whose clock gave `sent` and `answered`.
     machine: str = ""
-    # How the door put its answer, and whether the caller had only a gateway's certificate.
+    # How the API put its answer, and whether the caller had only a gateway's certificate.
     wording: tuple = ()
     as_gateway: bool = False
     # How long a call of the Rust client took, by the program that made it. The recorder itself may stall.
@@ -102,11 +102,11 @@ class Attempt(NamedTuple):
 
     def clock(self):
         """The load tool ties a clock of its own to Unix time."""
-        return self.machine, self.door == LOAD
+        return self.machine, self.api == LOAD
 
     def has_statement(self):
         """The load tool and ISO 8583 give only the sum of the holds."""
-        return self.request.kind in STATEMENTS and self.door not in (LOAD, ISO)
+        return self.request.kind in STATEMENTS and self.api not in (LOAD, ISO)
 
     def is_decided(self):
         return 1 <= self.outcome <= 63
@@ -132,7 +132,7 @@ class Attempt(NamedTuple):
 
 
 class Window(NamedTuple):
-    """A time in which the story makes a demand of some nodes."""
+    """A time in which the scenario makes a demand of some nodes."""
 
     why: str
     nodes: list
@@ -201,19 +201,19 @@ class Record:
     ledger_lead: int = 250 * MILLISECOND
     attempts: list = field(default_factory=list)
     silences: list = field(default_factory=list)
-    # Times in which new requests must be decided through each of `doors`.
+    # Times in which new requests must be decided through each of `apis`.
     services: list = field(default_factory=list)
-    doors: tuple = ()
+    apis: tuple = ()
     # Times in which nothing may be decided through any.
     outages: list = field(default_factory=list)
     # The approvals that the gateways counted, and did not record.
     ballast: int = 0
     # For each machine, how far its times can be from the first one's.
     clock_errors: dict = field(default_factory=dict)
-    # Whether the story's faults are all of a kind that the Rust client promises to hide.
+    # Whether the scenario's faults are all of a kind that the Rust client promises to hide.
     is_harmless: bool = False
     # The nodes' entries in `clockwork status`, once the traffic has ended.
-    copies: list = field(default_factory=list)
+    replicas: list = field(default_factory=list)
     # The first reading of the feed is the one that followed it all along.
     readings: list = field(default_factory=list)
     backups: list = field(default_factory=list)

@@ -7,7 +7,7 @@ from collections import deque
 from random import Random
 
 SPELL_SECONDS = 0.4
-# The share of datagrams that each spell harms, and how. Calm ones let the shortcut open again.
+# The share of datagrams that each spell harms, and how. Calm ones let the datagram transport open again.
 SPELLS = [(0, None)] * 4 + [
     (0.01, "lose"), (0.3, "lose"), (1, "lose"), (1, "lose requests"), (1, "lose answers"),
     (0.5, "double"), (0.02, "delay"), (0.5, "delay"), (0.5, "replay"), (0.05, "alter"),

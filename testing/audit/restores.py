@@ -67,7 +67,7 @@ def choose_retries(old, backup, random):
 
 
 async def question(cluster, old, backup, random):
-    """Reads every account. Then retries, loses a disk, and retries on the copy that replaced it."""
+    """Reads every account. Then retries, loses a disk, and retries on the replica that replaced it."""
     accounts = sorted({*range(1, ACCOUNTS + 1), *(each.request.account for each in old.attempts)})
     reads = [Request(READ_STATEMENT, account) for account in accounts]
     profiles = [Request(READ_PROFILE, account) for account in accounts if not 1 <= account <= ACCOUNTS]

@@ -18,27 +18,27 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-import card_stories  # noqa: F401 (it adds to STORIES)
-import clock_stories  # noqa: F401 (so do the other stories, and the rules)
-import door_rules  # noqa: F401
-import door_stories  # noqa: F401
-import door_tamper
-import feed_stories  # noqa: F401
-import flood_stories  # noqa: F401
+import card_scenarios  # noqa: F401 (it adds to SCENARIOS)
+import clock_scenarios  # noqa: F401 (so do the other scenarios, and the rules)
+import api_rules  # noqa: F401
+import api_scenarios  # noqa: F401
+import api_tamper
+import feed_scenarios  # noqa: F401
+import flood_scenarios  # noqa: F401
 import tamper
-import upkeep_stories  # noqa: F401
+import upkeep_scenarios  # noqa: F401
 import upkeep_tamper
 from cluster import Stuck
 from promises import CHECKS
 from record import Attempt
-from stories import STORIES
+from scenarios import SCENARIOS
 from trial import Trial
 
-# The stories whose records are also forged, to show that each check can fail.
+# The scenarios whose records are also forged, to show that each check can fail.
 FORGED = {
     "stale_replica_alone_2x1": tamper.unnoticed,
     "cards_everything_dies_2x1": tamper.unnoticed_in_cards,
-    "doors_through_an_outage_2x1": door_tamper.unnoticed,
+    "apis_through_an_outage_2x1": api_tamper.unnoticed,
     "upkeep_of_every_kind_2x2": upkeep_tamper.unnoticed,
 }
 
@@ -57,20 +57,20 @@ def judge(name, record):
 
 
 def audit(options, name):
-    """Runs and judges one story. Returns whether it passed, and a count of its attempts."""
+    """Runs and judges one scenario. Returns whether it passed, and a count of its attempts."""
     # The record is large and has no cycles. Collecting would only stall the probe.
     gc.disable()
     started, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
-    story, settings, extras = STORIES[name]
+    scenario, settings, extras = SCENARIOS[name]
     trial = Trial(options.binary.resolve(), folder, settings, extras, options.seed)
     signal.signal(signal.SIGALRM, time_out)
     signal.alarm(options.timeout)
     try:
-        broken = judge(name, asyncio.run(trial.tell(story, options.rate)))
+        broken = judge(name, asyncio.run(trial.tell(scenario, options.rate)))
     except (Stuck, TimedOut) as stuck:
         broken = [str(stuck)]
     except Exception:
-        # A mistake of the audit's own fails the story too, and keeps its record.
+        # A mistake of the audit's own fails the scenario too, and keeps its record.
         broken = [traceback.format_exc()]
     signal.alarm(0)
     counts = Counter(map(Attempt.kind_of_answer, trial.record.attempts))
@@ -92,21 +92,21 @@ def describe(counts):
 def main():
     binary = Path(__file__).resolve().parents[2] / "target/release/clockwork"
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("stories", nargs="*", help="parts of names; by default every story")
+    parser.add_argument("scenarios", nargs="*", help="parts of names; by default every scenario")
     parser.add_argument("--binary", type=Path, default=binary)
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--rate", type=int, default=10_000, help="background requests a second")
     parser.add_argument("--jobs", type=int, default=4, help="clusters at a time")
     parser.add_argument("--timeout", type=int, default=900, help="seconds after which a scenario fails")
     options = parser.parse_args()
-    names = [name for name in STORIES if any(part in name for part in options.stories or [""])]
+    names = [name for name in SCENARIOS if any(part in name for part in options.scenarios or [""])]
     if not names:
-        parser.error(f"the stories are: {', '.join(STORIES)}")
+        parser.error(f"the scenarios are: {', '.join(SCENARIOS)}")
     with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
         passes, counts = zip(*pool.map(partial(audit, options), names))
     total = describe(sum(counts, Counter()))
-    print(f"{sum(passes)} of {len(names)} stories passed with seed {options.seed}: {total}")
-    print(f"{sum(passes)} passed, {len(names) - sum(passes)} failed, {len(STORIES) - len(names)} skipped")
+    print(f"{sum(passes)} of {len(names)} scenarios passed with seed {options.seed}: {total}")
+    print(f"{sum(passes)} passed, {len(names) - sum(passes)} failed, {len(SCENARIOS) - len(names)} skipped")
     return 0 if all(passes) else 1
 
 

@@ -1,4 +1,4 @@
-"""Traffic through the Rust client, HTTP and ISO 8583 at once, with retries that cross doors and machines."""
+"""Traffic through the Rust client, HTTP and ISO 8583 at once, with retries that cross APIs and machines."""
 
 import asyncio
 import struct
@@ -6,9 +6,9 @@ from collections import deque
 from random import Random
 
 from cards import CAPPED_CARDS, CARDS, CONTROLS
-from door_http import HttpDoor
-from door_iso import WEEK, IsoDoor, Name
-from door_rust import RustDoor
+from api_http import HttpApi
+from api_iso import WEEK, IsoApi, Name
+from api_rust import RustApi
 from record import *
 
 TICK = 10 * MILLISECOND
@@ -18,7 +18,7 @@ SHARED_CARDS = CARDS[3:13]
 
 
 class Till:
-    """Makes requests whose IDs come from names of ISO 8583, so that every door can carry them."""
+    """Makes requests whose IDs come from names of ISO 8583, so that every API can carry them."""
 
     def __init__(self, names, terminal):
         self.names, self.terminal, self.holds = names, terminal, deque(maxlen=30)
@@ -64,16 +64,16 @@ class Shoppers:
         self.record, self.seed, self.random, names = record, seed, Random(f"{seed} {number}"), {}
         self.own, self.common = Till(names, f"OWN {number}"), Till(names, "COMMON")
         self.recent, self.decided, self.in_doubt = deque(maxlen=30), [], {}
-        record.doors = DOORS
-        rust = RustDoor(record, self.note)
+        record.apis = APIS
+        rust = RustApi(record, self.note)
         await rust.open(cluster, number, ballast)
-        self.doors, self.weights = [rust], [5 * len(cluster.edges)]
+        self.apis, self.weights = [rust], [5 * len(cluster.edges)]
         for edge in cluster.edges:
             for as_gateway in (False, True):
-                for door in (HttpDoor(self.note, self.random, edge, as_gateway),
-                             IsoDoor(self.note, self.random, edge, as_gateway, names)):
-                    await door.open(cluster)
-                    self.doors.append(door)
+                for api in (HttpApi(self.note, self.random, edge, as_gateway),
+                             IsoApi(self.note, self.random, edge, as_gateway, names)):
+                    await api.open(cluster)
+                    self.apis.append(api)
                     self.weights.append(1 if as_gateway else 5)
         self.sender = asyncio.create_task(self.send_for_ever())
         return self
@@ -92,8 +92,8 @@ class Shoppers:
             self.in_doubt[request] = None
 
     def send(self, request):
-        weights = [weight * door.carries(request) for door, weight in zip(self.doors, self.weights)]
-        self.random.choices(self.doors, weights)[0].send(request)
+        weights = [weight * api.carries(request) for api, weight in zip(self.apis, self.weights)]
+        self.random.choices(self.apis, weights)[0].send(request)
 
     async def send_for_ever(self):
         while True:
@@ -125,13 +125,13 @@ class Shoppers:
         return Request(REVERSE, earlier.account, earlier.id) if draw > 0.9 else earlier
 
     async def finish(self):
-        """Closes the edges' doors, and settles through the Rust client whatever is then in doubt."""
+        """Closes the edges' APIs, and settles through the Rust client whatever is then in doubt."""
         if self.sender.done():
             self.sender.result()
         self.sender.cancel()
         await asyncio.sleep(0.5)
-        rust, *others = self.doors
-        await asyncio.gather(*(door.close() for door in others))
+        rust, *others = self.apis
+        await asyncio.gather(*(api.close() for api in others))
         deadline = now() + 20 * SECOND
         while (self.in_doubt or rust.unanswered) and now() < deadline:
             for request in list(self.in_doubt)[:2_000]:

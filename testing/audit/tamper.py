@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import promises as check
 from cards import CARDS
-from door_promises import DOOR_CHECKS
+from api_promises import API_CHECKS
 from record import *
 from upkeep_promises import UPKEEP_CHECKS
 
@@ -18,7 +18,7 @@ def forgeries(record):
     read = next(each for each in reversed(probed) if each.request == Request(READ, 1))
     profile = next(each for each in probed if each.request.kind == READ_PROFILE)
     others = [each for each in record.attempts if each.request.name() != name]
-    silence, copy = record.silences[0], record.copies[0]
+    silence, copy = record.silences[0], record.replicas[0]
     late = {"sent": read.sent, "answered": read.answered}
 
     def adding(*attempts, to=record.attempts):
@@ -54,18 +54,18 @@ def forgeries(record):
     yield "a doubt that outlived its ID", check.every_doubt_is_settled, adding(
         payment._replace(outcome=UNKNOWN), payment._replace(outcome=TOO_OLD, sent=2**63, answered=2**63), to=others)
     yield "a request lost with its datagram", check.lost_datagrams_cost_no_answer, replace(
-        adding(payment._replace(node=None, door=LOAD, outcome=UNKNOWN)), is_harmless=True)
+        adding(payment._replace(node=None, api=LOAD, outcome=UNKNOWN)), is_harmless=True)
     yield "a stale node that answers", check.nodes_that_cannot_know_stay_silent, adding(
         read._replace(node=silence.nodes[0], sent=silence.start, answered=silence.end))
     yield "a silence that nobody tested", check.nodes_that_cannot_know_stay_silent, adding(to=[])
-    yield "a diverged copy", check.copies_end_alike, replace(
-        record, copies=[*record.copies, {**copy, "digest": "other"}])
+    yield "a diverged replica", check.replicas_end_alike, replace(
+        record, replicas=[*record.replicas, {**copy, "digest": "other"}])
     yield "an incident", check.nothing_else_went_wrong, replace(record, incidents=["planted"])
 
 
 def unnoticed(record):
     """Yields a complaint for each forgery that passes, and for each check that has none."""
-    untried = set(check.CHECKS) - {*DOOR_CHECKS, *UPKEEP_CHECKS, check.restored_clusters_keep_every_promise}
+    untried = set(check.CHECKS) - {*API_CHECKS, *UPKEEP_CHECKS, check.restored_clusters_keep_every_promise}
     for planted, objector, forged in forgeries(record):
         untried.discard(objector)
         if not any(objector(forged)):

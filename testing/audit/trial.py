@@ -1,4 +1,4 @@
-"""Runs one story on a cluster of its own, and gives it the words for its faults and demands."""
+"""Runs one scenario on a cluster of its own, and gives it the words for its faults and demands."""
 
 import asyncio
 import signal
@@ -7,13 +7,13 @@ from random import Random
 from background import Background
 from cards import CardProbe
 from cluster import PATIENCE, Cluster, Stuck, until
-from door_promises import doors_that_served
+from api_promises import apis_that_served
 from probe import Probe
-from record import DOORS, HOT_ACCOUNTS, MILLISECOND, READ, WITNESSES, Record, Request, Window, now
+from record import APIS, HOT_ACCOUNTS, MILLISECOND, READ, WITNESSES, Record, Request, Window, now
 from shoppers import Shoppers
 from upkeep import Upkeep
 
-# A small log wraps within seconds, so checkpoints and whole copies happen in every story.
+# A small log wraps within seconds, so checkpoints and whole copies happen in every scenario.
 SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
          "frame_bytes": "64KiB", "part_bytes": "256KiB", "retry_window_millis": 120_000}
 
@@ -26,8 +26,8 @@ class Trial:
         self.record = Record(self.settings["retry_window_millis"] * MILLISECOND)
         self.steps = folder / "steps.log"
 
-    async def tell(self, story, rate):
-        """Returns the record. It is whole only if the story did not get stuck."""
+    async def tell(self, scenario, rate):
+        """Returns the record. It is whole only if the scenario did not get stuck."""
         try:
             cluster, extras = self.cluster, self.extras
             await (cluster.create_with_etcd if "etcd" in extras else cluster.create)(self.settings)
@@ -36,21 +36,21 @@ class Trial:
             await background.start(self.seed, rate, "cards" in extras, file)
             probe = CardProbe if "cards" in extras else Probe
             self.probe = probe(cluster, self.record, Random(self.seed + 1))
-            if "doors" in extras:
+            if "apis" in extras:
                 await cluster.add_edges()
                 self.shoppers = await Shoppers.start(cluster, self.record, self.seed, ballast=rate * 5)
             if "upkeep" in extras:
                 self.upkeep = Upkeep(self)
             await self.expect_service()
-            await story(self)
+            await scenario(self)
             await self.expect_everybody()
-            if "doors" in extras:
-                await self.expect_doors()
+            if "apis" in extras:
+                await self.expect_apis()
                 await self.shoppers.finish()
             await background.finish(self.record)
             await self.probe.finish()
             await self.expect_everybody_in_status()
-            self.record.copies = (await self.cluster.status())["nodes"]
+            self.record.replicas = (await self.cluster.status())["nodes"]
             self.record.attempts.extend(background.attempts())
             if "upkeep" in extras:
                 await self.upkeep.finish()
@@ -120,20 +120,20 @@ class Trial:
         self.step(f"expect service from {window.nodes}")
         await until(f"{window.nodes} serve", is_served)
 
-    async def expect_doors(self):
-        """New requests must be decided through each of the three doors."""
-        window = Window("the doors serve", [], now(), now() + PATIENCE)
+    async def expect_apis(self):
+        """New requests must be decided through each of the three APIs."""
+        window = Window("the APIs serve", [], now(), now() + PATIENCE)
         first = len(self.record.attempts)
 
         async def are_served():
-            return doors_that_served(self.record.attempts[first:], window) >= set(DOORS)
+            return apis_that_served(self.record.attempts[first:], window) >= set(APIS)
 
-        self.step("expect service through every door")
-        await until("every door serves", are_served)
+        self.step("expect service through every API")
+        await until("every API serves", are_served)
         self.record.services.append(window._replace(end=now()))
 
     async def expect_outage(self, why):
-        """No node may decide anything, and so no door."""
+        """No node may decide anything, and so no API."""
         await self.expect_silence(why, *(node for node in self.cluster.nodes if node in self.cluster.running))
         self.record.outages.append(self.record.silences[-1])
         if (await self.cluster.status())["serving"]:
@@ -151,14 +151,14 @@ class Trial:
         await self.expect_everybody_in_status()
         await asyncio.gather(*map(self.expect_service, self.cluster.nodes))
 
-    async def expect_at_the_doors(self, *counters):
-        """Shows that a story has had its effect. Each of these must be counted by some node's door."""
+    async def expect_at_the_routers(self, *counters):
+        """Shows that a scenario has had its effect. Each of these must be counted by some node's router."""
 
         async def are_counted():
-            doors = [node["report"]["door"] for node in (await self.cluster.status())["nodes"] if node["report"]]
-            return all(any(door[counter] for door in doors) for counter in counters)
+            routers = [node["report"]["router"] for node in (await self.cluster.status())["nodes"] if node["report"]]
+            return all(any(router[counter] for router in routers) for counter in counters)
 
-        await until(f"the doors count {counters}", are_counted)
+        await until(f"the routers count {counters}", are_counted)
 
     async def expect_silence(self, why, *nodes):
         """These nodes must decide nothing, from now until two seconds after they can be reached."""

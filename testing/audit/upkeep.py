@@ -21,9 +21,9 @@ class Upkeep:
         self.trial, self.cluster, self.record, self.random = trial, trial.cluster, trial.record, trial.random
         self.hosts = map(loopback, itertools.count(20))
         self.wanted_restores, self.import_times = [], None
-        # Whether the story has destroyed a part of the feed on every copy.
+        # Whether the scenario has destroyed a part of the feed on every replica.
         self.has_lost_feed = False
-        # The first reader must find other copies by itself, moved ones too. The others are killed all the time.
+        # The first reader must find other replicas by itself, moved ones too. The others are killed all the time.
         self.readers = [feed.Reader(self.cluster, self.record, form) for form in ("binary", "json")]
         if "parquet" in trial.extras:
             self.readers.append(feed.ParquetReader(self.cluster, self.record))
@@ -114,7 +114,7 @@ class Upkeep:
             shutil.copy(self.cluster.folder / path, self.cluster.folder / ghost / path)
 
     async def back_up(self, *shapes, rate=restores.USUAL_RATE, may_fail=False):
-        """Once the story is over, the backup is restored into the first shape, and that cluster into the next."""
+        """Once the scenario is over, the backup is restored into the first shape, and that cluster into the next."""
         label = f"backup-{now()}"
         self.trial.step(label)
         backup = await restores.take_backup(self.cluster, self.record, label, rate)
@@ -125,7 +125,7 @@ class Upkeep:
             self.wanted_restores.append((backup, shapes))
 
     def expect_a_slow_backup(self):
-        """One that was taken again at the usual rate has not lived through the story's faults."""
+        """One that was taken again at the usual rate has not lived through the scenario's faults."""
         if all(backup.label.endswith(restores.FASTER) for backup in self.record.backups):
             raise Stuck("every slow backup gave up")
 
@@ -135,7 +135,7 @@ class Upkeep:
             await reader.wait_for(last)
 
     async def read_from(self, *nodes, may_fail=False):
-        """These copies alone must give the whole feed."""
+        """These replicas alone must give the whole feed."""
         await self.trial.expect_everybody()
         await self.must("wait --seconds 30")
         others = [node for node in self.cluster.nodes if node not in nodes]
@@ -192,7 +192,7 @@ class Upkeep:
         await self.wait_for_readers()
         last = await feed.read_until_now(cluster, "the last reader", may_fail=self.has_lost_feed)
         if self.has_lost_feed and last.asked:
-            raise Stuck("a late reader met no error, so either it has a gap or the story lost nothing")
+            raise Stuck("a late reader met no error, so either it has a gap or the scenario lost nothing")
         record.readings[:0] = [*(reader.finish() for reader in self.readers), last]
         record.attempts += self.openings()
         await asyncio.to_thread(cluster.close)

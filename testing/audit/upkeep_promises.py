@@ -123,7 +123,7 @@ def restored_positions_are_old_or_far_ahead(record):
 
 def drains_cost_no_answer(record):
     for window in record.calms:
-        attempts = [each for each in record.attempts if each.door == LOAD and window.start <= each.sent <= window.end]
+        attempts = [each for each in record.attempts if each.api == LOAD and window.start <= each.sent <= window.end]
         if not attempts:
             yield f"nothing was asked in {window}"
         yield from (f"{attempt} during {window.why}" for attempt in attempts if not attempt.is_decided())
@@ -147,7 +147,7 @@ def only_nodes_that_serve_are_ready(record):
             if not any(each.path == "/healthz" and each.status == 200 for each in polls):
                 yield f"{node} was never healthy in {window}"
     last = {each.node: each.status for each in record.polls if each.path == "/readyz"}
-    yield from (f"{copy['name']} was not ready at the end" for copy in record.copies if last and last.get(copy["name"]) != 200)
+    yield from (f"{copy['name']} was not ready at the end" for copy in record.replicas if last and last.get(copy["name"]) != 200)
 
 
 UPKEEP_CHECKS = [

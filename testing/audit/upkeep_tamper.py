@@ -73,7 +73,7 @@ def restore_forgeries(record):
 
 def other_forgeries(record):
     calm, silence = record.calms[0], record.silences[0]
-    loaded = next(each for each in record.attempts if each.door == LOAD and calm.start <= each.sent <= calm.end)
+    loaded = next(each for each in record.attempts if each.api == LOAD and calm.start <= each.sent <= calm.end)
     for outcome in (UNKNOWN, UNAVAILABLE):
         yield f"outcome {outcome} in a drain", upkeep.drains_cost_no_answer, replace(record, attempts=[loaded._replace(outcome=outcome)])
     yield "a drain without load", upkeep.drains_cost_no_answer, replace(record, attempts=[])

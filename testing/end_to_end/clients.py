@@ -1,4 +1,4 @@
-"""Calling the doors with curl and pyiso8583, by what the documents say."""
+"""Calling the listeners with curl and pyiso8583, by what the documents say."""
 
 import http.client
 import itertools

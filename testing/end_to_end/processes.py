@@ -57,11 +57,11 @@ class Cluster:
 
     def __enter__(self):
         try:
-            doors = self.dev.wait_for(r"(?s)HTTP at (\S+) .* ISO 8583 at (\S+)\. Try:.*\n\n.*\n\n")
+            listeners = self.dev.wait_for(r"(?s)HTTP at (\S+) .* ISO 8583 at (\S+)\. Try:.*\n\n.*\n\n")
         except BaseException:
             self.__exit__()
             raise
-        self.http, self.iso8583 = doors.groups()
+        self.http, self.iso8583 = listeners.groups()
         return self
 
     def __exit__(self, *_):

@@ -115,7 +115,7 @@ def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):
     assert curl.balance(card) == 10_000 - 998
 
 
-def test_schemathesis_finds_the_door_true_to_its_document(cluster, tmp_path):
+def test_schemathesis_finds_the_listener_true_to_its_document(cluster, tmp_path):
     options = "--checks all --max-examples 10 --phases coverage,fuzzing --suppress-health-check all --no-color"
     command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.http}/openapi.json", *options.split()]
     ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)

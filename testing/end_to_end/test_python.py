@@ -175,9 +175,9 @@ def test_a_client_in_the_wrong_place_raises_instead_of_hanging(cluster, client, 
         asyncio.run(of_another_loop.balance(card))
 
     with connect(cluster) as closed:
-        sibling = closed.with_timeout(1)
+        peer = closed.with_timeout(1)
     with pytest.raises(RuntimeError, match="closed"):
-        sibling.balance(card)
+        peer.balance(card)
 
 
 def test_the_guide_shows_what_happens_and_type_checks(cluster, tmp_path):

@@ -31,7 +31,7 @@ def the_rest(caller):
     return caller.makefile("rb").read().decode()
 
 
-def test_the_metrics_count_each_doors_answers_and_mistakes(cluster, card):
+def test_the_metrics_count_each_listeners_answers_and_mistakes(cluster, card):
     edge = cluster.start_edge()
     curl, line = Curl(edge.http), Line(edge.iso8583)
     curl.decide("POST", card, "/authorizations", {"amount": 1})
@@ -39,14 +39,14 @@ def test_the_metrics_count_each_doors_answers_and_mistakes(cluster, card):
     line.ask(message("0200", card, 1_000_000))
     line.ask(message("0200", "no card", 1))
     ones = [
-        'answers_total{door="http",outcome="ok"}',
-        'answers_total{door="iso8583",outcome="insufficient_funds"}',
-        'malformed_total{door="http"}',
-        'malformed_total{door="iso8583"}',
-        'connections{door="iso8583"}',
+        'answers_total{listener="http",outcome="ok"}',
+        'answers_total{listener="iso8583",outcome="insufficient_funds"}',
+        'malformed_total{listener="http"}',
+        'malformed_total{listener="iso8583"}',
+        'connections{listener="iso8583"}',
     ]
     assert {name: metric(edge, name) for name in ones} == dict.fromkeys(ones, 1)
-    assert metric(edge, "wait_seconds_sum") > 0
+    assert metric(edge, "latency_seconds_sum") > 0
     assert card not in page(edge, "/metrics")[1]
 
 

@@ -7,7 +7,7 @@ from processes import eventually
 
 
 def callers(cluster, edge, name):
-    """Both doors of `edge`, for the holder `name`."""
+    """Both listeners of `edge`, for the holder `name`."""
     context = ssl.create_default_context(cafile=cluster.authorities)
     context.load_cert_chain(cluster.holder(name))
     return Curl(edge.http, "--cacert", cluster.authorities, "--cert", cluster.holder(name)), Line(edge.iso8583, context)
@@ -58,11 +58,11 @@ def test_other_roles_together_cannot_take_every_connection_from_gateways(cluster
 
 
 def test_one_certificate_cannot_take_every_connection(cluster):
-    # A door takes a third as many connections as the process may have files: 40, and 30 for one certificate.
+    # A listener takes a third as many connections as the process may have files: 40, and 30 for one certificate.
     edge = secure_edge(cluster, "crowded", "issuer", through=["prlimit", "--nofile=120"])
     kept = []
     assert [connections_won(cluster, edge, name, kept) for name in ("gateway", "issuer")] == [30, 10]
-    turned_away = [metric(edge, f'turned_away_total{{door="iso8583",reason="{why}"}}') for why in ("share", "full")]
+    turned_away = [metric(edge, f'turned_away_total{{listener="iso8583",reason="{why}"}}') for why in ("share", "full")]
     assert turned_away == [1, 1]
 
 
@@ -80,9 +80,9 @@ def test_strangers_and_revoked_callers_get_no_answer(cluster):
     assert curl.once("GET", "/openapi.json").status == 0
 
 
-@pytest.mark.parametrize("door", ["--http", "--iso8583"])
-def test_without_tls_only_loopback_is_allowed(cluster, door):
-    ran = cluster.run(f"edge {door} 0.0.0.0:0", check=False)
+@pytest.mark.parametrize("listener", ["--http", "--iso8583"])
+def test_without_tls_only_loopback_is_allowed(cluster, listener):
+    ran = cluster.run(f"edge {listener} 0.0.0.0:0", check=False)
     assert ran.returncode == 1 and "add --tls" in ran.stderr
 
 

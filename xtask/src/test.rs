@@ -57,7 +57,7 @@ fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     tally.run(
         doc_tests.args(["test", "--doc", "--no-fail-fast", "--quiet"]).args(LIBRARIES).args(&args.filter),
     )?;
-    test_doors(&python, args.filter.as_deref(), tally)
+    test_end_to_end(&python, args.filter.as_deref(), tally)
 }
 
 /// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`. A machine that lacks nextest
@@ -82,7 +82,7 @@ fn nextest(args: &Args) -> anyhow::Result<Command> {
 
 /// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
 /// metrics with promtool and Chromium. The binary's own tests have just built it.
-fn test_doors(python: &Python, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
+fn test_end_to_end(python: &Python, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
     const NO_TEST_MATCHED: i32 = 5;
     python.install_package()?;
     let mut pytest = python.command()?;

@@ -1,10 +1,10 @@
-//! The arbiter keeps one record, and lets exactly one successor replace it.
+//! The arbiter keeps one configuration, and lets exactly one successor replace it.
 //!
 //! Two replicas cannot tell a dead peer from a cut cable. Each may propose to go on alone, and the arbiter's
 //! compare-and-swap lets one of them win. It holds no balances and is asked only when the members change.
 //!
-//! A forgotten swap would let two records claim one epoch. So nothing is shown before it is on disk, and a
-//! record that is lost stays [missing](ArbiterReply::Missing) until an operator creates one.
+//! A forgotten swap would let two configurations claim one epoch. So nothing is shown before it is on disk, and a
+//! configuration that is lost stays [missing](ArbiterReply::Missing) until an operator creates one.
 //!
 //! There are two backends: one process of our own, and [`etcd`], which outlives the loss of a machine.
 
@@ -20,19 +20,19 @@ pub use built_in::serve;
 use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
 use tls::{Credentials, TrustError};
-use types::{ArbiterReply, ArbiterRequest, ClusterId, Epoch, HashKey, Record, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, HashKey, UnixTime};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Whoever keeps a cluster's record. Every method reconnects by itself. After an error a change may still have
+/// Whoever keeps a cluster's configuration. Every method reconnects by itself. After an error a change may still have
 /// been made, or may be made later.
 pub trait Arbiter: Send {
     /// Reads or swaps, within [`CALL_TIMEOUT`].
     fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError>;
 
     /// Stores `record` if there is none.
-    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError>;
+    fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError>;
 
     /// From now on, does between calls whatever makes the next one quick.
     fn keep_warm(&mut self) -> io::Result<()> {
@@ -45,9 +45,9 @@ pub trait Arbiter: Send {
     }
 
     /// Offers `record`, and fails unless that very record is then there.
-    fn create(&mut self, record: &Record) -> Result<(), ArbiterError> {
-        match self.offer(record)?.record {
-            Some(stored) if stored != *record => Err(ArbiterError::Exists(stored.epoch)),
+    fn create(&mut self, configuration: &Configuration) -> Result<(), ArbiterError> {
+        match self.offer(configuration)?.configuration {
+            Some(stored) if stored != *configuration => Err(ArbiterError::Exists(stored.epoch)),
             _ => Ok(()),
         }
     }
@@ -56,8 +56,8 @@ pub trait Arbiter: Send {
 /// What an arbiter held after a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The record, unless it is missing.
-    pub record: Option<Record>,
+    /// The configuration, unless it is missing.
+    pub configuration: Option<Configuration>,
     /// A time that the wall clock of the machine that replied had reached.
     pub clock: UnixTime,
     /// The built-in arbiter's process.
@@ -65,8 +65,8 @@ pub struct Report {
 }
 
 impl From<Report> for ArbiterReply {
-    fn from(Report { record, clock, .. }: Report) -> Self {
-        record.map_or(Self::Missing { clock }, |record| Self::Current { record, clock })
+    fn from(Report { configuration, clock, .. }: Report) -> Self {
+        configuration.map_or(Self::Missing { clock }, |configuration| Self::Current { configuration, clock })
     }
 }
 
@@ -79,21 +79,22 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> 
     }
 }
 
-/// Creates a new cluster's record: in etcd, or in the built-in arbiter's folder on this machine before that runs.
+/// Creates a new cluster's configuration: in etcd, or in the built-in arbiter's folder on this machine before that
+/// runs.
 pub fn initialize(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
-    initialize_with(cluster, Record::genesis(cluster.id, cluster.settings, hash_key))
+    initialize_with(cluster, Configuration::genesis(cluster.id, cluster.settings, hash_key))
 }
 
 /// The same for a cluster that does not start empty.
-pub fn initialize_with(cluster: &Cluster, record: Record) -> Result<(), ArbiterError> {
+pub fn initialize_with(cluster: &Cluster, configuration: Configuration) -> Result<(), ArbiterError> {
     match &cluster.arbiter.backend {
-        Backend::BuiltIn(_) => built_in::initialize(cluster, record),
-        Backend::Etcd(config) => etcd::Etcd::new(cluster, config).create(&record),
+        Backend::BuiltIn(_) => built_in::initialize(cluster, configuration),
+        Backend::Etcd(config) => etcd::Etcd::new(cluster, config).create(&configuration),
     }
 }
 
-/// The whole rule of an arbiter: the record that `request` puts in place of `stored`, if any.
-pub fn decide<'a>(stored: &Record, request: &'a ArbiterRequest) -> Option<&'a Record> {
+/// The whole rule of an arbiter: the configuration that `request` puts in place of `stored`, if any.
+pub fn decide<'a>(stored: &Configuration, request: &'a ArbiterRequest) -> Option<&'a Configuration> {
     match request {
         ArbiterRequest::Read => None,
         ArbiterRequest::Swap(next) => {
@@ -116,7 +117,7 @@ pub enum ArbiterError {
     SeparateEtcds,
     /// The value of this key in etcd is damaged.
     #[error(
-        "etcd's key {0} holds no record that can be read; delete it and run `clockwork recover rebuild-record`"
+        "etcd's key {0} holds no configuration that can be read; delete it and run `clockwork recover rebuild-configuration`"
     )]
     UnreadableKey(String),
     /// The built-in arbiter was asked for, and the cluster has etcd.
@@ -128,8 +129,8 @@ pub enum ArbiterError {
     /// A member of etcd cannot have its address.
     #[error("members of etcd talk on the port after their URL's, and {0}")]
     PeerPort(#[from] Mistake),
-    /// There is a record already, of this epoch.
-    #[error("the arbiter already has a record, of epoch {0}, and it was left as it is")]
+    /// There is a configuration already, of this epoch.
+    #[error("the arbiter already has a configuration, of epoch {0}, and it was left as it is")]
     Exists(Epoch),
     /// Its certificate cannot be used.
     #[error(transparent)]
@@ -140,13 +141,15 @@ pub enum ArbiterError {
     /// Another process holds its folder.
     #[error("another process is using {0}; stop it first, as one folder can have only one arbiter")]
     InUse(PathBuf),
-    /// Its folder holds another cluster's record.
+    /// Its folder holds another cluster's configuration.
     #[error("{0} belongs to cluster {1}; use that cluster's file, or give this arbiter another data_dir")]
     OtherCluster(PathBuf, ClusterId),
-    /// The record in this file, or under this key of etcd, was written by another release.
+    /// The configuration in this file, or under this key of etcd, was written by another release.
     #[error("{0} has format {1}, but this release knows only format {ours}; run the release that wrote it", ours = stored::FORMAT)]
     OtherFormat(String, u32),
     /// A read, a write or a sync failed.
-    #[error("cannot keep the record in {0}: {1}; repair the disk or its permissions, then start again")]
+    #[error(
+        "cannot keep the configuration in {0}: {1}; repair the disk or its permissions, then start again"
+    )]
     Disk(PathBuf, io::Error),
 }

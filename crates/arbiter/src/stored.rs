@@ -1,18 +1,19 @@
-//! The record as either backend keeps it: one line with a checksum of the rest, and then JSON that a person can
+//! The configuration as either backend keeps it: one line with a checksum of the rest, and then JSON that a person can
 //! read.
 
 use serde::{Deserialize, Serialize};
-use types::{Digest, Record};
+use types::{Configuration, Digest};
 
 pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {
     format: u32,
-    record: R,
+    #[serde(rename = "record")]
+    configuration: R,
 }
 
-/// Why stored bytes give no record.
+/// Why stored bytes give no configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Unreadable {
     Damaged,
@@ -24,15 +25,18 @@ fn checksum_line(json: &str) -> String {
     format!("clockwork record, xxh3 {}", Digest::default().then(json.as_bytes()))
 }
 
-pub(crate) fn encode(record: &Record) -> String {
-    let json = serde_json::to_string_pretty(&Contents { format: FORMAT, record });
-    let json = json.expect("a record can be written as JSON") + "\n";
+pub(crate) fn encode(configuration: &Configuration) -> String {
+    let json = serde_json::to_string_pretty(&Contents { format: FORMAT, configuration });
+    let json = json.expect("a configuration can be written as JSON") + "\n";
     format!("{}\n{json}", checksum_line(&json))
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
-    let Contents { format, record } = intact_contents(bytes).ok_or(Unreadable::Damaged)?;
-    serde_json::from_value(record).ok().filter(|_| format == FORMAT).ok_or(Unreadable::OtherFormat(format))
+pub(crate) fn decode(bytes: &[u8]) -> Result<Configuration, Unreadable> {
+    let Contents { format, configuration } = intact_contents(bytes).ok_or(Unreadable::Damaged)?;
+    serde_json::from_value(configuration)
+        .ok()
+        .filter(|_| format == FORMAT)
+        .ok_or(Unreadable::OtherFormat(format))
 }
 
 fn intact_contents(bytes: &[u8]) -> Option<Contents<serde_json::Value>> {
@@ -48,9 +52,12 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_and_no_truncation_goes_unseen() {
-        let intact =
-            encode(&Record::genesis(ClusterId(u64::MAX), Settings::default(), types::HashKey::new([1; 16])))
-                .into_bytes();
+        let intact = encode(&Configuration::genesis(
+            ClusterId(u64::MAX),
+            Settings::default(),
+            types::HashKey::new([1; 16]),
+        ))
+        .into_bytes();
         assert!(decode(&intact).is_ok());
         for bit in 0..intact.len() * 8 {
             let mut flipped = intact.clone();

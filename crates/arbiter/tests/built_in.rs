@@ -9,7 +9,7 @@ use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
 use tls::Authority;
-use types::{ArbiterRequest, ClusterId, Epoch, Grid, Record};
+use types::{ArbiterRequest, ClusterId, Configuration, Epoch, Grid};
 
 fn lay_out() -> (TempDir, Cluster) {
     let folder = tempfile::tempdir().unwrap();
@@ -36,18 +36,18 @@ fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
     server
 }
 
-fn record(cluster: &Cluster, epoch: u64) -> Record {
-    Record {
+fn configuration(cluster: &Cluster, epoch: u64) -> Configuration {
+    Configuration {
         epoch: Epoch(epoch),
-        ..Record::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]))
+        ..Configuration::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]))
     }
 }
 
-/// A call can also fail by its timeout, so only the record shows that it was refused.
-fn stored(cluster: &Cluster) -> Option<Record> {
+/// A call can also fail by its timeout, so only the configuration shows that it was refused.
+fn stored(cluster: &Cluster) -> Option<Configuration> {
     loop {
         if let Ok(report) = connect_as("r0s0", cluster).report() {
-            return report.record;
+            return report.configuration;
         }
     }
 }
@@ -56,13 +56,13 @@ fn stored(cluster: &Cluster) -> Option<Record> {
 fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
     let (_folder, cluster) = lay_out();
     start(&cluster);
-    assert!(connect_as("r0s0", &cluster).create(&record(&cluster, 6)).is_err());
+    assert!(connect_as("r0s0", &cluster).create(&configuration(&cluster, 6)).is_err());
     assert_eq!(stored(&cluster), None);
 
-    let create = || connect_as("operator", &cluster).create(&record(&cluster, 0));
+    let create = || connect_as("operator", &cluster).create(&configuration(&cluster, 0));
     while matches!(create(), Err(ArbiterError::Unreachable(..))) {}
-    assert!(connect_as("operator", &cluster).ask(&ArbiterRequest::Swap(record(&cluster, 1))).is_err());
-    assert_eq!(stored(&cluster), Some(record(&cluster, 0)));
+    assert!(connect_as("operator", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
+    assert_eq!(stored(&cluster), Some(configuration(&cluster, 0)));
 
     let stranger = Cluster { id: ClusterId(!cluster.id.0), ..cluster };
     assert!(connect_as("r0s0", &stranger).report().is_err());
@@ -75,7 +75,7 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let server = start(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
     while !server.is_finished() {
-        assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(record(&cluster, 1))).is_err());
+        assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
     }
     assert!(matches!(server.join().unwrap(), Err(ArbiterError::Disk(..))));
     assert!(connect_as("r0s0", &cluster).report().is_err());

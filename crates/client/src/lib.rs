@@ -13,7 +13,7 @@
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let folder = Folder("/etc/clockwork/certificates".into());
-//! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch()?;
+//! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch__()?;
 //! let grid = Grid { replicas: 2, shards: 1 };
 //! let endpoints = Endpoints::resolve(credentials, grid, ["ledger-a:7401", "ledger-b:7401"])?;
 //! let client = Client::connect(endpoints, Options::default())?;

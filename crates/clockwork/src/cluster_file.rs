@@ -28,7 +28,7 @@ pub fn select<'a>(cluster: &Cluster, names: impl IntoIterator<Item = &'a str>) -
     let grid = cluster.grid;
     names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {
         let group =
-            grid.nodes().filter(|node| name == "all" || name == format!("r{}", grid.replica_of(node)));
+            grid.nodes().filter(|node| name == "all" || name == format!("r{}", grid.replica_set_of(node)));
         Ok(if group.is_empty() { selected.with(cluster.find(name)?) } else { selected | group })
     })
 }

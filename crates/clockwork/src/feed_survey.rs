@@ -42,12 +42,12 @@ impl FeedSurvey {
     }
 
     /// Whether changes are missing from the middle of `node`'s feed. In the oldest part of a full feed that counts
-    /// only if another copy has them, as they may just be older than any copy keeps.
+    /// only if another replica has them, as they may just be older than any replica keeps.
     pub fn has_gap(&self, cluster: &Cluster, node: NodeId) -> bool {
-        let copies = cluster.grid.copies_of(cluster.grid.shard_of(node));
+        let replicas = cluster.grid.replicas_of(cluster.grid.shard_of(node));
         self.among(NodeSet::only(node)).any(|ours| {
             ours.has_gap
-                || ours.stranded_bytes > 0 && self.among(copies).any(|other| other.oldest < ours.oldest)
+                || ours.stranded_bytes > 0 && self.among(replicas).any(|other| other.oldest < ours.oldest)
         })
     }
 }

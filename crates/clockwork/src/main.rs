@@ -28,7 +28,7 @@ enum Command {
     Demo,
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(dev::Args),
-    /// Write a cluster file for given hosts, and create the certificates and the arbiter's record
+    /// Write a cluster file for given hosts, and create the certificates and the arbiter's configuration
     Init(init::Args),
     /// Measure this host and its links, and recommend the timing
     Doctor(doctor::Args),

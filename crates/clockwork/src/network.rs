@@ -16,8 +16,8 @@ const MOST_NODES_FOR_SHORT_SLOTS: usize = 8;
 pub const CRASHED_AFTER: Duration = Duration::from_millis(70);
 
 /// A survivor that takes over the gateways of a lost replica doubles their turns, and so gets no more packets.
-const TURN_BUDGET_PER_S: u64 = 35_000;
-const LONGEST_TURN: Duration = Duration::from_millis(8);
+const SEND_WINDOW_BUDGET_PER_S: u64 = 35_000;
+const LONGEST_SEND_WINDOW: Duration = Duration::from_millis(8);
 
 pub fn slot(grid: Grid) -> Duration {
     let usual = Settings::default().slot();
@@ -28,7 +28,7 @@ pub fn tuning_for(slot: Duration) -> [Override; 3] {
     let slots = (CRASHED_AFTER.as_micros() / slot.as_micros()) as u32;
     [
         Override::new("crash_after", slots.max(Tuning::default().loss_bound + 1)),
-        Override::new("turn_budget_per_s", TURN_BUDGET_PER_S),
-        Override::new("longest_turn_micros", LONGEST_TURN.as_micros()),
+        Override::new("send_window_budget_per_s", SEND_WINDOW_BUDGET_PER_S),
+        Override::new("longest_send_window_micros", LONGEST_SEND_WINDOW.as_micros()),
     ]
 }

@@ -47,7 +47,7 @@ pub fn count(count: u64) -> String {
 /// Says what each node of a cluster may use.
 pub fn say_budgets(cluster: &Cluster) {
     say!(
-        "Each node may use {} for accounts, {} for remembered requests and {} for its log.",
+        "Each node may use {} for accounts, {} for the idempotency table and {} for its log.",
         size(cluster.settings.account_memory),
         size(cluster.settings.id_memory),
         size(cluster.tuning.log_bytes)

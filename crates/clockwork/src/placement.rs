@@ -38,10 +38,11 @@ impl<'a> Placement<'a> {
         let mut warnings = Vec::new();
         for &nodes in self.nodes_by_machine.values() {
             for shard in grid.shard_ids() {
-                let copies = nodes.filter(|node| grid.shard_of(node) == shard);
-                if copies.len() > 1 {
-                    let names = self.names(copies);
-                    warnings.push(format!("{names} are copies of one shard on one machine; move them apart"));
+                let replicas = nodes.filter(|node| grid.shard_of(node) == shard);
+                if replicas.len() > 1 {
+                    let names = self.names(replicas);
+                    warnings
+                        .push(format!("{names} are replicas of one shard on one machine; move them apart"));
                 }
             }
         }

@@ -10,7 +10,7 @@ use types::{Grid, Settings};
 use crate::output::{count, size};
 
 /// What a remembered request takes of `id_memory`, and a command of the log.
-const REMEMBERED_BYTES: f64 = 44.0;
+const IDEMPOTENCY_ENTRY_BYTES: f64 = 44.0;
 const LOGGED_BYTES: f64 = 40.0;
 
 /// Hashing evens out accounts, but not one account's traffic: any shard may get this much of the whole on top.
@@ -27,7 +27,7 @@ const DISK_FOR_BUDGET: f64 = 0.8;
 /// The log must hold what arrives while a joiner copies a checkpoint.
 const LEAST_LOG: Duration = Duration::from_secs(60);
 
-/// All lanes together may send a shard this many times its peak, so that a stall's backlog drains quickly even
+/// All sequencers together may send a shard this many times its peak, so that a stall's backlog drains quickly even
 /// with a replica gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
 /// fills its queues, frames come late, and healthy nodes are evicted.
 const FRAMES_OVER_PEAK: f64 = 6.0;
@@ -136,7 +136,7 @@ impl Demand {
     pub fn budgets(&self, spread: Spread) -> anyhow::Result<Budgets> {
         let accounts = self.account_bytes() / f64::from(spread.shards);
         let rate = self.busiest_rate(spread.shards);
-        let ids = rate * spread.retry_window.as_secs_f64() * REMEMBERED_BYTES;
+        let ids = rate * spread.retry_window.as_secs_f64() * IDEMPOTENCY_ENTRY_BYTES;
         let [account_memory, id_memory] =
             [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64));
 
@@ -156,12 +156,12 @@ impl Demand {
         Ok(Budgets { account_memory, id_memory, disk_budget: Size(disk.0 - spread.feed_bytes) })
     }
 
-    /// The most that one lane should send one shard in a slot.
+    /// The most that one sequencer should send one shard in a slot.
     pub fn frame_bytes(&self, grid: Grid, slot: Duration) -> Size {
         let per_s =
             (self.busiest_rate(grid.shards) * LOGGED_BYTES * FRAMES_OVER_PEAK).max(LEAST_FRAMED_PER_S);
-        let for_a_lane = (per_s * slot.as_secs_f64() / grid.size() as f64) as u64;
-        Size(for_a_lane.min(Settings::default().frame_bytes.into()).next_multiple_of(KIB))
+        let for_a_sequencer = (per_s * slot.as_secs_f64() / grid.size() as f64) as u64;
+        Size(for_a_sequencer.min(Settings::default().frame_bytes.into()).next_multiple_of(KIB))
     }
 
     /// A warning if the rate is more than the cores are likely to carry.

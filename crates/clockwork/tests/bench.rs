@@ -26,11 +26,11 @@ fn a_wiped_replica_is_measured_on_its_way_back_and_then_knows_everything_alone()
 }
 
 #[test]
-fn both_doors_of_an_edge_are_measured_and_their_answers_checked() {
-    for door in ["http", "iso8583"] {
+fn both_listeners_of_an_edge_are_measured_and_their_answers_checked() {
+    for listener in ["http", "iso8583"] {
         let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
-            .args("bench-edge --rate 500 --seconds 1 --connections 8 --json --door".split(' '))
-            .arg(door)
+            .args("bench-edge --rate 500 --seconds 1 --connections 8 --json --listener".split(' '))
+            .arg(listener)
             .output()
             .unwrap();
         assert!(output.status.success(), "{output:?}");

@@ -31,7 +31,7 @@ fn test(name: String, scenario: &'static Scenario, seed: u64) -> Trial {
     })
 }
 
-/// Stories that must fail, each with what its verdict must show.
+/// Scenarios that must fail, each with what its verdict must show.
 fn tests_of_the_harness() -> [Trial; 3] {
     [
         must_fail("lost_answers_are_noticed", &Scenario::BEYOND_THE_PROMISE, |_, report| {

@@ -1,4 +1,4 @@
-//! The `[arbiter]` table: who keeps the record.
+//! The `[arbiter]` table: who keeps the configuration.
 
 use std::fmt;
 use std::net::IpAddr;
@@ -23,7 +23,7 @@ pub(crate) struct ArbiterTable {
     key: Option<PathBuf>,
 }
 
-/// Who keeps the record, and where.
+/// Who keeps the configuration, and where.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ArbiterConfig {
     /// Who keeps it.
@@ -61,7 +61,7 @@ pub struct EtcdMember {
     pub data_dir: PathBuf,
 }
 
-/// `https://host:port`. Whoever can write the record can fork the ledger, so `http` is for loopback alone.
+/// `https://host:port`. Whoever can write the configuration can fork the ledger, so `http` is for loopback alone.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct EtcdUrl {
@@ -78,7 +78,7 @@ impl ArbiterConfig {
         }
     }
 
-    /// The built-in arbiter's address, if that keeps the record.
+    /// The built-in arbiter's address, if that keeps the configuration.
     pub fn built_in(&self) -> Option<&Address> {
         match &self.backend {
             Backend::BuiltIn(address) => Some(address),
@@ -86,7 +86,7 @@ impl ArbiterConfig {
         }
     }
 
-    /// The etcd, if one keeps the record.
+    /// The etcd, if one keeps the configuration.
     pub fn etcd(&self) -> Option<&Etcd> {
         match &self.backend {
             Backend::BuiltIn(_) => None,

@@ -115,7 +115,7 @@ impl Draft {
         Ok(Self { keys, text: Some(text) })
     }
 
-    /// Has the etcd at `urls` keep the record, in place of the built-in arbiter.
+    /// Has the etcd at `urls` keep the configuration, in place of the built-in arbiter.
     #[must_use]
     pub fn with_etcd(mut self, urls: &[EtcdUrl]) -> Self {
         self.keys.remove("arbiter");

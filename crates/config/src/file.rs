@@ -43,17 +43,17 @@ macro_rules! keys {
 }
 
 keys! {
-    "Fixed once the arbiter's record has been created" {
+    "Fixed once the arbiter's configuration has been created" {
         /// Tells this cluster from every other: 16 hexadecimal digits.
         id: Option<String> = None,
         /// Nodes in each replica. Accounts are hashed to them.
         shards: u8 = Settings::default().shards,
-        /// A shard with fewer live copies refuses requests. At 1, a lone survivor answers from one disk.
+        /// A shard with fewer live replicas refuses requests. At 1, a lone survivor answers from one disk.
         min_copies: u8 = Settings::default().min_copies,
         /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
         /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
-        /// Each node's memory for remembered requests: allow 44 bytes for each that a shard gets in one
+        /// Each node's memory for the idempotency table: allow 44 bytes for each that a shard gets in one
         /// retry window. An ID from a fast clock stays longer by its lead, and may take several times that
         /// room, but holds up no other. When it is full, new requests are refused.
         id_memory: Size = Size(Settings::default().id_memory),
@@ -61,7 +61,7 @@ keys! {
         retry_window_millis: u64 = Settings::default().retry_window_millis,
         /// The length of a slot.
         slot_micros: u32 = Settings::default().slot_micros,
-        /// The most commands that a lane sends one shard in one slot. By default 512 KiB, or what fits the log.
+        /// The most commands that a sequencer sends one shard in one slot. By default 512 KiB, or what fits the log.
         frame_bytes: Option<Size> = None,
         /// The most commands between two checkpoints. By default a quarter of the log.
         checkpoint_every: Option<Size> = None,
@@ -71,7 +71,7 @@ keys! {
         log_bytes: Option<Size> = None,
     }
     "Followed by running processes, as the nodes' addresses are" {
-        /// Full copies of the ledger. To survive f failures, have f + 1. `clockwork replica` changes it.
+        /// Full replicas of the ledger. To survive f failures, have f + 1. `clockwork replica` changes it.
         replicas: u8 = 2,
     }
     "Read when a node starts" {
@@ -83,8 +83,8 @@ keys! {
         hung_after: u32 = Tuning::default().hung_after,
         /// How far two slot clocks may differ.
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
-        /// The most requests that a lane keeps unanswered. Beyond it, gateways are told `overloaded`.
-        lane_bytes: Size = Size(Tuning::default().lane_bytes),
+        /// The most requests that a sequencer keeps unanswered. Beyond it, gateways are told `overloaded`.
+        sequencer_bytes: Size = Size(Tuning::default().sequencer_bytes),
         /// The size of one file of a checkpoint.
         part_bytes: Size = Size(Tuning::default().part_bytes.into()),
         /// How fast a checkpoint is written.
@@ -93,7 +93,7 @@ keys! {
         copy_bytes_per_s: Size = Size(Tuning::default().copy_bytes_per_s),
         /// How many streams a joiner copies on.
         copy_streams: u8 = Tuning::default().copy_streams,
-        /// How fast files are read again in search of rot.
+        /// How fast files are read again in search of corruption.
         scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
         /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
         /// for as long as a reader may be away. With 0 there is no feed.
@@ -108,12 +108,12 @@ keys! {
         /// memory under load delays answers.
         touch_id_memory: bool = true,
         /// Threads that talk to gateways. By default chosen from the number of cores.
-        door_threads: Option<usize> = None,
+        router_threads: Option<usize> = None,
         /// The messages a second that a node aims to get from its gateways, by giving them turns. Each takes a
         /// packet each way.
-        turn_budget_per_s: u64 = 50_000,
+        send_window_budget_per_s: u64 = 50_000,
         /// The longest time between a gateway's turns, even if the budget is then exceeded.
-        longest_turn_micros: u64 = 4_000,
+        longest_send_window_micros: u64 = 4_000,
         /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
         allow_faults: bool = false,
         /// Seeds the clock and network layers.

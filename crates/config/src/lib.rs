@@ -49,7 +49,7 @@ pub struct Cluster {
     pub tuning: Tuning,
     /// Every node of the grid, by `NodeId`.
     pub nodes: Vec<NodeConfig>,
-    /// Who keeps the record.
+    /// Who keeps the configuration.
     pub arbiter: ArbiterConfig,
     /// Where the certificates are.
     pub certificates: Certificates,
@@ -60,11 +60,11 @@ pub struct Cluster {
     /// Whether a node takes all of `id_memory` as it starts.
     pub touch_id_memory: bool,
     /// Threads that talk to gateways. `None`: choose by the number of cores.
-    pub door_threads: Option<usize>,
+    pub router_threads: Option<usize>,
     /// The messages a second that a node aims to get from its gateways.
-    pub turn_budget_per_s: u64,
+    pub send_window_budget_per_s: u64,
     /// The longest time between a gateway's turns.
-    pub longest_turn_micros: u64,
+    pub longest_send_window_micros: u64,
     /// Whether faults may be injected.
     pub allow_faults: bool,
     /// Seeds the clock and network layers.

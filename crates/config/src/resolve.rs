@@ -14,7 +14,7 @@ use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};
 
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
-/// One entry holds a frame of every lane, each behind a lane number and a length.
+/// One entry holds a frame of every sequencer, each behind a sequencer number and a length.
 const MOST_ENTRY: u64 = 16 * MIB;
 const FRAME_HEAD: u64 = 5;
 /// A frame takes one command even if that is more than `frame_bytes`.
@@ -61,9 +61,20 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         frame_key_bytes: size_within("frame_key_bytes", file.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
         touch_id_memory: file.touch_id_memory,
-        door_threads: file.door_threads.map(|count| within("door_threads", count, 1..=64)).transpose()?,
-        turn_budget_per_s: within("turn_budget_per_s", file.turn_budget_per_s, 1_000..=10_000_000)?,
-        longest_turn_micros: within("longest_turn_micros", file.longest_turn_micros, 0..=8_000)?,
+        router_threads: file
+            .router_threads
+            .map(|count| within("router_threads", count, 1..=64))
+            .transpose()?,
+        send_window_budget_per_s: within(
+            "send_window_budget_per_s",
+            file.send_window_budget_per_s,
+            1_000..=10_000_000,
+        )?,
+        longest_send_window_micros: within(
+            "longest_send_window_micros",
+            file.longest_send_window_micros,
+            0..=8_000,
+        )?,
         allow_faults: file.allow_faults,
         fault_seed: file.fault_seed,
     };
@@ -136,12 +147,12 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
     let rate = |key, size| size_within(key, size, KIB, TIB);
     Ok(Tuning {
         loss_bound,
-        ahead_bytes_per_s: Tuning::default().ahead_bytes_per_s,
+        speculation_bytes_per_s: Tuning::default().speculation_bytes_per_s,
         crash_after,
         hung_after,
         redial_millis: Tuning::default().redial_millis,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,
-        lane_bytes: size_within("lane_bytes", file.lane_bytes, 64 * KIB, 16 * GIB)?,
+        sequencer_bytes: size_within("sequencer_bytes", file.sequencer_bytes, 64 * KIB, 16 * GIB)?,
         log_bytes: log_bytes(file)?,
         part_bytes: size_within("part_bytes", file.part_bytes, 4 * KIB, 16 * MIB)? as u32,
         checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
@@ -175,7 +186,7 @@ fn frame_bytes(file: &File, grid: Grid, log_bytes: u64) -> Result<u32, Mistake> 
     let most = ((log_bytes / 8).min(MOST_ENTRY) / nodes - FRAME_HEAD) / KIB * KIB;
     require!(
         most >= LONGEST_COMMAND,
-        "a log of {} is too small for a slot of {nodes} lanes; raise log_bytes or disk_budget",
+        "a log of {} is too small for a slot of {nodes} sequencers; raise log_bytes or disk_budget",
         Size(log_bytes)
     );
     let size = file.frame_bytes.unwrap_or(Size(most.min(Settings::default().frame_bytes.into())));

@@ -45,7 +45,10 @@ fn changing_a_file_keeps_the_operators_comments_and_every_line_that_need_not_cha
     draft(2, 1, &[]).write(&path).unwrap();
     let ours = fs::read_to_string(&path)
         .unwrap()
-        .replace("\nreplicas = 2", "\n# Ask Ada first.\nlane_bytes = 8_000_000\nreplicas = 2 # since May")
+        .replace(
+            "\nreplicas = 2",
+            "\n# Ask Ada first.\nsequencer_bytes = 8_000_000\nreplicas = 2 # since May",
+        )
         .replace("[nodes.r1s0]", "# In the cellar.\n[nodes.r1s0]");
     fs::write(&path, &ours).unwrap();
 
@@ -74,7 +77,7 @@ fn a_shard_of_ten_gigabytes_fits_a_disk_of_twenty() {
 }
 
 #[test]
-fn the_default_frame_shrinks_until_a_slot_of_every_lane_fits_the_log() {
+fn the_default_frame_shrinks_until_a_slot_of_every_sequencer_fits_the_log() {
     for (shards, log) in [(1, 1), (32, 4), (32, 8192)] {
         let cluster = meaning(&draft(2, shards, &[&format!("log_bytes={log} MiB")]));
         let entry = cluster.grid.size() as u64 * u64::from(cluster.settings.frame_bytes + 5);

@@ -1,4 +1,4 @@
-//! The shortcut: datagrams beside a gateway's stream. `docs/wire.md` spells out the bytes.
+//! The datagram transport: datagrams beside a gateway's stream. `docs/wire.md` spells out the bytes.
 //!
 //! A small message costs the kernel twice as much by TCP as by UDP, and brings an acknowledgment of its own.
 //! So batches of requests and answers go by datagram when they can. All else stays on the stream: greetings,
@@ -6,23 +6,23 @@
 //! messages, each exactly once.
 //!
 //! ```text
-//! client::Gateway                                        door's Connection
-//!   Pilot: when to ask, when to give up                    |
-//!   Courier: numbers, acknowledgments, repairs  <------>  Courier
+//! client::Gateway                                        router's Connection
+//!   Path monitor: when to ask, when to give up                    |
+//!   Reliable channel: numbers, acknowledgments, repairs  <------>  Reliable channel
 //! ```
 //!
-//! [`Courier`] and [`Pilot`] do no I/O and know no cipher. `net::udp` has the system calls.
+//! [`ReliableChannel`] and [`PathMonitor`] do no I/O and know no cipher. `net::udp` has the system calls.
 
-mod courier;
 mod note;
-mod pilot;
+mod path_monitor;
+mod reliable_channel;
 
-pub use courier::{Courier, Heard, Way};
 pub use note::{Streamed, offer};
-pub use pilot::Pilot;
+pub use path_monitor::PathMonitor;
+pub use reliable_channel::{Heard, ReliableChannel, Way};
 
 /// The most that a datagram holds, envelope and all. It fits an MTU of 1,500, through a tunnel too.
 pub const MAX_DATAGRAM_BYTES: usize = 1_400;
 
-/// The most that a courier puts in one, which leaves room for the envelope.
+/// The most that a reliable channel puts in one, which leaves room for the envelope.
 pub const MAX_NOTE_BYTES: usize = MAX_DATAGRAM_BYTES - 32;

@@ -1,9 +1,9 @@
-//! A gateway's pilot and a node's courier, on a pretend path in pretend time.
+//! A gateway's path monitor and a node's reliable channel, on a pretend path in pretend time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use clockwork_datagram::{Courier, MAX_NOTE_BYTES, Pilot, Streamed, Way};
+use clockwork_datagram::{MAX_NOTE_BYTES, PathMonitor, ReliableChannel, Streamed, Way};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use types::gateway::{Framed, Outbox, Tag, ToGateway, ToNode};
@@ -40,7 +40,7 @@ impl Line {
         Self { weather, random, datagrams, stream, datagram_count: 0, streamed_count: 0 }
     }
 
-    fn send(&mut self, tick: u64, courier: &mut Courier, messages: &Outbox) {
+    fn send(&mut self, tick: u64, channel: &mut ReliableChannel, messages: &Outbox) {
         let datagram = |pieces: &[&[u8]]| {
             let (note, Weather { loss, duplication, jitter }) = (pieces.concat(), self.weather);
             assert!(note.len() <= MAX_NOTE_BYTES);
@@ -51,7 +51,7 @@ impl Line {
                 }
             }
         };
-        courier.send(messages.unsent(), &mut self.stream, datagram);
+        channel.send(messages.unsent(), &mut self.stream, datagram);
     }
 
     /// The messages that arrive now, with the notes among them passed through `handle`.
@@ -82,8 +82,8 @@ impl Line {
 
 struct World {
     tick: u64,
-    pilot: Pilot,
-    node: Courier,
+    path_monitor: PathMonitor,
+    node: ReliableChannel,
     up: Line,
     down: Line,
     is_node_paused: bool,
@@ -98,8 +98,8 @@ impl World {
     fn new(seed: u64) -> Self {
         Self {
             tick: 0,
-            pilot: Pilot::new(Moment(0)),
-            node: Courier::default(),
+            path_monitor: PathMonitor::new(Moment(0)),
+            node: ReliableChannel::default(),
             up: Line::new(seed),
             down: Line::new(!seed),
             is_node_paused: false,
@@ -120,7 +120,7 @@ impl World {
     }
 
     fn is_open(&mut self) -> bool {
-        self.pilot.courier().is_open()
+        self.path_monitor.channel().is_open()
     }
 
     fn run(&mut self, ticks: u64, requests_in_each: u32) {
@@ -134,7 +134,9 @@ impl World {
     }
 
     fn run_gateway(&mut self, requests: u32) {
-        for message in self.down.receive(self.tick, |way, note| self.pilot.handle_note(way, note).unwrap()) {
+        for message in
+            self.down.receive(self.tick, |way, note| self.path_monitor.handle_note(way, note).unwrap())
+        {
             let Ok(ToGateway::Answers(answers)) = ToGateway::decode(&message) else { panic!("{message:?}") };
             for (tag, _) in answers {
                 let sent = self.unanswered.remove(&tag).expect("an answer comes once");
@@ -149,13 +151,17 @@ impl World {
             self.unanswered.insert(tag, self.tick);
         }
         self.requests += requests;
-        self.pilot.advance(Moment(0) + TICK * self.tick as u32, !self.unanswered.is_empty(), Duration::ZERO);
-        self.up.send(self.tick, self.pilot.courier(), &messages);
+        self.path_monitor.advance(
+            Moment(0) + TICK * self.tick as u32,
+            !self.unanswered.is_empty(),
+            Duration::ZERO,
+        );
+        self.up.send(self.tick, self.path_monitor.channel(), &messages);
     }
 
     fn run_node(&mut self) {
         for message in
-            self.up.receive(self.tick, |way, note| self.node.handle_note(way, note).unwrap().parcel)
+            self.up.receive(self.tick, |way, note| self.node.handle_note(way, note).unwrap().payload)
         {
             let Ok(ToNode::Requests(requests)) = ToNode::decode(&message) else { panic!("{message:?}") };
             for (tag, _) in requests {
@@ -257,7 +263,7 @@ fn a_path_that_turns_black_is_left_soon_and_used_again_once_it_heals() {
 }
 
 #[test]
-fn an_occasional_loss_does_not_close_the_shortcut() {
+fn an_occasional_loss_does_not_close_the_datagram_transport() {
     let mut world = World::opened();
     (world.up.weather.loss, world.down.weather.loss) = (0.01, 0.01);
     world.run(20_000, 6);

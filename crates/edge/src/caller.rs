@@ -6,7 +6,7 @@ use std::time::Instant;
 use client::{Client, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
 
-use crate::Door;
+use crate::ListenerKind;
 use crate::metrics::Metrics;
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
@@ -14,26 +14,26 @@ use crate::metrics::Metrics;
 pub struct Caller {
     client: Client,
     role: Role,
-    door: Door,
+    listener_kind: ListenerKind,
     metrics: Arc<Metrics>,
 }
 
 impl Caller {
-    pub fn new(client: Client, role: Role, door: Door, metrics: Arc<Metrics>) -> Self {
-        Self { client, role, door, metrics }
+    pub fn new(client: Client, role: Role, listener_kind: ListenerKind, metrics: Arc<Metrics>) -> Self {
+        Self { client, role, listener_kind, metrics }
     }
 
     /// Counts something that it sent, and that was no request.
     pub fn count_malformed(&self) {
-        self.metrics.of(self.door).malformed.increment();
+        self.metrics.of(self.listener_kind).malformed.increment();
     }
 
     /// As [`Client::submit`].
     pub fn submit(&self, request: Request<'_>, done: impl FnOnce(Reply) + Send + 'static) {
-        let (door, metrics, began) = (self.door, Arc::clone(&self.metrics), Instant::now());
-        metrics.request_began(door);
+        let (listener_kind, metrics, began) = (self.listener_kind, Arc::clone(&self.metrics), Instant::now());
+        metrics.request_began(listener_kind);
         let done = move |reply: Reply| {
-            metrics.request_ended(door, reply.outcome(), began.elapsed());
+            metrics.request_ended(listener_kind, reply.outcome(), began.elapsed());
             done(reply);
         };
         if self.role.may_request(request.kind) {

@@ -1,4 +1,4 @@
-//! The doors for programs that do not link the client: `docs/http.md` and `docs/iso8583.md`.
+//! The listeners for programs that do not link the client: `docs/http.md` and `docs/iso8583.md`.
 //!
 //! ```text
 //!   port --Stream--> http or iso8583 --Order--> Caller --> Client --> the cluster
@@ -30,11 +30,11 @@ use tokio::runtime::Runtime;
 use closing::Closing;
 use metrics::Metrics;
 pub use order::Order;
-pub use port::{Door, Port, PortError};
+pub use port::{ListenerKind, Port, PortError};
 pub use stream::Stream;
 
 /// Enough for a call that has just begun: ten seconds for its body, and two for the ledger.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// An edge, with a thread for each core.
 #[derive(Debug)]
@@ -78,10 +78,10 @@ impl Edge {
                 port.emptied().await;
             }
         };
-        match self.runtime.block_on(async { tokio::time::timeout(DRAIN_PATIENCE, emptied).await }) {
+        match self.runtime.block_on(async { tokio::time::timeout(DRAIN_TIMEOUT, emptied).await }) {
             Ok(()) => tracing::info!("drained: every request that was taken has been answered"),
             Err(_) => {
-                tracing::warn!("hanging up on the callers that are still busy after {DRAIN_PATIENCE:?}")
+                tracing::warn!("hanging up on the callers that are still busy after {DRAIN_TIMEOUT:?}")
             }
         }
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use client::Outcome;
 use net::metrics::{Exposition, Resolution, SharedHistogram};
 
-use crate::Door;
+use crate::ListenerKind;
 
 /// A number that any thread may change.
 #[derive(Debug, Default)]
@@ -27,9 +27,9 @@ impl Count {
     }
 }
 
-/// The counts of one door.
+/// The counts of one listener.
 #[derive(Debug)]
-pub struct DoorMetrics {
+pub struct ListenerMetrics {
     /// By the outcome's number.
     answers: [Count; 256],
     in_flight: Count,
@@ -39,7 +39,7 @@ pub struct DoorMetrics {
     pub turned_away_for_share: Count,
 }
 
-impl Default for DoorMetrics {
+impl Default for ListenerMetrics {
     fn default() -> Self {
         let [in_flight, malformed, connections, turned_away_as_full, turned_away_for_share] =
             Default::default();
@@ -51,29 +51,31 @@ impl Default for DoorMetrics {
 /// The counts of an edge.
 #[derive(Debug, Default)]
 pub struct Metrics {
-    doors: [DoorMetrics; 2],
-    waits: SharedHistogram,
+    listeners: [ListenerMetrics; 2],
+    latencies: SharedHistogram,
 }
 
 impl Metrics {
-    pub fn of(&self, door: Door) -> &DoorMetrics {
-        &self.doors[door as usize]
+    pub fn of(&self, listener_kind: ListenerKind) -> &ListenerMetrics {
+        &self.listeners[listener_kind as usize]
     }
 
-    pub fn request_began(&self, door: Door) {
-        self.of(door).in_flight.increment();
+    pub fn request_began(&self, listener_kind: ListenerKind) {
+        self.of(listener_kind).in_flight.increment();
     }
 
-    pub fn request_ended(&self, door: Door, outcome: Outcome, wait: Duration) {
-        self.of(door).in_flight.decrement();
-        self.of(door).answers[usize::from(outcome.0)].increment();
-        self.waits.record(wait, 1);
+    pub fn request_ended(&self, listener_kind: ListenerKind, outcome: Outcome, latency: Duration) {
+        self.of(listener_kind).in_flight.decrement();
+        self.of(listener_kind).answers[usize::from(outcome.0)].increment();
+        self.latencies.record(latency, 1);
     }
 
     pub fn render(&self, is_ready: bool, certificate_expires: SystemTime) -> String {
-        let doors = [("http", self.of(Door::Http)), ("iso8583", self.of(Door::Iso8583))];
-        let by_door = |page: &mut Exposition, count: fn(&DoorMetrics) -> &Count| {
-            doors.iter().for_each(|(door, metrics)| _ = page.sample(&[("door", door)], count(metrics).get()));
+        let listeners = [("http", self.of(ListenerKind::Http)), ("iso8583", self.of(ListenerKind::Iso8583))];
+        let by_listener = |page: &mut Exposition, count: fn(&ListenerMetrics) -> &Count| {
+            listeners.iter().for_each(|(listener_kind, metrics)| {
+                _ = page.sample(&[("listener", listener_kind)], count(metrics).get())
+            });
         };
         let mut page = Exposition::default();
         let expires = certificate_expires.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -83,33 +85,44 @@ impl Metrics {
             "When its certificate expires",
             expires.as_secs(),
         );
-        by_door(page.gauges("edge_connections", "Open connections of callers"), |it| &it.connections);
-        by_door(page.gauges("edge_requests_in_flight", "Requests that wait for the ledger"), |it| {
+        by_listener(page.gauges("edge_connections", "Open connections of callers"), |it| &it.connections);
+        by_listener(page.gauges("edge_requests_in_flight", "Requests that wait for the ledger"), |it| {
             &it.in_flight
         });
-        by_door(page.counters("edge_malformed", "Calls and messages that could not be used"), |it| {
+        by_listener(page.counters("edge_malformed", "Calls and messages that could not be used"), |it| {
             &it.malformed
         });
 
         page.counters(
             "edge_turned_away",
-            "Connections closed for a full door, or a certificate's full share",
+            "Connections closed for a full listener, or a certificate's full share",
         );
-        for (door, metrics) in doors {
-            page.sample(&[("door", door), ("reason", "full")], metrics.turned_away_as_full.get());
-            page.sample(&[("door", door), ("reason", "share")], metrics.turned_away_for_share.get());
+        for (listener_kind, metrics) in listeners {
+            page.sample(
+                &[("listener", listener_kind), ("reason", "full")],
+                metrics.turned_away_as_full.get(),
+            );
+            page.sample(
+                &[("listener", listener_kind), ("reason", "share")],
+                metrics.turned_away_for_share.get(),
+            );
         }
         page.counters("edge_answers", "Requests that have ended");
-        for (door, metrics) in doors {
+        for (listener_kind, metrics) in listeners {
             let named = (0..=u8::MAX)
                 .zip(&metrics.answers)
                 .filter_map(|(code, it)| Some((Outcome(code).name()?, it)));
             named.for_each(|(outcome, count)| {
-                _ = page.sample(&[("door", door), ("outcome", outcome)], count.get())
+                _ = page.sample(&[("listener", listener_kind), ("outcome", outcome)], count.get())
             });
         }
-        let waits = self.waits.snapshot();
-        page.histogram("edge_wait_seconds", "From reading a request to its end", &waits, Resolution::Fine);
+        let latencies = self.latencies.snapshot();
+        page.histogram(
+            "edge_latency_seconds",
+            "From reading a request to its end",
+            &latencies,
+            Resolution::Fine,
+        );
         page.finish()
     }
 }

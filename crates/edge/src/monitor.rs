@@ -14,7 +14,7 @@ use crate::Edge;
 use crate::closing::Closing;
 
 /// Threads that leave a task waiting this long are stuck.
-const HEALTH_PATIENCE: Duration = Duration::from_secs(1);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Whether the cluster takes this edge's requests.
 #[derive(Debug, Default)]
@@ -56,7 +56,7 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
 fn runs_tasks(runtime: &Handle) -> bool {
     let (done, has_run) = mpsc::sync_channel(1);
     runtime.spawn(async move { done.send(()) });
-    has_run.recv_timeout(HEALTH_PATIENCE).is_ok()
+    has_run.recv_timeout(HEALTH_TIMEOUT).is_ok()
 }
 
 fn verdict(if_well: &str, objection: Option<&str>) -> Response {

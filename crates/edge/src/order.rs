@@ -1,4 +1,4 @@
-//! What either door makes of its input.
+//! What either listener makes of its input.
 
 use types::{AccountId, Instruction, Kind, Request, RequestId};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use client::{Client, Credentials};
-use net::{Lobby, LobbyLimits, RoleQuotas};
+use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
 use tls::Session;
 use tokio::runtime::Handle;
@@ -19,15 +19,15 @@ use crate::{Edge, Stream, http, iso8583};
 
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_HANDSHAKES: usize = 1_024;
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller that has vanished, or takes nothing of what is sent to it, loses its seat after about this long.
-const SILENCE_PATIENCE: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepting fails at once for as long as descriptors are short.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// What is spoken at a port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Door {
+pub enum ListenerKind {
     /// HTTP/1.1 and JSON.
     Http,
     /// ISO 8583:1987.
@@ -48,7 +48,7 @@ pub enum PortError {
 /// A bound port. Callers wait in its backlog until it is served.
 #[derive(Debug)]
 pub struct Port {
-    door: Door,
+    listener_kind: ListenerKind,
     listener: TcpListener,
     address: SocketAddr,
     is_secure: bool,
@@ -56,14 +56,18 @@ pub struct Port {
 
 impl Port {
     /// Binds `address`, which must be a loopback address unless the port is to speak TLS.
-    pub fn bind(door: Door, address: SocketAddr, is_secure: bool) -> Result<Self, PortError> {
+    pub fn bind(
+        listener_kind: ListenerKind,
+        address: SocketAddr,
+        is_secure: bool,
+    ) -> Result<Self, PortError> {
         if !is_secure && !address.ip().is_loopback() {
             return Err(PortError::Exposed(address));
         }
         let bind = || {
             let listener = TcpListener::bind(address)?;
             SockRef::from(&listener).listen(MAX_CONNECTIONS as i32)?;
-            Ok(Self { door, address: listener.local_addr()?, listener, is_secure })
+            Ok(Self { listener_kind, address: listener.local_addr()?, listener, is_secure })
         };
         bind().map_err(|error| PortError::Bind(address, error))
     }
@@ -73,13 +77,17 @@ impl Port {
         // There can be two ports, and each leaves a share for the client and for the files.
         let descriptors = net::descriptor_limit();
         let capacity = MAX_CONNECTIONS.min(descriptors / 3);
-        let seats = Arc::new(Semaphore::new(capacity));
-        let port = OpenPort { listener: self.listener.try_clone()?, seats: Arc::clone(&seats), capacity };
-        let usher = Usher {
-            door: self.door,
+        let connection_permits = Arc::new(Semaphore::new(capacity));
+        let port = OpenPort {
+            listener: self.listener.try_clone()?,
+            connection_permits: Arc::clone(&connection_permits),
+            capacity,
+        };
+        let usher = Acceptor {
+            listener_kind: self.listener_kind,
             client: client.clone(),
             credentials: edge.credentials.clone(),
-            seats,
+            connection_permits,
             share: capacity - capacity / 4,
             quotas: RoleQuotas::new(capacity),
             server: http::Server::new(),
@@ -90,9 +98,9 @@ impl Port {
         let thread = thread::Builder::new().name("usher".into());
         if self.is_secure {
             let places = MAX_HANDSHAKES.min(descriptors / 8);
-            let limits = LobbyLimits { places, patience: HANDSHAKE_PATIENCE };
-            let lobby = Lobby::new(self.listener, edge.credentials.clone(), limits)?;
-            thread.spawn(move || usher.admit_holders(lobby))?;
+            let limits = HandshakeQueueLimits { places, patience: HANDSHAKE_TIMEOUT };
+            let handshake_queue = HandshakeQueue::new(self.listener, edge.credentials.clone(), limits)?;
+            thread.spawn(move || usher.admit_holders(handshake_queue))?;
         } else {
             thread.spawn(move || usher.admit_anybody(&self.listener))?;
         }
@@ -102,11 +110,11 @@ impl Port {
 
 impl fmt::Display for Port {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.door, self.is_secure) {
-            (Door::Http, false) => write!(f, "HTTP at http://{}", self.address),
-            (Door::Http, true) => write!(f, "HTTP at https://{}", self.address),
-            (Door::Iso8583, false) => write!(f, "ISO 8583 at {}", self.address),
-            (Door::Iso8583, true) => write!(f, "ISO 8583 over TLS at {}", self.address),
+        match (self.listener_kind, self.is_secure) {
+            (ListenerKind::Http, false) => write!(f, "HTTP at http://{}", self.address),
+            (ListenerKind::Http, true) => write!(f, "HTTP at https://{}", self.address),
+            (ListenerKind::Iso8583, false) => write!(f, "ISO 8583 at {}", self.address),
+            (ListenerKind::Iso8583, true) => write!(f, "ISO 8583 over TLS at {}", self.address),
         }
     }
 }
@@ -115,7 +123,7 @@ impl fmt::Display for Port {
 #[derive(Debug)]
 pub(crate) struct OpenPort {
     listener: TcpListener,
-    seats: Arc<Semaphore>,
+    connection_permits: Arc<Semaphore>,
     capacity: usize,
 }
 
@@ -126,15 +134,15 @@ impl OpenPort {
     }
 
     pub(crate) async fn emptied(&self) {
-        _ = self.seats.acquire_many(self.capacity as u32).await;
+        _ = self.connection_permits.acquire_many(self.capacity as u32).await;
     }
 }
 
-struct Usher {
-    door: Door,
+struct Acceptor {
+    listener_kind: ListenerKind,
     client: Client,
     credentials: Credentials,
-    seats: Arc<Semaphore>,
+    connection_permits: Arc<Semaphore>,
     /// The most connections for one certificate, so that one caller gone wrong cannot lock out the rest.
     share: usize,
     quotas: RoleQuotas,
@@ -144,52 +152,54 @@ struct Usher {
     closing: Closing,
 }
 
-impl Usher {
-    fn admit_holders(&self, mut lobby: Lobby) {
+impl Acceptor {
+    fn admit_holders(&self, mut handshake_queue: HandshakeQueue) {
         while !self.closing.is_announced() {
-            lobby.round(|socket, session| _ = self.seat(socket.into(), Some(session)));
+            handshake_queue.round(|socket, session| _ = self.accept_connection(socket.into(), Some(session)));
         }
     }
 
     fn admit_anybody(&self, listener: &TcpListener) {
         for socket in listener.incoming().take_while(|_| !self.closing.is_announced()) {
             match socket {
-                Ok(socket) => _ = self.seat(socket, None),
+                Ok(socket) => _ = self.accept_connection(socket, None),
                 Err(_) => thread::sleep(RETRY_AFTER),
             }
         }
     }
 
     /// Closes the socket if there is no seat. An error means that the caller has left already.
-    fn seat(&self, socket: TcpStream, session: Option<Session>) -> io::Result<()> {
+    fn accept_connection(&self, socket: TcpStream, session: Option<Session>) -> io::Result<()> {
         // Without TLS all callers have one role, and no quota.
         let peer = session.as_ref().map(Session::peer);
         let permit = peer.and_then(|peer| self.quotas.admit(peer.identity().role()));
         if peer.is_some_and(|peer| permit.is_none() || peer.sessions() > self.share) {
-            self.metrics.of(self.door).turned_away_for_share.increment();
+            self.metrics.of(self.listener_kind).turned_away_for_share.increment();
             return Ok(());
         }
-        let Ok(seat) = Arc::clone(&self.seats).try_acquire_owned() else {
-            self.metrics.of(self.door).turned_away_as_full.increment();
+        let Ok(connection_permit) = Arc::clone(&self.connection_permits).try_acquire_owned() else {
+            self.metrics.of(self.listener_kind).turned_away_as_full.increment();
             return Ok(());
         };
         let holder = session.as_ref().map_or(self.credentials.identity(), |it| it.peer().identity());
-        let caller = Caller::new(self.client.clone(), holder.role(), self.door, Arc::clone(&self.metrics));
+        let caller =
+            Caller::new(self.client.clone(), holder.role(), self.listener_kind, Arc::clone(&self.metrics));
         let options = SockRef::from(&socket);
-        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_PATIENCE))?;
-        options.set_tcp_user_timeout(Some(SILENCE_PATIENCE))?;
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
+        options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
 
         let _runtime = self.runtime.enter();
-        let (stream, door, server) = (Stream::new(socket, session)?, self.door, self.server.clone());
+        let (stream, listener_kind, server) =
+            (Stream::new(socket, session)?, self.listener_kind, self.server.clone());
         let (metrics, closing) = (Arc::clone(&self.metrics), self.closing.clone());
         tokio::spawn(async move {
-            metrics.of(door).connections.increment();
-            match door {
-                Door::Http => server.converse(stream, caller, &closing).await,
-                Door::Iso8583 => iso8583::converse(stream, caller, &closing).await,
+            metrics.of(listener_kind).connections.increment();
+            match listener_kind {
+                ListenerKind::Http => server.converse(stream, caller, &closing).await,
+                ListenerKind::Iso8583 => iso8583::converse(stream, caller, &closing).await,
             }
-            metrics.of(door).connections.decrement();
-            drop((seat, permit));
+            metrics.of(listener_kind).connections.decrement();
+            drop((connection_permit, permit));
         });
         Ok(())
     }

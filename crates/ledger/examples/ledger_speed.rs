@@ -61,7 +61,7 @@ impl Calls {
 struct Run {
     ledger: Ledger,
     accounts: u64,
-    most_ahead: usize,
+    most_speculative: usize,
     last: Point,
     random: Xoshiro256PlusPlus,
 }
@@ -88,13 +88,13 @@ impl Run {
         self.last = entry.point;
         let check = |_, results: &[u8]| assert!(results[0] < 64, "a command was refused");
         calls.time(|| {
-            if self.most_ahead == 0 {
+            if self.most_speculative == 0 {
                 return self.ledger.apply(&entry, check);
             }
-            if self.ledger.ahead() == self.most_ahead {
+            if self.ledger.speculative() == self.most_speculative {
                 self.ledger.keep();
             }
-            self.ledger.apply_ahead(&entry, check);
+            self.ledger.apply_speculatively(&entry, check);
         });
     }
 
@@ -123,7 +123,7 @@ impl Run {
         for _ in 0..1_000 {
             self.last = self.ledger.applied();
             entries += calls.time(|| self.ledger.undo_after(self.last.slot)) as u64;
-            (0..=self.most_ahead).for_each(|_| self.pay(&mut Calls::default()));
+            (0..=self.most_speculative).for_each(|_| self.pay(&mut Calls::default()));
         }
         calls.report("undoing", entries * COMMANDS_IN_SLOT, "commands");
     }
@@ -159,7 +159,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for warmer in std::iter::repeat_n(warmer, warmers as usize) {
         std::thread::spawn(|| warmer.run());
     }
-    let (most_ahead, id_gib) = (argument(4, 0)? as usize, argument(5, 1)?);
+    let (most_speculative, id_gib) = (argument(4, 0)? as usize, argument(5, 1)?);
     let settings = Settings {
         account_memory: 64 << 30,
         id_memory: id_gib << 30,
@@ -170,7 +170,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut run = Run {
         ledger,
         accounts,
-        most_ahead,
+        most_speculative,
         last: Point::default(),
         random: Xoshiro256PlusPlus::seed_from_u64(1),
     };
@@ -181,10 +181,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     calls.report("payments", PAYMENT_SLOTS * id_gib * COMMANDS_IN_SLOT, "commands");
     println!(
         "{:.1} bytes of id_memory for each ID",
-        settings.id_memory as f64 / run.ledger.stats().remembered as f64
+        settings.id_memory as f64 / run.ledger.stats().idempotency_entries as f64
     );
 
-    if most_ahead > 0 {
+    if most_speculative > 0 {
         run.undo();
     }
     let (image, mut parts) = run.snapshot_under_load();

@@ -16,7 +16,7 @@ use crate::index::{Index, KeyHash, SEARCH_LINES, Table, power_of_two_within};
 use crate::profiles::ProfileRow;
 use crate::region::{Address, BATCH, Region, prefetch_batch};
 use crate::scan::Scan;
-use crate::undo::{Array, Turn, Value};
+use crate::undo::{Array, UndoStep, Value};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What an account is charged of `account_memory`: its cache line and its share of the index.
@@ -134,12 +134,12 @@ impl Accounts {
         Ok(Self { rows, annexes, index, table, segment_cells, snapshot: Snapshot::default() })
     }
 
-    pub fn turn(&mut self, turn: Turn) {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self { rows, annexes, index, table, segment_cells: _, snapshot: _ } = self;
-        rows.turn(turn);
-        annexes.turn(turn);
-        index.turn(turn);
-        table.turn(turn);
+        rows.undo_step(undo_step);
+        annexes.undo_step(undo_step);
+        index.undo_step(undo_step);
+        table.undo_step(undo_step);
     }
 
     pub fn count(&self) -> u64 {

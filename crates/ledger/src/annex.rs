@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
 use crate::region::Region;
-use crate::undo::{Array, Map, Turn};
+use crate::undo::{Array, Map, UndoStep};
 use crate::{Memory, OutOfMemory};
 
 /// What an open hold is charged of `account_memory`: its place in two trees whose nodes may be half empty.
@@ -84,11 +84,11 @@ impl Annexes {
         })
     }
 
-    pub fn turn(&mut self, turn: Turn) {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self { controls, holds, expiries, most_holds: _ } = self;
-        controls.turn(turn);
-        holds.turn(turn);
-        expiries.turn(turn);
+        controls.undo_step(undo_step);
+        holds.undo_step(undo_step);
+        expiries.undo_step(undo_step);
     }
 
     pub fn hold_count(&self) -> u64 {

@@ -11,7 +11,7 @@ use types::{Instruction, Kind, NO_CAP, OpenHold, Outcome, RequestId, SECONDS_IN_
 
 use crate::accounts::Account;
 use crate::annex::{Annexes, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
-use crate::remembered::{Detail, Memo};
+use crate::idempotency::{Detail, StoredResponse};
 use crate::trail::Expiry;
 
 /// What was done, or the decline.
@@ -126,7 +126,7 @@ impl<'a> Card<'a> {
     }
 
     /// Gives back what an approved request still costs.
-    pub fn reverse(&mut self, original: &Memo) -> Decided {
+    pub fn reverse(&mut self, original: &StoredResponse) -> Decided {
         let Detail { amount, day, hold: increased, .. } = original.detail.unwrap_or_default();
         let open = |id| self.annexes.hold(self.account, id).ok_or(Outcome::NOTHING_TO_REVERSE);
         match original.kind {

@@ -30,8 +30,8 @@ pub enum PartKey {
     Accounts(u32),
     /// Profiles. Where two parts have an account's, the higher number is right.
     Profiles(u32),
-    /// A page of remembered requests. It is written once, and again only if it was not yet full.
-    Remembered(u64),
+    /// A page of the idempotency table. It is written once, and again only if it was not yet full.
+    IdempotencyTable(u64),
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.

@@ -14,7 +14,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::group::{GROUP_CELLS, Group};
 use crate::region::{Address, Region};
-use crate::undo::{Array, Turn, Value};
+use crate::undo::{Array, UndoStep, Value};
 use crate::{Memory, OutOfMemory, hashing};
 
 /// How many bits deeper a directory may be than a balanced one. Only keys that were made to collide go
@@ -125,7 +125,7 @@ impl Index {
         })
     }
 
-    pub fn turn(&mut self, turn: Turn) {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self {
             groups,
             heads,
@@ -137,10 +137,10 @@ impl Index {
             moving: _,
             taken: _,
         } = self;
-        groups.turn(turn);
-        heads.turn(turn);
-        used_segments.turn(turn);
-        last_recycled.turn(turn);
+        groups.undo_step(undo_step);
+        heads.undo_step(undo_step);
+        used_segments.undo_step(undo_step);
+        last_recycled.undo_step(undo_step);
     }
 
     pub fn used_segments(&self) -> usize {

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{AccountId, Digest, Entry, Epoch, HashKey, NodeId, Point, Requests, Settings, ShardId, Slot};
 
+use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals};
 use crate::index::SEARCH_LINES;
 use crate::region::{BATCH, prefetch_batch};
-use crate::remembered::{Framed, Remembered};
 use crate::rules::{Command, State};
 use crate::trail::{Notes, Trail};
-use crate::undo::Turn;
+use crate::undo::UndoStep;
 use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
 /// A snapshot takes up to about 12 bytes for an account. With four times that much in commands between two
@@ -33,7 +33,7 @@ pub struct Stats {
     /// How much of `account_memory` is taken.
     pub account_bytes: u64,
     /// How many requests are remembered.
-    pub remembered: u64,
+    pub idempotency_entries: u64,
     /// How much of `id_memory` is taken.
     pub id_bytes: u64,
     /// IDs made before this Unix millisecond are too old.
@@ -62,20 +62,20 @@ struct Progress {
     results: Vec<u8>,
 }
 
-/// One shard's accounts and remembered requests.
+/// One shard's accounts and idempotency table entries.
 pub struct Ledger {
     pub(crate) state: State,
     /// The last committed entry that the state has.
     applied: Reached,
     /// The entries after it that the state has too, and that can still be undone. The caller bounds them.
-    ahead: VecDeque<Reached>,
+    speculative: VecDeque<Reached>,
     /// The entry after those, if time ran out within it.
     unfinished: Option<Progress>,
     checkpoint_every: u64,
     /// The running snapshot's image, as yet without its parts and digest.
     snapshot: Option<Image>,
     /// Stored parts that the next snapshot must do without.
-    rotten: BTreeSet<PartKey>,
+    corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
     results: Vec<u8>,
     /// Oldest first. The last are those of the entries applied ahead. The caller bounds them.
@@ -110,11 +110,11 @@ impl Ledger {
                 bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
                 checkpoint_is_due: false,
             },
-            ahead: VecDeque::new(),
+            speculative: VecDeque::new(),
             unfinished: None,
             checkpoint_every: settings.checkpoint_every,
             snapshot: None,
-            rotten: BTreeSet::new(),
+            corrupt: BTreeSet::new(),
             results: Vec::new(),
             trails: VecDeque::new(),
             trail_bytes: 0,
@@ -137,12 +137,12 @@ impl Ledger {
         mut has_time: impl FnMut() -> bool,
         results: impl FnMut(NodeId, &[u8]),
     ) -> bool {
-        assert!(self.ahead.is_empty(), "what follows an uncommitted entry is not committed");
+        assert!(self.speculative.is_empty(), "what follows an uncommitted entry is not committed");
         let progress = match self.unfinished.take() {
             Some(progress) => {
                 assert_eq!(progress.slot, entry.point.slot, "an unfinished entry comes first");
                 if progress.is_speculative {
-                    self.state.turn(Turn::Keep);
+                    self.state.undo_step(UndoStep::Keep);
                 }
                 Some(Progress { is_speculative: false, ..progress })
             }
@@ -154,23 +154,23 @@ impl Ledger {
     }
 
     /// As [`apply`](Self::apply), for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
-    pub fn apply_ahead(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
-        self.apply_ahead_while(entry, || true, results);
+    pub fn apply_speculatively(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+        self.apply_speculatively_while(entry, || true, results);
     }
 
     /// The same, for as long as `has_time`. An entry that this leaves unfinished is undone, or else finished by
     /// [`apply_while`](Self::apply_while) once it is committed. So no entry leaves more to undo than one call could do.
-    pub fn apply_ahead_while(
+    pub fn apply_speculatively_while(
         &mut self,
         entry: &Entry,
         mut has_time: impl FnMut() -> bool,
         results: impl FnMut(NodeId, &[u8]),
     ) {
         assert!(self.unfinished.is_none(), "an unfinished entry comes first");
-        self.state.turn(Turn::Begin);
+        self.state.undo_step(UndoStep::Begin);
         let progress = self.begin_entry(entry, true, &mut has_time);
         let reached = progress.and_then(|progress| self.execute(entry, progress, has_time, results));
-        self.ahead.extend(reached);
+        self.speculative.extend(reached);
     }
 
     /// Whether time ran out within an entry, which is yet to be finished or undone.
@@ -184,23 +184,23 @@ impl Ledger {
     }
 
     /// How many entries are applied ahead.
-    pub fn ahead(&self) -> usize {
-        self.ahead.len()
+    pub fn speculative(&self) -> usize {
+        self.speculative.len()
     }
 
     /// Takes note that the oldest of them is committed.
     pub fn keep(&mut self) {
-        self.applied = self.ahead.pop_front().expect("an entry is applied ahead");
-        self.state.turn(Turn::Keep);
+        self.applied = self.speculative.pop_front().expect("an entry is applied ahead");
+        self.state.undo_step(UndoStep::Keep);
     }
 
     /// Undoes those of them that lie past `slot`, and returns how many that was.
     pub fn undo_after(&mut self, slot: Slot) -> usize {
-        let finished = self.ahead.iter().filter(|reached| reached.point.slot > slot).count();
-        self.ahead.truncate(self.ahead.len() - finished);
+        let finished = self.speculative.iter().filter(|reached| reached.point.slot > slot).count();
+        self.speculative.truncate(self.speculative.len() - finished);
         let undone = finished + usize::from(self.abandon_unfinished(slot));
         for _ in 0..undone {
-            self.state.turn(if Bug::NoUndo.is_planted() { Turn::Keep } else { Turn::Undo });
+            self.state.undo_step(if Bug::NoUndo.is_planted() { UndoStep::Keep } else { UndoStep::Undo });
         }
         self.drop_undone_trails();
         undone
@@ -248,7 +248,7 @@ impl Ledger {
     }
 
     fn newest(&self) -> Reached {
-        *self.ahead.back().unwrap_or(&self.applied)
+        *self.speculative.back().unwrap_or(&self.applied)
     }
 
     /// Does what is due before an entry's commands. Returns where they begin, unless that took all the time.
@@ -277,14 +277,14 @@ impl Ledger {
     ) -> Option<Reached> {
         let mut frames = entry.frames().skip(progress.frames_done).peekable();
         let mut batch = Vec::with_capacity(BATCH);
-        while let Some(&(lane, commands)) = frames.peek() {
+        while let Some(&(sequencer, commands)) = frames.peek() {
             let mut requests = Requests::new(&commands[progress.bytes_done..]);
-            let framed = Framed { slot: progress.slot, lane, index: progress.commands_done };
+            let framed = Framed { slot: progress.slot, sequencer, index: progress.commands_done };
             self.apply_batch(&mut requests, &mut batch, framed, entry.time.millis());
             progress.commands_done += batch.len() as u32;
             progress.bytes_done = commands.len() - requests.rest().len();
             if requests.rest().is_empty() {
-                results(lane, &self.results);
+                results(sequencer, &self.results);
                 if self.state.notes.is_some() {
                     progress.results.extend_from_slice(&self.results);
                 }
@@ -346,7 +346,9 @@ impl Ledger {
         prefetch_batch::<SEARCH_LINES, _>(&*batch, |command| {
             state.accounts.address_in_index(command.account)
         });
-        prefetch_batch::<SEARCH_LINES, _>(&*batch, |command| state.remembered.address_of(&command.key));
+        prefetch_batch::<SEARCH_LINES, _>(&*batch, |command| {
+            state.idempotency_table.address_of(&command.key)
+        });
         prefetch_batch::<1, _>(&mut *batch, |command| {
             command.likely_row = state.accounts.guess(command.account);
             state.accounts.address_of(command.likely_row)
@@ -384,27 +386,29 @@ impl Ledger {
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
         assert!(self.can_begin_snapshot(), "a snapshot is of the state between two entries");
-        let undone = self.ahead.drain(..).count() + usize::from(self.abandon_unfinished(self.applied().slot));
-        (0..undone).for_each(|_| self.state.turn(Turn::Undo));
+        let undone =
+            self.speculative.drain(..).count() + usize::from(self.abandon_unfinished(self.applied().slot));
+        (0..undone).for_each(|_| self.state.undo_step(UndoStep::Undo));
         self.drop_undone_trails();
-        let State { accounts, profiles, remembered, .. } = &mut self.state;
-        for key in std::mem::take(&mut self.rotten) {
+        let State { accounts, profiles, idempotency_table, .. } = &mut self.state;
+        for key in std::mem::take(&mut self.corrupt) {
             match key {
                 PartKey::Accounts(_) => {}
                 PartKey::Profiles(part) => profiles.give_up_part(part),
-                PartKey::Remembered(page) => remembered.pages.give_up_part(page),
+                PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
         }
         accounts.begin_snapshot(part_bytes);
         profiles.begin_snapshot(part_bytes);
-        remembered.pages.begin_snapshot();
+        idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot = Some(Image { applied, applied_epoch, totals: self.totals(), ..Image::empty() });
     }
 
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
-        let State { accounts, profiles, remembered: Remembered { pages, .. }, .. } = &mut self.state;
+        let State { accounts, profiles, idempotency_table: IdempotencyTable { pages, .. }, .. } =
+            &mut self.state;
         if let Some(part) =
             accounts.take_part().or_else(|| profiles.take_part()).or_else(|| pages.take_part())
         {
@@ -427,31 +431,31 @@ impl Ledger {
 
     /// Says that a stored part has rotted. The next snapshot to begin will not rely on it.
     pub fn rewrite_part(&mut self, key: PartKey) {
-        self.rotten.insert(key);
+        self.corrupt.insert(key);
     }
 
     /// How big it is, with whatever is applied ahead.
     pub fn stats(&self) -> Stats {
-        let State { accounts, profiles, remembered, .. } = &self.state;
+        let State { accounts, profiles, idempotency_table, .. } = &self.state;
         Stats {
             accounts: accounts.count(),
             profiles: profiles.count(),
             holds: accounts.annexes().hold_count(),
             account_bytes: self.state.account_bytes(),
-            remembered: remembered.count(),
-            id_bytes: remembered.used_bytes(),
-            horizon_millis: remembered.horizon_millis(),
+            idempotency_entries: idempotency_table.count(),
+            id_bytes: idempotency_table.used_bytes(),
+            horizon_millis: idempotency_table.horizon_millis(),
         }
     }
 
     /// The digest of the state, with whatever is applied ahead: that of a snapshot there. It takes a pass
-    /// over the accounts and the memos.
+    /// over the accounts and the stored responses.
     pub fn state_digest(&self) -> Digest {
-        let State { accounts, profiles, remembered, .. } = &self.state;
+        let State { accounts, profiles, idempotency_table, .. } = &self.state;
         self.totals().digest(Sums {
             accounts: accounts.sum(),
             profiles: profiles.sum(),
-            pages: remembered.pages.sum(),
+            pages: idempotency_table.pages.sum(),
         })
     }
 
@@ -472,7 +476,7 @@ impl Ledger {
             accounts: self.state.accounts.count(),
             profiles: self.state.profiles.count(),
             profile_size: self.state.profiles.size() as u64,
-            horizon_millis: self.state.remembered.horizon_millis(),
+            horizon_millis: self.state.idempotency_table.horizon_millis(),
             bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
         }
     }

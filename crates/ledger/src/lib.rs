@@ -1,4 +1,4 @@
-//! Accounts, holds and remembered requests: one shard's pure state machine.
+//! Accounts, holds and idempotency table entries: one shard's pure state machine.
 //!
 //! A [`Ledger`] applies committed entries and answers each command. Every answer, the horizon and the use of
 //! each memory budget are functions of the log and the shared settings and key alone, so copies agree whether they
@@ -16,6 +16,7 @@ mod annex;
 mod card;
 mod group;
 mod hashing;
+mod idempotency;
 mod image;
 mod index;
 mod ledger;
@@ -23,7 +24,6 @@ mod loader;
 mod memory;
 mod profiles;
 mod region;
-mod remembered;
 mod resharder;
 mod rules;
 mod scan;

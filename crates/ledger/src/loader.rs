@@ -39,11 +39,11 @@ impl Loader {
         image: &Image,
     ) -> Result<Self, LoadError> {
         let mut ledger = Ledger::at(image, shard, settings, hash_key, memory)?;
-        let State { accounts, profiles, remembered, .. } = &mut ledger.state;
-        let pages = image.parts.iter().filter(|key| matches!(key, PartKey::Remembered(_))).count();
+        let State { accounts, profiles, idempotency_table, .. } = &mut ledger.state;
+        let pages = image.parts.iter().filter(|key| matches!(key, PartKey::IdempotencyTable(_))).count();
         accounts.expect(image.totals.accounts as usize);
         profiles.expect(image.totals.profiles as usize, image.totals.profile_size as usize)?;
-        remembered.expect(pages, image.totals.horizon_millis);
+        idempotency_table.expect(pages, image.totals.horizon_millis);
         Ok(Self {
             ledger,
             awaited: image.parts.clone().into_iter(),
@@ -61,8 +61,8 @@ impl Loader {
         match key {
             PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(&state.hash_key, bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
-            PartKey::Remembered(page) => {
-                self.sums.pages += state.remembered.load(&state.hash_key, page, bytes)?
+            PartKey::IdempotencyTable(page) => {
+                self.sums.pages += state.idempotency_table.load(&state.hash_key, page, bytes)?
             }
         }
         Ok(())

@@ -18,7 +18,7 @@ use crate::accounts::ACCOUNT_BYTES;
 use crate::image::{STEP_BYTES, Sum};
 use crate::region::Region;
 use crate::scan::Scan;
-use crate::undo::{Saved, Store, Turn};
+use crate::undo::{Saved, Store, UndoStep};
 use crate::{Memory, OutOfMemory, Part, PartKey};
 
 /// What a profile is charged of `account_memory`, besides its own bytes.
@@ -87,8 +87,8 @@ impl Profiles {
     }
 
     /// Homes cannot be put back, as a snapshot may have changed them since. So an undo is one more write.
-    pub fn turn(&mut self, turn: Turn) {
-        for (row, before) in self.overwritten.turn(turn).into_iter().rev() {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        for (row, before) in self.overwritten.undo_step(undo_step).into_iter().rev() {
             let account = AccountId(self.labels[row.0 as usize].account);
             match before {
                 Some(profile) => _ = self.store(Some(row), account, &profile),

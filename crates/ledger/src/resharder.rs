@@ -12,7 +12,7 @@
 use types::{AccountId, Epoch, HashKey, Point, Reader, Settings, ShardId, UnixTime};
 
 use crate::accounts::{Account, AccountKey};
-use crate::remembered::{Detail, Memo};
+use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
 use crate::{Image, Ledger, Memory, OutOfMemory};
 
@@ -23,8 +23,8 @@ pub enum Misfit {
     #[error("its accounts do not fit in account_memory; raise that, or choose more shards")]
     Accounts,
     /// The requests of the last retry window are over the budget.
-    #[error("its remembered requests do not fit in id_memory; raise that, or choose more shards")]
-    Remembered,
+    #[error("its idempotency table entries do not fit in id_memory; raise that, or choose more shards")]
+    IdempotencyTable,
     /// A shard has one size of profile, and the old ones had several.
     #[error("it would have profiles of two sizes; choose the old number of shards, or a multiple of it")]
     ProfileSizes,
@@ -63,10 +63,17 @@ impl Resharder {
             add_account(new, account, &annex).ok_or(Misfit::Accounts)?;
         }
 
-        new.remembered.forget_before(old.remembered.horizon_millis());
-        for memo in old.remembered.pages.memos().filter(|memo| wanted(memo.account)) {
-            let memo = moved(memo, old.shard, new.shard);
-            new.remembered.adopt(&new.hash_key, &memo, self.time.millis()).or(Err(Misfit::Remembered))?;
+        new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());
+        for stored_response in old
+            .idempotency_table
+            .pages
+            .stored_responses()
+            .filter(|stored_response| wanted(stored_response.account))
+        {
+            let stored_response = moved(stored_response, old.shard, new.shard);
+            new.idempotency_table
+                .adopt(&new.hash_key, &stored_response, self.time.millis())
+                .or(Err(Misfit::IdempotencyTable))?;
         }
 
         old.profiles.try_drain(
@@ -96,9 +103,12 @@ fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<()
     new.write_profile(row, account, profile).map(drop).or(Err(misfit))
 }
 
-/// A position names its shard, which a memo leaves out for as long as it stays there.
-fn moved(memo: Memo, from: ShardId, to: ShardId) -> Memo {
-    let detail = memo.detail.unwrap_or_default();
+/// A position names its shard, which a stored response leaves out for as long as it stays there.
+fn moved(stored_response: StoredResponse, from: ShardId, to: ShardId) -> StoredResponse {
+    let detail = stored_response.detail.unwrap_or_default();
     let first_shard = Some(detail.first_shard.unwrap_or(from)).filter(|&first| first != to);
-    Memo { detail: Detail { first_shard, ..detail }.if_needed(memo.kind), ..memo }
+    StoredResponse {
+        detail: Detail { first_shard, ..detail }.if_needed(stored_response.kind),
+        ..stored_response
+    }
 }

@@ -12,10 +12,10 @@ use types::{
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::card::Card;
+use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
-use crate::remembered::{Detail, Framed, Memo, Recalled, Remembered, RequestKey};
 use crate::trail::{Effect, Notes};
-use crate::undo::Turn;
+use crate::undo::UndoStep;
 use crate::{Memory, OutOfMemory, hashing};
 
 /// How far ahead of ledger time an ID may be.
@@ -93,7 +93,7 @@ pub struct State {
     account_memory: u64,
     pub accounts: Accounts,
     pub profiles: Profiles,
-    pub remembered: Remembered,
+    pub idempotency_table: IdempotencyTable,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
     /// Lent to the latest answer.
@@ -113,26 +113,26 @@ impl State {
             account_memory: settings.account_memory,
             accounts: Accounts::new(settings.account_memory, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
-            remembered: Remembered::new(settings, memory)?,
+            idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
             payload: Vec::new(),
         })
     }
 
-    pub fn turn(&mut self, turn: Turn) {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
         let Self {
             accounts,
             profiles,
-            remembered,
+            idempotency_table,
             shard: _,
             hash_key: _,
             account_memory: _,
             notes: _,
             payload: _,
         } = self;
-        accounts.turn(turn);
-        profiles.turn(turn);
-        remembered.turn(turn);
+        accounts.undo_step(undo_step);
+        profiles.undo_step(undo_step);
+        idempotency_table.undo_step(undo_step);
     }
 
     /// How much of `account_memory` is taken.
@@ -148,7 +148,7 @@ impl State {
 
     #[inline]
     fn position(&self, framed: Framed) -> Position {
-        Position::new(framed.slot, framed.lane, self.shard, framed.index)
+        Position::new(framed.slot, framed.sequencer, self.shard, framed.index)
     }
 
     /// The account as it is now.
@@ -215,10 +215,10 @@ impl State {
         let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_timely(id, now_millis))?;
         let row = self.accounts.find(command.account, command.likely_row);
         let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
-        let recalled = self.remembered.recall(&command.key).ok();
+        let recalled = self.idempotency_table.recall(&command.key).ok();
         let recalled =
             recalled.filter(|recalled| recalled.original.is_none() && recalled.reversal.is_none())?;
-        Some(self.remembered.make_room(&command.key, &recalled, now_millis).map(|room| {
+        Some(self.idempotency_table.make_room(&command.key, &recalled, now_millis).map(|room| {
             let &Account { balance, limit, .. } = self.accounts.get(row);
             let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
                 Some(left) => {
@@ -227,8 +227,9 @@ impl State {
                 }
                 None => (Outcome::INSUFFICIENT_FUNDS, balance),
             };
-            let memo = Memo { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
-            self.remembered.remember(room, &command.key, &memo);
+            let stored_response =
+                StoredResponse { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
+            self.idempotency_table.remember(room, &command.key, &stored_response);
             (outcome, balance)
         }))
     }
@@ -240,12 +241,12 @@ impl State {
             return self.read(command, self.position(framed), now_millis);
         }
         match self.change_once(command, framed, now_millis) {
-            Ok(Memo { outcome, balance, framed, detail, .. }) => {
+            Ok(StoredResponse { outcome, balance, framed, detail, .. }) => {
                 if let Some(Detail { amount: amount @ 1.., .. }) = detail {
                     self.payload.extend(amount.to_le_bytes());
                 }
                 let shard = detail.and_then(|detail| detail.first_shard).unwrap_or(self.shard);
-                let position = Position::new(framed.slot, framed.lane, shard, framed.index);
+                let position = Position::new(framed.slot, framed.sequencer, shard, framed.index);
                 Answer { outcome, position, balance, payload: &self.payload }
             }
             Err(refusal) => Answer::undecided(refusal),
@@ -268,27 +269,32 @@ impl State {
         Answer { outcome: Outcome::OK, position, balance: account.balance, payload }
     }
 
-    /// Returns the request's memo, old or new, or the refusal.
-    fn change_once(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Result<Memo, Outcome> {
+    /// Returns the request's stored response, old or new, or the refusal.
+    fn change_once(
+        &mut self,
+        command: &Command,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Result<StoredResponse, Outcome> {
         let Request { kind, id, account, .. } = command.request;
         let change = Change::parse(&command.request).filter(|_| is_timely(id, now_millis));
         let change = change.ok_or(Outcome::INVALID)?;
         let terms = change.terms(&self.hash_key, &command.request);
-        let recalled = self.remembered.recall(&command.key)?;
+        let recalled = self.idempotency_table.recall(&command.key)?;
         if let Some(first) = if kind == Kind::REVERSE { recalled.reversal } else { recalled.original } {
-            let first = self.remembered.read(first);
+            let first = self.idempotency_table.read(first);
             // A request that was restored from a backup of format 1 has its terms hashed without a key.
             let has_same_terms =
                 first.terms == terms || first.terms == change.terms(&HashKey::NONE, &command.request);
             return if first.kind == kind && has_same_terms { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
         }
-        let room = self.remembered.make_room(&command.key, &recalled, now_millis)?;
+        let room = self.idempotency_table.make_room(&command.key, &recalled, now_millis)?;
         let (decided, balance) = self.decide(command, change, &recalled, now_millis);
         let (outcome, detail) =
             (decided.err().unwrap_or(Outcome::OK), decided.unwrap_or_default().if_needed(kind));
-        let memo = Memo { account, id, kind, terms, outcome, balance, framed, detail };
-        self.remembered.remember(room, &command.key, &memo);
-        Ok(memo)
+        let stored_response = StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
+        self.idempotency_table.remember(room, &command.key, &stored_response);
+        Ok(stored_response)
     }
 
     /// Makes the change or declines it. Returns the balance after it too.
@@ -314,7 +320,7 @@ impl State {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, now_millis);
         }
-        let original = recalled.original.map(|offset| self.remembered.read(offset));
+        let original = recalled.original.map(|offset| self.idempotency_table.read(offset));
         let mut card = self.card(row, now_millis);
         let before = card.balances();
         let decided = match change {

@@ -3,7 +3,7 @@
 //! The ledger's thread has no time to spare, so it keeps only the answers that it has made anyway, and notes the
 //! little that they do not tell. Another thread joins those to the entry's commands.
 
-use types::feed::{BlockWriter, Change, FeedPosition, Head};
+use types::feed::{BlockHeader, BlockWriter, Change, FeedPosition};
 use types::{
     AccountId, Class, Entry, Instruction, Kind, Outcome, Point, Position, Request, RequestId, Requests,
     Results, ShardId, Slot,
@@ -63,7 +63,7 @@ impl Trail {
     /// Appends the entry's block of the feed to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Entry { epoch, point, time, .. } = self.entry;
-        let mut block = BlockWriter::new(Head { after: self.after, point, epoch, time }, out);
+        let mut block = BlockWriter::new(BlockHeader { after: self.after, point, epoch, time }, out);
         // An account gives back its expired holds before it does anything else, and ledger time stands still
         // within an entry. So wherever in the entry an expiry was noticed, it may as well have come first.
         self.expiries().for_each(|change| block.push(&change));
@@ -89,8 +89,8 @@ impl Trail {
 
     fn for_each_decision(&self, mut sink: impl FnMut(Change)) {
         let (mut rest, mut effects) = (&self.results[..], self.notes.effects.iter().copied());
-        for (lane, commands) in self.entry.frames() {
-            let position = |index| Position::new(self.slot(), lane, self.shard, index);
+        for (sequencer, commands) in self.entry.frames() {
+            let position = |index| Position::new(self.slot(), sequencer, self.shard, index);
             let mut results = Results::new(position(0), rest);
             for (request, index) in Requests::new(commands).zip(0..) {
                 let answer = results.take().expect("every command has its answer");

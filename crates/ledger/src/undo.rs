@@ -5,7 +5,7 @@
 //! first, which restores even the layout of the tables: a copy that undid an entry goes on exactly like one that
 //! never saw it.
 //!
-//! Whatever is made of these containers passes each [`Turn`] on to all its fields. It takes itself apart without
+//! Whatever is made of these containers passes each [`UndoStep`] on to all its fields. It takes itself apart without
 //! `..` to do so, and a new field then does not compile until someone has decided how it is undone.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,7 +16,7 @@ const SPARE_RECORDS: usize = 4;
 
 /// What happens to the records of the entries that are applied ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Turn {
+pub enum UndoStep {
     /// One more entry is about to be applied.
     Begin,
     /// The oldest is committed.
@@ -49,16 +49,16 @@ impl<T> Saved<T> {
 
     /// Returns what must be put back, which is nothing unless the turn is an undo.
     #[must_use]
-    pub fn turn(&mut self, turn: Turn) -> Vec<T> {
-        match turn {
-            Turn::Begin => self.earlier.extend(self.newest.replace(self.spare.pop().unwrap_or_default())),
-            Turn::Keep => {
+    pub fn undo_step(&mut self, undo_step: UndoStep) -> Vec<T> {
+        match undo_step {
+            UndoStep::Begin => self.earlier.extend(self.newest.replace(self.spare.pop().unwrap_or_default())),
+            UndoStep::Keep => {
                 let oldest = self.earlier.pop_front().or_else(|| self.newest.take());
                 let mut record = oldest.expect("a record is open");
                 record.clear();
                 self.spare.extend((self.spare.len() < SPARE_RECORDS).then_some(record));
             }
-            Turn::Undo => {
+            UndoStep::Undo => {
                 return std::mem::replace(&mut self.newest, self.earlier.pop_back())
                     .expect("a record is open");
             }
@@ -79,8 +79,8 @@ impl<T> Value<T> {
         Self { value, saved: Saved::default() }
     }
 
-    pub fn turn(&mut self, turn: Turn) {
-        if let Some(before) = self.saved.turn(turn).pop() {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        if let Some(before) = self.saved.undo_step(undo_step).pop() {
             self.value = before;
         }
     }
@@ -132,8 +132,8 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
         self.saved.save(|| (key, before));
     }
 
-    pub fn turn(&mut self, turn: Turn) {
-        for (key, before) in self.saved.turn(turn).into_iter().rev() {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        for (key, before) in self.saved.undo_step(undo_step).into_iter().rev() {
             match before {
                 Some(value) => self.map.insert(key, value),
                 None => self.map.remove(&key),
@@ -255,14 +255,14 @@ impl<S: Store> Array<S> {
         &mut self.store[place]
     }
 
-    pub fn turn(&mut self, turn: Turn) {
-        let mut cells = self.cells.turn(turn);
-        for span in self.spans.turn(turn).into_iter().rev() {
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        let mut cells = self.cells.undo_step(undo_step);
+        for span in self.spans.undo_step(undo_step).into_iter().rev() {
             let start = cells.len() - span.len();
             self.store[span].swap_with_slice(&mut cells[start..]);
             cells.truncate(start);
         }
-        self.length.turn(turn);
+        self.length.undo_step(undo_step);
         self.store.set_length(*self.length);
     }
 }

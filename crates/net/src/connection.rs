@@ -69,7 +69,7 @@ impl Connection {
         Self::greet(TimedStream::connect(address, deadline)?, Session::connect(credentials, server)?, terms)
     }
 
-    /// Ends the handshake if a lobby has not, and exchanges greetings.
+    /// Ends the handshake if a handshake queue has not, and exchanges greetings.
     pub(crate) fn greet(
         mut stream: TimedStream,
         mut session: Session,

@@ -54,7 +54,7 @@ impl Response {
 /// Answers each request with what `get` gives for its path.
 pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
     listener.set_nonblocking(true).expect("an open socket can be made non-blocking");
-    let mut visitors = VecDeque::<Visitor>::new();
+    let mut visitors = VecDeque::<PendingConnection>::new();
     loop {
         let mut watched: Vec<_> =
             visitors.iter().map(|visitor| PollFd::new(&visitor.stream, visitor.awaits())).collect();
@@ -64,7 +64,7 @@ pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
         visitors.retain_mut(|visitor| {
             visitor.attend(&get).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         });
-        match listener.accept().and_then(|(stream, _)| Visitor::new(stream)) {
+        match listener.accept().and_then(|(stream, _)| PendingConnection::new(stream)) {
             Ok(visitor) => visitors.push_back(visitor),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(_) => thread::sleep(PAUSE_AFTER_ERROR),
@@ -88,14 +88,14 @@ pub fn answer(received: &[u8], get: impl Fn(&str) -> Response) -> Option<Respons
     }
 }
 
-struct Visitor {
+struct PendingConnection {
     stream: TcpStream,
     request: Vec<u8>,
     /// What is left to send, once the request is whole.
     response: Option<Cursor<String>>,
 }
 
-impl Visitor {
+impl PendingConnection {
     fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         Ok(Self { stream, request: Vec::new(), response: None })

@@ -3,15 +3,15 @@
 //! Every stream that is not a gateway's is made here, so that what is true of one is true of all: it is mutual
 //! TLS; it opens with a greeting that names the version and the service; a message is `length u32 | postcard`
 //! and has a size limit; and every call has a deadline that a slow drip of bytes cannot stretch. All of it
-//! blocks, and none of it belongs on the slot path. Every port, the gateways' too, begins with a [`Lobby`].
+//! blocks, and none of it belongs on the slot path. Every port, the gateways' too, begins with a [`HandshakeQueue`].
 
 mod connection;
 mod error;
 pub mod greeting;
+mod handshake_queue;
 pub mod host;
 pub mod http;
 mod link;
-mod lobby;
 pub mod metrics;
 mod quota;
 mod server;
@@ -23,8 +23,8 @@ use std::time::Duration;
 pub use connection::Connection;
 pub use error::NetError;
 pub use greeting::{Service, VERSION};
+pub use handshake_queue::{HandshakeQueue, HandshakeQueueLimits, descriptor_limit};
 pub use link::{Link, look_up};
-pub use lobby::{Lobby, LobbyLimits, descriptor_limit};
 pub use quota::{RolePermit, RoleQuotas};
 pub use server::Server;
 pub use timed_stream::TimedStream;

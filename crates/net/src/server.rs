@@ -15,30 +15,37 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tls::{Credentials, Role, Session};
 
-use crate::{Connection, Lobby, LobbyLimits, NetError, Terms, TimedStream, descriptor_limit, greeting};
+use crate::{
+    Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Terms, TimedStream, descriptor_limit,
+    greeting,
+};
 
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A port that is ready to be served.
 pub struct Server {
-    lobby: Lobby,
+    handshake_queue: HandshakeQueue,
     terms: Terms,
-    seats: usize,
+    max_connections: usize,
     /// Further services on the port.
-    others: Vec<Arc<Room>>,
+    others: Vec<Arc<ServicePool>>,
 }
 
 impl Server {
-    /// A server for at most `seats` streams of each role at once.
+    /// A server for at most `max_connections` streams of each role at once.
     pub fn new(
         listener: TcpListener,
         terms: Terms,
         credentials: Credentials,
-        seats: usize,
+        max_connections: usize,
     ) -> io::Result<Self> {
         let places = (descriptor_limit() / 64).clamp(16, 1_024);
-        let lobby = Lobby::new(listener, credentials, LobbyLimits { places, patience: HANDSHAKE_PATIENCE })?;
-        Ok(Self { lobby, terms, seats, others: Vec::new() })
+        let handshake_queue = HandshakeQueue::new(
+            listener,
+            credentials,
+            HandshakeQueueLimits { places, patience: HANDSHAKE_TIMEOUT },
+        )?;
+        Ok(Self { handshake_queue, terms, max_connections, others: Vec::new() })
     }
 
     /// Adds a service, for callers whose role the first one is not for.
@@ -46,10 +53,10 @@ impl Server {
     pub fn also<Request: DeserializeOwned, Reply: Serialize>(
         mut self,
         terms: Terms,
-        seats: usize,
+        max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Self {
-        self.others.push(Room::new(terms, seats, handler));
+        self.others.push(ServicePool::new(terms, max_connections, handler));
         self
     }
 
@@ -58,19 +65,19 @@ impl Server {
         mut self,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> ! {
-        let rooms = [vec![Room::new(self.terms, self.seats, handler)], self.others].concat();
+        let pools = [vec![ServicePool::new(self.terms, self.max_connections, handler)], self.others].concat();
         let (service, mut arrivals) = (self.terms.service, 0);
         loop {
-            self.lobby.round(|mut socket, mut session| {
+            self.handshake_queue.round(|mut socket, mut session| {
                 let caller = session.peer().identity();
-                let Some(room) = rooms.iter().find(|room| room.terms.service.is_for(caller.role())) else {
+                let Some(pool) = pools.iter().find(|pool| pool.terms.service.is_for(caller.role())) else {
                     tracing::debug!("the {service} service is not for {caller}");
                     _ = session.send(&greeting::encode(service, false), &mut socket);
                     return;
                 };
                 arrivals += 1;
-                if let Err(error) = room.welcome(arrivals, socket.into(), session) {
-                    tracing::warn!("the {} service could not take a connection: {error}", room.terms.service);
+                if let Err(error) = pool.welcome(arrivals, socket.into(), session) {
+                    tracing::warn!("the {} service could not take a connection: {error}", pool.terms.service);
                 }
             });
         }
@@ -81,23 +88,23 @@ impl Server {
 type Conversation = Box<dyn Fn(Connection) -> Result<(), NetError> + Send + Sync>;
 
 /// One service, and those who are using it.
-struct Room {
+struct ServicePool {
     terms: Terms,
-    seats: usize,
+    max_connections: usize,
     conversation: Conversation,
     /// In order of arrival.
-    guests: Mutex<BTreeMap<u64, Guest>>,
+    guests: Mutex<BTreeMap<u64, AcceptedConnection>>,
 }
 
-struct Guest {
+struct AcceptedConnection {
     role: Role,
     socket: TcpStream,
 }
 
-impl Room {
+impl ServicePool {
     fn new<Request: DeserializeOwned, Reply: Serialize>(
         terms: Terms,
-        seats: usize,
+        max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let conversation = Box::new(move |mut connection: Connection| {
@@ -107,17 +114,20 @@ impl Room {
                 connection.send(&reply)?;
             }
         });
-        Arc::new(Self { terms, seats, conversation, guests: Mutex::default() })
+        Arc::new(Self { terms, max_connections, conversation, guests: Mutex::default() })
     }
 
     fn welcome(self: &Arc<Self>, arrival: u64, socket: TcpStream, session: Session) -> io::Result<()> {
-        self.enter(arrival, Guest { role: session.peer().identity().role(), socket: socket.try_clone()? });
-        let room = Arc::clone(self);
+        self.enter(
+            arrival,
+            AcceptedConnection { role: session.peer().identity().role(), socket: socket.try_clone()? },
+        );
+        let pool = Arc::clone(self);
         let started = thread::Builder::new().name(self.terms.service.to_string()).spawn(move || {
-            if let Err(error) = room.converse(socket, session) {
-                tracing::debug!("a connection to the {} service ended: {error}", room.terms.service);
+            if let Err(error) = pool.converse(socket, session) {
+                tracing::debug!("a connection to the {} service ended: {error}", pool.terms.service);
             }
-            room.leave(arrival);
+            pool.leave(arrival);
         });
         started.map(drop).inspect_err(|_| self.leave(arrival))
     }
@@ -127,10 +137,10 @@ impl Room {
         (self.conversation)(Connection::greet(stream, session, self.terms)?)
     }
 
-    fn enter(&self, arrival: u64, newcomer: Guest) {
+    fn enter(&self, arrival: u64, newcomer: AcceptedConnection) {
         let mut guests = self.guests();
-        let is_rival = |guest: &Guest| guest.role == newcomer.role;
-        if guests.values().filter(|guest| is_rival(guest)).count() >= self.seats
+        let is_rival = |guest: &AcceptedConnection| guest.role == newcomer.role;
+        if guests.values().filter(|guest| is_rival(guest)).count() >= self.max_connections
             && let Some((_, oldest)) = guests.extract_if(.., |_, guest| is_rival(guest)).next()
         {
             // This wakes the guest's thread, which ends. It fails only if the stream is already shut.
@@ -143,7 +153,7 @@ impl Room {
         self.guests().remove(&arrival);
     }
 
-    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, Guest>> {
+    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, AcceptedConnection>> {
         self.guests.lock().expect("nothing panics while it holds the guests")
     }
 }

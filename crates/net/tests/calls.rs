@@ -29,9 +29,9 @@ struct Echo {
 }
 
 impl Echo {
-    fn start(seats: usize) -> Self {
+    fn start(max_connections: usize) -> Self {
         let ((listener, address), fixture) = (listen(), Fixture::default());
-        let server = Server::new(listener, TERMS, fixture.credentials("arbiter"), seats).unwrap();
+        let server = Server::new(listener, TERMS, fixture.credentials("arbiter"), max_connections).unwrap();
         thread::spawn(|| {
             server.run(|session, text: String| (session.peer().identity().name() == "r0s0").then_some(text))
         });
@@ -69,15 +69,15 @@ fn a_caller_is_told_that_it_has_reached_another_cluster_or_service() {
 }
 
 #[test]
-fn a_caller_with_the_wrong_role_is_told_so_and_takes_no_seat() {
+fn a_caller_with_the_wrong_role_is_told_so_and_takes_no_connection() {
     let server = Echo::start(1);
-    let mut seated = server.connection();
+    let mut connected = server.connection();
     assert!(matches!(server.dial("issuer", TERMS), Err(NetError::WrongRole(Service::Arbiter))));
-    echo(&mut seated).unwrap();
+    echo(&mut connected).unwrap();
 }
 
 #[test]
-fn callers_of_one_role_take_no_seat_from_another() {
+fn callers_of_one_role_take_no_connection_from_another() {
     let server = Echo::start(1);
     let mut node = server.connection();
     let _operators = [(); 3].map(|()| server.dial("operator", TERMS).unwrap());
@@ -130,7 +130,7 @@ fn a_link_whose_connection_went_stale_dials_again_within_the_call() {
     let server = Echo::start(1);
     let mut link = Link::new(server.address, arbiter(), TERMS, server.fixture.credentials("r0s0"));
     assert_eq!(link.call::<String>(&"first").unwrap(), "first");
-    let _takes_the_only_seat = server.connection();
+    let _takes_the_only_connection = server.connection();
     assert_eq!(link.call::<String>(&"second").unwrap(), "second");
 }
 

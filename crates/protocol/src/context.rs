@@ -80,7 +80,7 @@ impl Context {
         self.incarnation = Incarnation(Digest(self.incarnation.0).then(&[self.me().0]).0);
     }
 
-    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a lane's pace,
+    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a sequencer's pace,
     /// and the smallest entry takes a whole block of the log.
     pub fn stretch_bytes(&self) -> usize {
         const SIXTEEN_BLOCKS: u32 = 64 * 1024;
@@ -114,8 +114,8 @@ impl Context {
     }
 
     /// The other nodes that hold this node's shard.
-    pub fn siblings(&self) -> NodeSet {
-        self.grid().copies_of(self.shard()).without(self.me())
+    pub fn shard_peers(&self) -> NodeSet {
+        self.grid().replicas_of(self.shard()).without(self.me())
     }
 
     pub fn name(&self, node: NodeId) -> Names {

@@ -38,7 +38,7 @@ impl fmt::Display for Names {
     Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::IntoStaticStr, thiserror::Error,
 )]
 #[strum(serialize_all = "snake_case")]
-pub enum Unfit {
+pub enum Unhealthy {
     /// Its log has stopped growing.
     #[error("its disk is hung")]
     Disk,
@@ -67,13 +67,13 @@ pub enum Reason {
     Heard(Names),
     /// Members do not hear every other member.
     #[error("{0} cannot hear every member")]
-    Deaf(Names),
+    OneWayPartition(Names),
     /// Members never took up the epoch.
     #[error("{0} did not begin it")]
     Absent(Names),
-    /// A member is unfit, and its shard has a better copy.
-    #[error("{0} is unfit: {1}")]
-    Unfit(Names, Unfit),
+    /// A member is unhealthy, and its shard has a better replica.
+    #[error("{0} is unhealthy: {1}")]
+    Unhealthy(Names, Unhealthy),
     /// Members have been asked to leave, and have sent their gateways elsewhere.
     #[error("{0} drained")]
     Drained(Names),
@@ -86,7 +86,7 @@ pub enum Reason {
 }
 
 /// What set off a change of epoch. A member that seals because another has takes over that one's cause, so whoever
-/// proposes the next record can put the first cause in it.
+/// proposes the next configuration can put the first cause in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cause {
     /// The member that sealed of its own accord.
@@ -103,7 +103,7 @@ pub enum Drain {
     Asked,
     /// It goes on as a member for now.
     #[error("it stays for now, because {0}")]
-    Staying(Hindrance),
+    Staying(DrainBlocker),
     /// It is about to seal its epoch, or has.
     #[error("it sends its gateways elsewhere")]
     Leaving,
@@ -114,10 +114,10 @@ pub enum Drain {
 
 /// Why a member does not leave yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Hindrance {
-    /// No other copy is fit and means to stay.
-    #[error("it is the last copy of shard {}", .shard.0)]
-    LastCopy {
+pub enum DrainBlocker {
+    /// No other replica is fit and means to stay.
+    #[error("it is the last replica of shard {}", .shard.0)]
+    LastReplica {
         /// Its shard.
         shard: ShardId,
     },
@@ -128,7 +128,7 @@ pub enum Hindrance {
         shard: ShardId,
     },
     /// Rule 4.
-    #[error("no epoch changes while copies disagree")]
+    #[error("no epoch changes while replicas disagree")]
     Diverged,
     /// No epoch can change.
     #[error("it cannot reach the arbiter")]
@@ -144,16 +144,16 @@ pub enum Hindrance {
 /// Why no next epoch can be proposed yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Stuck {
-    /// No copy of the shard has sealed, and not all of them have come back (Rule 10).
-    #[error("shard {} waits for {missing}, which may hold slots that no other copy has", .shard.0)]
+    /// No replica of the shard has sealed, and not all of them have come back (Rule 10).
+    #[error("shard {} waits for {missing}, which may hold slots that no other replica has", .shard.0)]
     Missing {
         /// The shard.
         shard: ShardId,
-        /// Its copies in the last epoch that have not reported.
+        /// Its replicas in the last epoch that have not reported.
         missing: Names,
     },
-    /// Every copy has come back, but with a disk that is empty, damaged or too old (Rule 10).
-    #[error("every copy of shard {} came back with an empty, damaged or old disk", .shard.0)]
+    /// Every replica has come back, but with a disk that is empty, damaged or too old (Rule 10).
+    #[error("every replica of shard {} came back with an empty, damaged or old disk", .shard.0)]
     NoGoodDisk {
         /// The shard.
         shard: ShardId,
@@ -161,8 +161,8 @@ pub enum Stuck {
     /// Nodes that no epoch can do without cannot hear each other.
     #[error("{0} are all needed, but do not all hear each other")]
     Split(Names),
-    /// Copies of the shard disagree, and nobody guesses which is right (Rule 4).
-    #[error("the copies of shard {} disagree", .shard.0)]
+    /// Replicas of the shard disagree, and nobody guesses which is right (Rule 4).
+    #[error("the replicas of shard {} disagree", .shard.0)]
     Diverged {
         /// The shard.
         shard: ShardId,
@@ -172,7 +172,7 @@ pub enum Stuck {
     TimeAhead,
 }
 
-/// What two copies disagreed about.
+/// What two replicas disagreed about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Disagreement {
     /// Their logs.
@@ -233,78 +233,80 @@ pub enum Event {
     Unpinned(Names),
     #[error("checkpoint at slot {slot}: digest {digest}, {written} of its {bytes} bytes newly written")]
     Checkpointed { slot: Slot, digest: Digest, bytes: u64, written: u64 },
-    #[error("found rot in {what}; a new checkpoint from memory will replace it")]
-    Rot { what: String },
+    #[error("found corruption in {what}; a new checkpoint from memory will replace it")]
+    Corruption { what: String },
     #[error(
-        "{reason}; its sound blocks are kept, and the rest of that part of the feed will come from another copy"
+        "{reason}; its sound blocks are kept, and the rest of that part of the feed will come from another replica"
     )]
     FeedDamaged { reason: String },
     #[error(
-        "repairs to {to} keep being lost, so heads are padded to test each path; if this lasts, lower `mtu`"
+        "repairs to {to} keep being lost, so heartbeats are padded to test each path; if this lasts, lower `mtu`"
     )]
-    RepairsLost { to: Names },
-    #[error("this node is unfit: {0}")]
-    Unfit(Unfit),
-    #[error("this node is fit again")]
-    Fit,
+    RetransmissionsLost { to: Names },
+    #[error("this node is unhealthy: {0}")]
+    Unhealthy(Unhealthy),
+    #[error("this node is healthy again")]
+    Healthy,
     #[error("cannot reach the arbiter; no epoch can change until it is back")]
     ArbiterLost,
     #[error("reached the arbiter again")]
     ArbiterBack,
-    #[error("the arbiter has no record of epoch {seen} or later; run `clockwork recover rebuild-record`")]
-    RecordLost { seen: Epoch },
     #[error(
-        "the arbiter has no record; create it with `clockwork init`, or rebuild it with `clockwork recover`"
+        "the arbiter has no configuration of epoch {seen} or later; run `clockwork recover rebuild-configuration`"
     )]
-    NoRecord,
-    #[error("the operator lets shard {} go on without its missing copies", .shard.0)]
+    ConfigurationLost { seen: Epoch },
+    #[error(
+        "the arbiter has no configuration; create it with `clockwork init`, or rebuild it with `clockwork recover`"
+    )]
+    NoConfiguration,
+    #[error("the operator lets shard {} go on without its missing replicas", .shard.0)]
     LossAccepted { shard: ShardId },
-    #[error("the copies of shard {} disagree, so it answers nothing more: {about}", .shard.0)]
+    #[error("the replicas of shard {} disagree, so it answers nothing more: {about}", .shard.0)]
     Diverged { shard: ShardId, about: Disagreement },
 }
 
 impl Event {
     /// Whether a person must act.
     pub fn is_alarm(&self) -> bool {
-        matches!(self, Self::Diverged { .. } | Self::RecordLost { .. })
+        matches!(self, Self::Diverged { .. } | Self::ConfigurationLost { .. })
     }
 }
 
 /// Why a node must not go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fatal {
-    /// The record is not this cluster file's.
+    /// The configuration is not this cluster file's.
     #[error(
-        "the record of epoch {epoch} has {what} than this cluster file; start with the cluster's own file"
+        "the configuration of epoch {epoch} has {what} than this cluster file; start with the cluster's own file"
     )]
-    ForeignRecord {
-        /// The record's epoch.
+    ForeignConfiguration {
+        /// The configuration's epoch.
         epoch: Epoch,
         /// What differs.
         what: String,
     },
-    /// The node's ledger was built under a record that has since been replaced by an unrelated one.
+    /// The node's ledger was built under a configuration that has since been replaced by an unrelated one.
     #[error(
-        "the record of epoch {epoch} has another hash key than this data folder, so one of them comes from a \
-         second `clockwork init --record`; if the record is the right one, move the folder aside"
+        "the configuration of epoch {epoch} has another hash key than this data folder, so one of them comes from a \
+         second `clockwork init --configuration`; if the configuration is the right one, move the folder aside"
     )]
     OtherHashKey {
-        /// The record's epoch.
+        /// The configuration's epoch.
         epoch: Epoch,
     },
-    /// No node can have proposed the record.
+    /// No node can have proposed the configuration.
     #[error(
-        "the record of epoch {epoch} has slot or epoch numbers that no cluster reaches; find out what wrote it, \
-         and replace it with `clockwork recover rebuild-record`"
+        "the configuration of epoch {epoch} has slot or epoch numbers that no cluster reaches; find out what wrote it, \
+         and replace it with `clockwork recover rebuild-configuration`"
     )]
-    ImplausibleRecord {
-        /// The record's epoch.
+    ImplausibleConfiguration {
+        /// The configuration's epoch.
         epoch: Epoch,
     },
     /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
     #[error(
         "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \
-         copy of answers that were given up, so move it aside, keep it, and start the node again"
+         replica of answers that were given up, so move it aside, keep it, and start the node again"
     )]
     Forked {
         /// The last slot in this folder that is known not to be the cluster's.
@@ -317,7 +319,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cold_start_names_the_missing_copy_even_if_its_replica_was_removed() {
+    fn a_cold_start_names_the_missing_replica_even_if_its_replica_was_removed() {
         let missing = Names::one(Grid { replicas: 2, shards: 2 }, NodeId(5));
         assert!(Stuck::Missing { shard: ShardId(1), missing }.to_string().contains("waits for r2s1,"));
     }

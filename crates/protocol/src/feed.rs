@@ -1,5 +1,5 @@
-//! A copy's part in the feed: handing committed entries' trails to the disk, scrubbing the files, and filling gaps
-//! from other copies.
+//! A replica's part in the feed: handing committed entries' trails to the disk, scrubbing the files, and filling gaps
+//! from other replicas.
 //!
 //! Readers appear nowhere here. They read the files, and so they cannot hold up a slot.
 
@@ -20,14 +20,14 @@ use crate::{CallId, Event, TransferReply, TransferRequest};
 const SLOTS_BETWEEN_WRITES: u32 = 8;
 /// The most trails in one job, so that readers see a backlog go by in steps.
 const JOB_BYTES: usize = 8 << 20;
-/// With this much waiting for the disk the copy takes no further entry, as with a full log. Nothing is dropped.
+/// With this much waiting for the disk the replica takes no further entry, as with a full log. Nothing is dropped.
 const MOST_WAITING_BYTES: usize = 256 << 20;
-/// Gaps are filled at this part of the rate at which a joiner copies, as the copy is serving meanwhile.
-const MENDING_PART_OF_COPY_RATE: u64 = 8;
+/// Gaps are filled at this part of the rate at which a joiner copies, as the replica is serving meanwhile.
+const REPAIR_PART_OF_COPY_RATE: u64 = 8;
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(1);
 
 /// Gaps are sought from the newest to the oldest, round and round. Each is named by the last entry that it lacks.
-enum Mending {
+enum GapRepair {
     Resting,
     OnDisk,
     Found(Slot),
@@ -49,7 +49,7 @@ pub struct Feed {
     /// The last entry of the job in flight.
     writing: Option<Slot>,
     next_write: Moment,
-    mending: Mending,
+    gap_repair: GapRepair,
     source: NodeId,
     pace: Pace,
     scrub: Scrub,
@@ -63,7 +63,7 @@ impl Feed {
             written: ledger.applied().slot,
             writing: None,
             next_write: cx.awake,
-            mending: Mending::Resting,
+            gap_repair: GapRepair::Resting,
             source: cx.me(),
             pace: Pace::default(),
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
@@ -122,25 +122,25 @@ impl Feed {
     }
 
     /// Once a slot. `sources` are its shard's other members, if it is one. Without any it still replaces damaged files.
-    pub fn mend(&mut self, cx: &mut Context, sources: NodeSet) {
-        match self.mending {
-            Mending::Resting if self.pace.allows(cx.awake) => {
-                // Each round asks another copy, as the last may have had the same gap.
+    pub fn repair(&mut self, cx: &mut Context, sources: NodeSet) {
+        match self.gap_repair {
+            GapRepair::Resting if self.pace.allows(cx.awake) => {
+                // Each round asks another replica, as the last may have had the same gap.
                 self.source = choose_source(None, self.source, sources).unwrap_or(self.source);
                 self.store(cx, Slot::NEVER, Bytes::new());
             }
-            Mending::Found(_) if !sources.contains(self.source) => self.rest(cx),
-            Mending::Found(gap) if self.pace.allows(cx.awake) => {
+            GapRepair::Found(_) if !sources.contains(self.source) => self.rest(cx),
+            GapRepair::Found(gap) if self.pace.allows(cx.awake) => {
                 let call = cx.call(self.source, TransferRequest::Feed(gap));
-                self.mending = Mending::Asking { gap, call, made: cx.awake };
+                self.gap_repair = GapRepair::Asking { gap, call, made: cx.awake };
             }
-            Mending::Asking { made, .. } if cx.since(made) > cx.limits.hung * 5 => self.rest(cx),
+            GapRepair::Asking { made, .. } if cx.since(made) > cx.limits.hung * 5 => self.rest(cx),
             _ => {}
         }
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&TransferReply>) {
-        let Mending::Asking { gap, call: awaited, .. } = self.mending else { return };
+        let GapRepair::Asking { gap, call: awaited, .. } = self.gap_repair else { return };
         match reply {
             _ if call != awaited => {}
             Some(TransferReply::Part(blocks)) => {
@@ -152,29 +152,29 @@ impl Feed {
         }
     }
 
-    pub fn handle_mended(&mut self, cx: &mut Context, repair: FeedRepair) {
-        for reason in repair.damage {
-            cx.counters.rot_found += 1;
+    pub fn handle_repaired(&mut self, cx: &mut Context, retransmit: FeedRepair) {
+        for reason in retransmit.damage {
+            cx.counters.corruption_found += 1;
             cx.tell(Event::FeedDamaged { reason });
         }
-        self.has_gap = repair.has_gap;
-        match repair.next_gap {
-            Some(gap) => self.mending = Mending::Found(gap),
+        self.has_gap = retransmit.has_gap;
+        match retransmit.next_gap {
+            Some(gap) => self.gap_repair = GapRepair::Found(gap),
             None => self.rest(cx),
         }
     }
 
     fn store(&mut self, cx: &mut Context, gap: Slot, blocks: Bytes) {
-        self.mending = Mending::OnDisk;
-        cx.run(Job::MendFeed { gap, blocks });
+        self.gap_repair = GapRepair::OnDisk;
+        cx.run(Job::RepairFeed { gap, blocks });
     }
 
     fn rest(&mut self, cx: &Context) {
-        self.mending = Mending::Resting;
+        self.gap_repair = GapRepair::Resting;
         self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
     }
 }
 
 fn repair_bytes_per_s(cx: &Context) -> u64 {
-    cx.config.tuning.copy_bytes_per_s / MENDING_PART_OF_COPY_RATE
+    cx.config.tuning.copy_bytes_per_s / REPAIR_PART_OF_COPY_RATE
 }

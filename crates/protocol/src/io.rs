@@ -22,7 +22,7 @@ pub struct Config {
     pub grid: Grid,
     /// Its own place in the grid.
     pub me: NodeId,
-    /// Must equal those in the arbiter's record.
+    /// Must equal those in the arbiter's configuration.
     pub settings: Settings,
     /// Its own choices.
     pub tuning: Tuning,
@@ -106,7 +106,7 @@ pub enum TransferRequest {
 
 /// What a backup asks of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum LoanRequest {
+pub enum BackupReadRequest {
     /// The latest checkpoint's list of parts. The member keeps the parts while its log reaches back to them.
     Checkpoint,
     /// One part of it.
@@ -152,7 +152,7 @@ pub struct Stretch {
     /// Entries up to this slot are committed.
     pub committed: Slot,
     /// The last entry on the source's disk.
-    pub held: Point,
+    pub durable: Point,
     /// About how much of the source's log the joiner lacked when it asked.
     pub lag_bytes: u64,
     /// How much of that these entries took up. Small entries take much more than their own size.

@@ -8,14 +8,14 @@
 //!
 //! | To follow | Read |
 //! | --- | --- |
-//! | A request | `ordering/lane`, `ordering/open`, `transport/link`, `ordering/merge`, `ordering/copy` |
-//! | A failover | `membership/peers`, `membership/watch`, `node/membership`, `node/succession`, [`plan`], [`trim`] |
+//! | A request | `ordering/sequencer`, `ordering/open`, `transport/link`, `ordering/merge`, `ordering/replica` |
+//! | A failover | `membership/peers`, `membership/failure_detector`, `node/membership`, `node/reconfiguration`, [`plan`], [`trim`] |
 //! | A node that comes back | `node/transfers`, `recovery/join`, `recovery/checkpoints` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
-//! | A backup | `recovery/lender` |
+//! | A backup | `recovery/backup_source` |
 //! | The feed | `feed` |
 //! | Time | `clock`, `clock/peer_clock`, `node/time` |
-//! | Copies that disagree | `node/alarms` |
+//! | Replicas that disagree | `node/alarms` |
 //! | An operator's steps after a disaster | [`recover`] |
 
 mod clock;
@@ -31,8 +31,8 @@ mod recovery;
 mod status;
 mod transport;
 
-pub use event::{Cause, Disagreement, Drain, Event, Fatal, Hindrance, Names, Reason, Stuck, Unfit};
-pub use io::{Action, CallId, Config, LoanRequest, Now, Stretch, TransferReply, TransferRequest};
+pub use event::{Cause, Disagreement, Drain, DrainBlocker, Event, Fatal, Names, Reason, Stuck, Unhealthy};
+pub use io::{Action, BackupReadRequest, CallId, Config, Now, Stretch, TransferReply, TransferRequest};
 pub use membership::peers::Heard;
 pub use membership::plan;
 pub use membership::trim;

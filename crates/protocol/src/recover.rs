@@ -1,18 +1,18 @@
-//! What an operator may do after a disaster: give the arbiter its record again, or let a shard go on without
+//! What an operator may do after a disaster: give the arbiter its configuration again, or let a shard go on without
 //! replicas that are gone.
 //!
 //! Either step forks a shard if it is taken at the wrong moment. So both are pure functions of what the nodes
 //! testify, which the model checks, and the command line only asks and reports. Neither depends on how long
 //! anything takes.
 //!
-//! [`accept_loss`] decides for one shard. [`rebuild_record`] decides for one record and the nodes that share it,
-//! and knows nothing of the grid.
+//! [`accept_loss`] decides for one shard. [`rebuild_configuration`] decides for one configuration and the nodes that
+//! share it, and knows nothing of the grid.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Epoch, NodeId, NodeSet, Record, ShardId, Slot};
+use types::{Configuration, Epoch, NodeId, NodeSet, ShardId, Slot};
 
 use crate::Stuck;
 use crate::transport::datagram::Standing;
@@ -20,11 +20,11 @@ use crate::transport::datagram::Standing;
 /// What one node tells the operator, all as of one instant. See [`Node::testify`](crate::Node::testify).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// The newest record that it has.
-    pub record: Option<Record>,
-    /// Whether the arbiter has shown this process a record. If not, `record` is from its disk.
+    /// The newest configuration that it has.
+    pub configuration: Option<Configuration>,
+    /// Whether the arbiter has shown this process a configuration. If not, `configuration` is from its disk.
     pub has_read_arbiter: bool,
-    /// Its part in that record's epoch.
+    /// Its part in that configuration's epoch.
     pub standing: Standing,
     /// What keeps it from proposing the next epoch.
     pub stuck: Option<Stuck>,
@@ -47,30 +47,30 @@ pub enum Unsure {
 impl Testimony {
     /// The newest epoch that the node knows.
     pub fn epoch(&self) -> Epoch {
-        self.record.as_ref().map_or(Epoch(0), |record| record.epoch)
+        self.configuration.as_ref().map_or(Epoch(0), |configuration| configuration.epoch)
     }
 
-    /// A record that is no older than any in whose epoch the node has confirmed an entry.
+    /// A configuration that is no older than any in whose epoch the node has confirmed an entry.
     ///
-    /// An intact disk has it, because a record is logged no later than the first entry of its epoch. A node
-    /// without one can still vouch for a record that the arbiter has shown it since.
-    pub fn vouched_record(&self) -> Result<&Record, Unsure> {
+    /// An intact disk has it, because a configuration is logged no later than the first entry of its epoch. A node
+    /// without one can still vouch for a configuration that the arbiter has shown it since.
+    pub fn vouched_configuration(&self) -> Result<&Configuration, Unsure> {
         match self.standing {
             Standing::Recovering => Err(Unsure::Reading),
-            Standing::Bare if !self.has_read_arbiter && !Bug::RebuildFromDamagedDisk.is_planted() => {
+            Standing::Empty if !self.has_read_arbiter && !Bug::RebuildFromDamagedDisk.is_planted() => {
                 Err(Unsure::LostDisk)
             }
-            _ => self.record.as_ref().ok_or(Unsure::LostDisk),
+            _ => self.configuration.as_ref().ok_or(Unsure::LostDisk),
         }
     }
 }
 
-/// Why a lost record cannot be rebuilt.
+/// Why a lost configuration cannot be rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RebuildRefusal {
-    /// No node vouches for any record.
-    NoRecord,
-    /// Nodes have different records of this epoch, the newest.
+    /// No node vouches for any configuration.
+    NoConfiguration,
+    /// Nodes have different configurations of this epoch, the newest.
     Forked(Epoch),
     /// Some nodes vouch for nothing, and may have answered requests in a later epoch.
     Unheard {
@@ -81,23 +81,26 @@ pub enum RebuildRefusal {
     },
 }
 
-/// The record to give an arbiter that has none. `nodes` are all that share the record, and the operator takes the
-/// risk of going on without those that are `excused`.
+/// The configuration to give an arbiter that has none. `nodes` are all that share the configuration, and the operator
+/// takes the risk of going on without those that are `excused`.
 ///
-/// An epoch has one record. If the arbiter were given an older one than some node has acted on, a second record
+/// An epoch has one configuration. If the arbiter were given an older one than some node has acted on, a second record
 /// could be stored for that node's epoch, and two sets of members could each answer. So every node must vouch. A
-/// record that the old arbiter stored but no node has is safely forgotten, as it can reach none any more: the
-/// testimonies must be taken after the arbiter was seen to have no record, and a node that testifies discards the
-/// reply that it is waiting for.
-pub fn rebuild_record(
+/// configuration that the old arbiter stored but no node has is safely forgotten, as it can reach none any more: the
+/// testimonies must be taken after the arbiter was seen to have no configuration, and a node that testifies discards
+/// the reply that it is waiting for.
+pub fn rebuild_configuration(
     nodes: NodeSet,
     excused: NodeSet,
     testimonies: &Testimonies,
-) -> Result<&Record, RebuildRefusal> {
-    let vouched_by = |node| testimonies.get(&node)?.vouched_record().ok();
-    let records: Vec<&Record> = nodes.iter().filter_map(vouched_by).collect();
-    let newest = *records.iter().max_by_key(|record| record.epoch).ok_or(RebuildRefusal::NoRecord)?;
-    if records.iter().any(|&record| record.epoch == newest.epoch && record != newest) {
+) -> Result<&Configuration, RebuildRefusal> {
+    let vouched_by = |node| testimonies.get(&node)?.vouched_configuration().ok();
+    let records: Vec<&Configuration> = nodes.iter().filter_map(vouched_by).collect();
+    let newest = *records
+        .iter()
+        .max_by_key(|configuration| configuration.epoch)
+        .ok_or(RebuildRefusal::NoConfiguration)?;
+    if records.iter().any(|&configuration| configuration.epoch == newest.epoch && configuration != newest) {
         return Err(RebuildRefusal::Forked(newest.epoch));
     }
     // The operator's cluster file may lack a replica that has since become a member.
@@ -177,7 +180,7 @@ pub fn accept_loss(
     let such_that =
         |test: &dyn Fn(&Testimony) -> bool| replicas.filter(|node| testimonies.get(&node).is_some_and(test));
 
-    // A log that the newest record has not trimmed may seem longer than it is.
+    // A log that the newest configuration has not trimmed may seem longer than it is.
     let not_ready = such_that(&|it| it.standing == Standing::Recovering || it.epoch() < epoch);
     if !not_ready.is_empty() {
         return Err(LossRefusal::NotReady(not_ready));
@@ -187,7 +190,7 @@ pub fn accept_loss(
     if !running.is_empty() && !Bug::GiveUpRunningReplica.is_planted() {
         return Err(LossRefusal::NotLost(running));
     }
-    let logs = replicas.iter().filter_map(|node| testimonies.get(&node)?.standing.held());
+    let logs = replicas.iter().filter_map(|node| testimonies.get(&node)?.standing.durable());
     let keep_through = logs.map(|end| end.slot).max().ok_or(LossRefusal::NoLog)?;
     Ok((Consent { shard, epoch, keep_through }, stuck))
 }

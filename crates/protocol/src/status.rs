@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use types::{Digest, Epoch, NodeId, NodeSet, Point, Slot, UnixTime};
 
-use crate::{Drain, Stuck, Unfit};
+use crate::{Drain, Stuck, Unhealthy};
 
 /// Everything that an operator may want to know about one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,10 +24,10 @@ pub struct Status {
     pub replicas: u8,
     /// How far it has come in leaving, if it has been asked to.
     pub drain: Option<Drain>,
-    /// The last entry applied. Copies at the same slot have the same digest.
+    /// The last entry applied. Replicas at the same slot have the same digest.
     pub applied: Point,
     /// The last entry on its disk.
-    pub held: Point,
+    pub durable: Point,
     /// The reading of its slot clock.
     pub ledger_time: UnixTime,
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
@@ -35,20 +35,20 @@ pub struct Status {
     /// How far the farthest member's slot clock is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
     /// Why the others should do without it, if they can.
-    pub unfit: Option<Unfit>,
+    pub unhealthy: Option<Unhealthy>,
     /// What keeps the next epoch from being proposed.
     pub stuck: Option<Stuck>,
     /// How far a joiner has come.
     pub progress: Option<Progress>,
     /// The part of the log's ring that is still needed, from 0 to 1.
     pub log_fullness: f64,
-    /// How many times it asks the lanes to halve its shard's frames.
+    /// How many times it asks the sequencers to halve its shard's frames.
     pub throttle: u8,
     /// Its latest checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
     /// Whether its feed lacks changes that it has room for, with older ones before them.
     pub feed_has_gap: bool,
-    /// Its accounts and remembered requests.
+    /// Its accounts and idempotency table entries.
     pub ledger: Option<ledger::Stats>,
     /// Totals since the process started.
     pub counters: Counters,
@@ -66,7 +66,7 @@ pub enum State {
     Sealed,
     /// A member that has long missed another, or a second wall clock, and cannot reach the arbiter to do anything about it.
     Stalled,
-    /// It knows of copies that disagree (Rule 4).
+    /// It knows of replicas that disagree (Rule 4).
     Diverged,
 }
 
@@ -107,7 +107,7 @@ pub enum Stage {
     /// Reading its own checkpoint and log.
     #[default]
     Recovering,
-    /// Looking for a copy to fetch from.
+    /// Looking for a replica to fetch from.
     Waiting,
     /// Fetching a checkpoint.
     Copying,
@@ -147,15 +147,15 @@ pub struct CheckpointStatus {
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
-    /// Answers that the lane gave with a position.
+    /// Answers that the sequencer gave with a position.
     pub decided: u64,
-    /// Requests that the lane refused.
+    /// Requests that the sequencer refused.
     pub refused: u64,
-    /// Requests whose fate the lane could not learn.
+    /// Requests whose fate the sequencer could not learn.
     pub unknown: u64,
-    /// Commands that the lane framed again in a new epoch.
+    /// Commands that the sequencer framed again in a new epoch.
     pub resent: u64,
-    /// Slots that the lane closed.
+    /// Slots that the sequencer closed.
     pub slots_closed: u64,
     /// Slots that it closed only after the next had ended too.
     pub slots_late: u64,
@@ -168,8 +168,8 @@ pub struct Counters {
     /// Runs of more than `loss_bound` of those in a row on one link.
     pub losses_beyond_bound: u64,
     /// Datagrams that it sent again because a member asked.
-    pub repairs_sent: u64,
-    /// Bytes of commands that the copy appended to its log.
+    pub retransmissions_sent: u64,
+    /// Bytes of commands that the replica appended to its log.
     pub logged_bytes: u64,
     /// Epochs that it sealed.
     pub seals: u64,
@@ -179,10 +179,10 @@ pub struct Counters {
     pub checkpoints: u64,
     /// Bytes of parts that it wrote for them.
     pub checkpoint_bytes: u64,
-    /// Times that its checkpoint was found equal to another copy's.
+    /// Times that its checkpoint was found equal to another replica's.
     pub checkpoints_compared: u64,
-    /// Files in which it found rot.
-    pub rot_found: u64,
+    /// Files in which it found corruption.
+    pub corruption_found: u64,
     /// Bytes of other nodes' checkpoints that it copied.
     pub copied_bytes: u64,
     /// Bytes of other nodes' logs that it fetched.

@@ -3,49 +3,50 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
-use net::{Lobby, RolePermit, RoleQuotas};
+use net::{HandshakeQueue, RolePermit, RoleQuotas};
 use rustix::process::{getpriority_process, setpriority_process};
 use types::Kind;
 use types::gateway::{Outbox, Reason};
 
 use crate::connection::Goodbye;
-use crate::keeper::Bell;
-use crate::lane::Lane;
+use crate::io_thread::Wakeup;
+use crate::send_window::Phase;
+use crate::shared::Shared;
 use crate::stream::Stream;
-use crate::turns::Phase;
 
-/// The way to one keeper.
-pub struct Entrance {
+/// The way to one I/O thread.
+pub struct IoThreadInbox {
     pub arrivals: Sender<(Stream, Phase)>,
-    pub bell: Arc<Bell>,
+    pub wakeup: Arc<Wakeup>,
 }
 
 pub struct Acceptor {
-    lane: Arc<Lane>,
-    entrances: Vec<Entrance>,
+    shared: Arc<Shared>,
+    entrances: Vec<IoThreadInbox>,
     accepted: u64,
     quotas: RoleQuotas,
 }
 
 impl Acceptor {
-    pub fn new(lane: Arc<Lane>, entrances: Vec<Entrance>) -> Self {
-        Self { quotas: RoleQuotas::new(lane.limits.connections), lane, entrances, accepted: 0 }
+    pub fn new(shared: Arc<Shared>, entrances: Vec<IoThreadInbox>) -> Self {
+        Self { quotas: RoleQuotas::new(shared.limits.connections), shared, entrances, accepted: 0 }
     }
 
-    pub fn run(mut self, mut lobby: Lobby) {
-        // The door's threads may have been started with a raised priority, which strangers must not share.
+    pub fn run(mut self, mut handshake_queue: HandshakeQueue) {
+        // The router's threads may have been started with a raised priority, which strangers must not share.
         if getpriority_process(None).is_ok_and(|niceness| niceness < 0) {
             _ = setpriority_process(None, 0);
         }
-        while !self.lane.is_closed() {
+        while !self.shared.is_closed() {
             // A socket that cannot be set up has already been closed by its gateway.
-            lobby.round(|socket, session| _ = Stream::new(socket, session).map(|stream| self.deal(stream)));
-            self.lane.counters.strangers.set(lobby.turned_away());
+            handshake_queue
+                .round(|socket, session| _ = Stream::new(socket, session).map(|stream| self.deal(stream)));
+            self.shared.counters.strangers.set(handshake_queue.turned_away());
         }
     }
 
     fn deal(&mut self, mut stream: Stream) {
-        let counters = &self.lane.counters;
+        let counters = &self.shared.counters;
         match self.check(&stream) {
             Ok(permit) => stream.keep_until_closed(permit),
             Err(goodbye) => {
@@ -59,17 +60,17 @@ impl Acceptor {
         self.accepted += 1;
         counters.connections.add(1);
         let entrance = &self.entrances[self.accepted as usize % self.entrances.len()];
-        // This fails only when the door has closed.
+        // This fails only when the router has closed.
         let _ = entrance.arrivals.send((stream, Phase::of_connection(self.accepted)));
-        entrance.bell.ring();
+        entrance.wakeup.ring();
     }
 
     fn check(&self, stream: &Stream) -> Result<RolePermit, Goodbye> {
-        let (holder, limit) = (stream.peer().identity(), self.lane.limits.connections);
+        let (holder, limit) = (stream.peer().identity(), self.shared.limits.connections);
         if !holder.role().may_request(Kind::READ) {
             let text = format!("{holder} may not send requests; use a gateway's or an issuer's certificate");
             Err(Goodbye { reason: Reason::WRONG_ROLE, text })
-        } else if self.lane.counters.connections.get() >= limit as u64 {
+        } else if self.shared.counters.connections.get() >= limit as u64 {
             let text =
                 format!("the node has {limit} connections, its limit; use fewer, or raise its `ulimit -n`");
             Err(Goodbye { reason: Reason::TOO_MANY_CONNECTIONS, text })

@@ -1,15 +1,15 @@
-//! What a door is told when it opens.
+//! What a router is told when it opens.
 
 use std::time::Duration;
 
-use net::{LobbyLimits, descriptor_limit};
+use net::{HandshakeQueueLimits, descriptor_limit};
 use types::{ClusterId, Grid, NodeId};
 
-use crate::Turns;
+use crate::SendWindows;
 
-/// Whose door it is, and how large.
+/// Whose router it is, and how large.
 #[derive(Clone, Copy, Debug)]
-pub struct DoorConfig {
+pub struct RouterConfig {
     /// Gateways of any other cluster are turned away.
     pub cluster: ClusterId,
     /// Gives the node its name.
@@ -19,11 +19,11 @@ pub struct DoorConfig {
     /// How many threads share the connections, from 1 to 64.
     pub threads: usize,
     /// The most that the unanswered requests for any one shard may [cost](types::Request::cost), over all connections.
-    pub room: usize,
+    pub in_flight_limit: usize,
     /// The length of a slot.
     pub slot: Duration,
     /// How gateways are paced.
-    pub turns: Turns,
+    pub send_windows: SendWindows,
 }
 
 /// What gateways may cost the node.
@@ -32,7 +32,7 @@ pub struct Limits {
     /// The most connections at one time. One certificate may have three quarters of them.
     pub connections: usize,
     /// What callers may cost until their handshakes are over.
-    pub lobby: LobbyLimits,
+    pub handshake_queue: HandshakeQueueLimits,
     /// How long a connection then has to say hello.
     pub hello: Duration,
     /// How long a connection may go without reading any of the answers that wait for it.
@@ -45,7 +45,10 @@ impl Default for Limits {
         let descriptors = descriptor_limit();
         Self {
             connections: (descriptors / 4 * 3).min(16_384),
-            lobby: LobbyLimits { places: (descriptors / 8).min(4_096), patience: Duration::from_secs(5) },
+            handshake_queue: HandshakeQueueLimits {
+                places: (descriptors / 8).min(4_096),
+                patience: Duration::from_secs(5),
+            },
             hello: Duration::from_secs(5),
             reading: Duration::from_secs(10),
         }

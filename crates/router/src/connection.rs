@@ -10,20 +10,20 @@ use tls::Role;
 use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
 use types::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
 
-use crate::gathering::{Gathering, Progress};
-use crate::handoff::Giver;
-use crate::lane::{Lane, Tally};
+use crate::handoff::BatchSender;
+use crate::in_flight_limit::ByShard;
 use crate::path::Path;
-use crate::room::ByShard;
+use crate::response_batch::{Progress, ResponseBatch};
+use crate::send_window::Phase;
+use crate::shared::{Shared, Tally};
 use crate::tickets::{Origin, Tickets};
-use crate::turns::Phase;
 
 /// With this much unsent, the gateway's requests are left in its socket until it has read some answers.
 const PAUSE_AT_BYTES: usize = 256 << 10;
 /// Answers to requests that were already taken can grow the backlog further, up to this.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-/// Why the door ends a connection.
+/// Why the router ends a connection.
 #[derive(Debug)]
 pub struct Goodbye {
     pub reason: Reason,
@@ -42,26 +42,26 @@ impl Goodbye {
     }
 }
 
-/// What a keeper lends its connections while they take in messages.
+/// What an I/O thread lends its connections while they take in messages.
 pub struct Intake<'a> {
     pub now: Moment,
-    pub lane: &'a Lane,
-    pub core: &'a mut Giver,
+    pub shared: &'a Shared,
+    pub core: &'a mut BatchSender,
     pub tickets: &'a mut Tickets,
     pub tally: Tally,
 }
 
 #[derive(Debug)]
 pub struct Connection {
-    keeper: u8,
-    seat: usize,
+    io_thread: u8,
+    connection_index: usize,
     role: Role,
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
     /// The cost of its requests that the core has yet to answer.
-    held: ByShard,
-    gathering: Gathering,
+    in_flight: ByShard,
+    response_batch: ResponseBatch,
     path: Option<Path>,
     owes_pong: bool,
     told_serving: bool,
@@ -74,16 +74,23 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(keeper: u8, seat: usize, role: Role, phase: Phase, path: Option<Path>, now: Moment) -> Self {
+    pub fn new(
+        io_thread: u8,
+        connection_index: usize,
+        role: Role,
+        phase: Phase,
+        path: Option<Path>,
+        now: Moment,
+    ) -> Self {
         Self {
-            keeper,
-            seat,
+            io_thread,
+            connection_index,
             role,
             phase,
             opened: now,
             is_greeted: false,
-            held: ByShard::default(),
-            gathering: Gathering::default(),
+            in_flight: ByShard::default(),
+            response_batch: ResponseBatch::default(),
             path,
             owes_pong: false,
             told_serving: false,
@@ -94,8 +101,8 @@ impl Connection {
         }
     }
 
-    pub fn held(&self) -> usize {
-        self.held.total()
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.total()
     }
 
     #[inline]
@@ -137,25 +144,25 @@ impl Connection {
         origin: Origin,
         answer: &Answer<'_>,
     ) -> Result<Progress, Goodbye> {
-        self.held[origin.shard] -= origin.cost;
-        let progress = self.gathering.add(now, patience, origin.party, origin.tag, answer);
+        self.in_flight[origin.shard] -= origin.cost;
+        let progress = self.response_batch.add(now, patience, origin.party, origin.tag, answer);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
         }
         Ok(progress)
     }
 
-    /// Whether answers, or something of the shortcut's, should be sent now.
+    /// Whether answers, or something of the datagram transport's, should be sent now.
     #[inline]
     pub fn has_output(&self, now: Moment) -> bool {
-        self.gathering.is_due(now) || self.path.as_ref().is_some_and(Path::has_output)
+        self.response_batch.is_due(now) || self.path.as_ref().is_some_and(Path::has_output)
     }
 
     /// Ends a connection that has kept the node waiting for too long.
-    pub fn check_time(&self, now: Moment, lane: &Lane) -> Result<(), Goodbye> {
-        if !self.is_greeted && now - self.opened > lane.limits.hello {
+    pub fn check_time(&self, now: Moment, shared: &Shared) -> Result<(), Goodbye> {
+        if !self.is_greeted && now - self.opened > shared.limits.hello {
             Err(too_slow("no hello came in time"))
-        } else if self.blocked_since.is_some_and(|since| now - since > lane.limits.reading) {
+        } else if self.blocked_since.is_some_and(|since| now - since > shared.limits.reading) {
             Err(too_slow("the gateway has stopped reading its answers"))
         } else {
             Ok(())
@@ -164,13 +171,13 @@ impl Connection {
 
     /// Sends what can go by datagram, and returns what to write to the stream.
     #[inline]
-    pub fn output(&mut self, now: Moment, lane: &Lane, departures: &mut Departures) -> &[u8] {
-        let has_answers = self.gathering.is_due(now);
-        self.gathering.release(now, |answers| match &mut self.path {
+    pub fn output(&mut self, now: Moment, shared: &Shared, departures: &mut Departures) -> &[u8] {
+        let has_answers = self.response_batch.is_due(now);
+        self.response_batch.release(now, |answers| match &mut self.path {
             Some(path) => path.send(answers, &mut self.outbox, departures),
             None => self.outbox.push_framed(answers),
         });
-        let (serving, period) = (lane.is_serving(), lane.period());
+        let (serving, period) = (shared.is_serving(), shared.period());
         if self.is_greeted && mem::replace(&mut self.told_serving, serving) != serving {
             ToGateway::Serving(serving).encode(&mut self.outbox);
         }
@@ -180,8 +187,8 @@ impl Connection {
         // A new period is not worth waking an idle gateway for. Those that matter get answers all the time.
         let is_speaking = has_answers || !self.outbox.unsent().is_empty();
         if is_speaking && mem::replace(&mut self.told_period, period) != period {
-            let first_in = self.phase.next_turn_in(now, period);
-            ToGateway::Turn { period, first_in }.encode(&mut self.outbox);
+            let first_in = self.phase.next_send_window_in(now, period);
+            ToGateway::SendWindow { period, first_in }.encode(&mut self.outbox);
         }
         self.outbox.unsent()
     }
@@ -193,31 +200,33 @@ impl Connection {
 
     /// The last bytes to write.
     pub fn say_goodbye(&mut self, goodbye: &Goodbye) -> &[u8] {
-        self.gathering.release(Moment(u64::MAX), |answers| self.outbox.push_framed(answers));
+        self.response_batch.release(Moment(u64::MAX), |answers| self.outbox.push_framed(answers));
         goodbye.encode(&mut self.outbox);
         self.outbox.unsent()
     }
 
     #[inline]
     fn unsent_bytes(&self) -> usize {
-        self.gathering.bytes() + self.outbox.unsent().len()
+        self.response_batch.bytes() + self.outbox.unsent().len()
     }
 
     #[inline]
     fn handle_note(&mut self, way: Way, note: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
         let path = self.path.as_mut().filter(|_| self.is_greeted);
         let heard = path.ok_or(Malformed("a note must follow an offer"))?.handle_note(way, note)?;
-        intake.lane.counters.repairs.add(heard.losses as usize);
-        intake.lane.counters.fallbacks.add(heard.closes.into());
-        heard.parcel.map_or(Ok(()), |parcel| self.handle_message(ToNode::decode(parcel.message())?, intake))
+        intake.shared.counters.retransmissions.add(heard.losses as usize);
+        intake.shared.counters.fallbacks.add(heard.closes.into());
+        heard
+            .payload
+            .map_or(Ok(()), |payload| self.handle_message(ToNode::decode(payload.message())?, intake))
     }
 
     fn handle_message(&mut self, message: ToNode<'_>, intake: &mut Intake<'_>) -> Result<(), Goodbye> {
         match (message, self.is_greeted) {
             (ToNode::Hello { version, cluster }, false) => {
-                check_hello(version, cluster, intake.lane)?;
+                check_hello(version, cluster, intake.shared)?;
                 self.is_greeted = true;
-                ToGateway::Welcome(intake.lane.config.me).encode(&mut self.outbox);
+                ToGateway::Welcome(intake.shared.config.me).encode(&mut self.outbox);
                 self.path.take_if(|_| version == STREAM_ONLY_VERSION);
                 if let Some(path) = &self.path {
                     path.offer(&mut self.outbox);
@@ -232,14 +241,14 @@ impl Connection {
 
     /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
     fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
-        let Intake { now, lane, ref mut core, ref mut tickets, ref mut tally } = *intake;
-        let counters = &lane.counters;
+        let Intake { now, shared, ref mut core, ref mut tickets, ref mut tally } = *intake;
+        let counters = &shared.counters;
         tally.messages += 1;
         tally.requests += requests.len();
 
-        let (grid, serving) = (lane.config.grid, lane.is_serving());
+        let (grid, serving) = (shared.config.grid, shared.is_serving());
         let mut granted = if serving && !core.is_full() {
-            self.take_room(requests.clone(), lane)
+            self.reserve_in_flight(requests.clone(), shared)
         } else {
             ByShard::default()
         };
@@ -247,28 +256,37 @@ impl Connection {
             true => (Outcome::OVERLOADED, &counters.overloaded),
             false => (Outcome::UNAVAILABLE, &counters.unavailable),
         };
-        let (party, mut refused, mut invalid) = (self.gathering.party(now), 0, 0);
+        let (party, mut refused, mut invalid) = (self.response_batch.party(now), 0, 0);
         for (tag, request) in requests {
-            let (shard, cost) = (lane.shard_for(request.account), request.cost() as u32);
+            let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
             if !self.role.may_request(request.kind) {
                 counters.forbidden.add(1);
-                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
+                self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
             } else if !request.is_valid() && serving {
                 invalid += 1;
-                self.gathering.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
+                self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
             } else if granted[shard] < cost {
                 refused += 1;
-                self.gathering.refuse(now, tag, &Answer::undecided(refusal));
+                self.response_batch.refuse(now, tag, &Answer::undecided(refusal));
             } else {
                 granted[shard] -= cost;
-                self.held[shard] += cost;
-                self.gathering.expect(party);
-                let origin = Origin { keeper: self.keeper, seat: self.seat, party, shard, tag, cost };
+                self.in_flight[shard] += cost;
+                self.response_batch.expect(party);
+                let origin = Origin {
+                    io_thread: self.io_thread,
+                    connection_index: self.connection_index,
+                    party,
+                    shard,
+                    tag,
+                    cost,
+                };
                 core.push(tickets.issue(origin), &request);
             }
         }
         if refused > 0 {
-            granted.among(grid).for_each(|(shard, rest)| lane.rooms[shard.index()].give_back_unused(rest));
+            granted
+                .among(grid)
+                .for_each(|(shard, rest)| shared.in_flight_limits[shard.index()].give_back_unused(rest));
         }
         refusals.add(refused);
         counters.invalid.add(invalid);
@@ -276,25 +294,27 @@ impl Connection {
 
     /// Takes as much of each shard's room as is fair, for the requests that are allowed and valid.
     #[inline]
-    fn take_room<'a>(&self, requests: Batch<'a, Request<'a>>, lane: &Lane) -> ByShard {
-        let (grid, mut wanted, mut granted) = (lane.config.grid, ByShard::default(), ByShard::default());
+    fn reserve_in_flight<'a>(&self, requests: Batch<'a, Request<'a>>, shared: &Shared) -> ByShard {
+        let (grid, mut wanted, mut granted) = (shared.config.grid, ByShard::default(), ByShard::default());
         let mut dearest = 0;
         for (_, request) in requests {
             if self.role.may_request(request.kind) && request.is_valid() {
                 let cost = request.cost();
-                wanted[lane.shard_for(request.account)] += cost as u32;
+                wanted[shared.shard_for(request.account)] += cost as u32;
                 dearest = dearest.max(cost);
             }
         }
         for (shard, total) in wanted.among(grid) {
-            granted[shard] = lane.rooms[shard.index()].take(self.held[shard] as usize, total, dearest) as u32;
+            granted[shard] =
+                shared.in_flight_limits[shard.index()].take(self.in_flight[shard] as usize, total, dearest)
+                    as u32;
         }
         granted
     }
 }
 
-fn check_hello(version: u16, cluster: ClusterId, lane: &Lane) -> Result<(), Goodbye> {
-    let (name, ours) = (lane.config.grid.name(lane.config.me), lane.config.cluster);
+fn check_hello(version: u16, cluster: ClusterId, shared: &Shared) -> Result<(), Goodbye> {
+    let (name, ours) = (shared.config.grid.name(shared.config.me), shared.config.cluster);
     if !(STREAM_ONLY_VERSION..=VERSION).contains(&version) {
         let text = format!(
             "{name} speaks versions {STREAM_ONLY_VERSION} to {VERSION} and the gateway {version}; upgrade the older one"

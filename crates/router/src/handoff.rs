@@ -1,4 +1,4 @@
-//! Passing requests and answers between a door's thread and the core: in batches, without blocking, in
+//! Passing requests and answers between a router's thread and the core: in batches, without blocking, in
 //! buffers that go round.
 
 use std::mem;
@@ -12,25 +12,28 @@ const SPARE_BUFFERS: usize = 8;
 /// A buffer that has grown this large is full, and is not kept for another round.
 const LARGE_BYTES: usize = 16 << 20;
 
-pub fn channel() -> (Giver, Taker) {
+pub fn channel() -> (BatchSender, BatchReceiver) {
     let (give, take) = crossbeam_channel::bounded(QUEUED_BUFFERS);
     let (give_back, spares) = crossbeam_channel::bounded(SPARE_BUFFERS);
-    (Giver { gathered: Vec::new(), queue: give, spares }, Taker { queue: take, spares: give_back })
+    (
+        BatchSender { batched: Vec::new(), queue: give, spares },
+        BatchReceiver { queue: take, spares: give_back },
+    )
 }
 
-/// The sending end. The lane's rooms bound how many items it can hold.
+/// The sending end. The in-flight limits bound how many items it can hold.
 #[derive(Debug)]
-pub struct Giver {
-    gathered: Vec<u8>,
+pub struct BatchSender {
+    batched: Vec<u8>,
     queue: Sender<Vec<u8>>,
     spares: Receiver<Vec<u8>>,
 }
 
-impl Giver {
+impl BatchSender {
     #[inline]
     pub fn push<'a>(&mut self, ticket: Ticket, item: &impl Item<'a>) {
-        self.gathered.extend_from_slice(&ticket.0.to_le_bytes());
-        item.write(&mut self.gathered);
+        self.batched.extend_from_slice(&ticket.0.to_le_bytes());
+        item.write(&mut self.batched);
     }
 
     /// Hands over what has gathered, and returns whether there was any. If the queue is full it gathers on.
@@ -38,7 +41,7 @@ impl Giver {
         if self.is_empty() {
             return false;
         }
-        self.gathered = match self.queue.try_send(mem::take(&mut self.gathered)) {
+        self.batched = match self.queue.try_send(mem::take(&mut self.batched)) {
             Ok(()) => self.spares.try_recv().unwrap_or_default(),
             Err(unsent) => unsent.into_inner(),
         };
@@ -46,11 +49,11 @@ impl Giver {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.gathered.is_empty()
+        self.batched.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.gathered.len() >= LARGE_BYTES
+        self.batched.len() >= LARGE_BYTES
     }
 
     pub fn is_filling_up(&self) -> bool {
@@ -60,16 +63,16 @@ impl Giver {
 
 /// The receiving end.
 #[derive(Debug)]
-pub struct Taker {
+pub struct BatchReceiver {
     queue: Receiver<Vec<u8>>,
     spares: Sender<Vec<u8>>,
 }
 
-impl Taker {
+impl BatchReceiver {
     /// Shows `read` each batch that is waiting now. Those that arrive meanwhile are left for the next call.
-    pub fn take(&self, mut read: impl FnMut(Handed<'_>)) {
+    pub fn take(&self, mut read: impl FnMut(HandoffBatch<'_>)) {
         for mut buffer in self.queue.try_iter().take(self.queue.len()) {
-            read(Handed(Reader::new(&buffer)));
+            read(HandoffBatch(Reader::new(&buffer)));
             buffer.clear();
             if buffer.capacity() < LARGE_BYTES {
                 let _ = self.spares.try_send(buffer);
@@ -83,9 +86,9 @@ impl Taker {
 }
 
 /// One batch.
-pub struct Handed<'a>(Reader<'a>);
+pub struct HandoffBatch<'a>(Reader<'a>);
 
-impl<'a> Handed<'a> {
+impl<'a> HandoffBatch<'a> {
     #[inline]
     pub fn next_item<T: Item<'a>>(&mut self) -> Option<(Ticket, T)> {
         let ticket = Ticket(self.0.u64().ok()?);

@@ -1,11 +1,11 @@
-//! A connection's shortcut, as the node sees it: the courier, its keys, and where its datagrams go.
+//! A connection's datagram transport, as the node sees it: the reliable channel, its keys, and where its datagrams go.
 //!
 //! Datagrams are taken only from the host at the other end of the stream, and are sent only to the port from
 //! which the newest authentic one came. So nobody, with or without a certificate, can aim a node at a third host.
 
 use std::net::SocketAddr;
 
-use datagram::{Courier, Heard, Way};
+use datagram::{Heard, ReliableChannel, Way};
 use net::udp::Departures;
 use tls::{ENVELOPE_BYTES, GatewayKeys};
 use types::Malformed;
@@ -13,20 +13,20 @@ use types::gateway::Outbox;
 
 const _: () = assert!(datagram::MAX_NOTE_BYTES + ENVELOPE_BYTES == datagram::MAX_DATAGRAM_BYTES);
 
-/// The number of a connection's keys. Its first byte steers a datagram to the keeper's socket.
-pub fn number_of(keeper: u8, seat: usize) -> u64 {
-    (seat as u64) << u8::BITS | u64::from(keeper)
+/// The number of a connection's keys. Its first byte steers a datagram to the I/O thread's socket.
+pub fn number_of(io_thread: u8, connection_index: usize) -> u64 {
+    (connection_index as u64) << u8::BITS | u64::from(io_thread)
 }
 
 /// The seat that a datagram claims to be for.
 #[inline]
-pub fn seat_of(datagram: &[u8]) -> Option<usize> {
+pub fn connection_index_of(datagram: &[u8]) -> Option<usize> {
     GatewayKeys::number_in(datagram).map(|number| (number >> u8::BITS) as usize)
 }
 
 #[derive(Debug)]
 pub struct Path {
-    courier: Courier,
+    channel: ReliableChannel,
     keys: GatewayKeys,
     /// Its port is 0 until a datagram has come.
     gateway: SocketAddr,
@@ -35,7 +35,7 @@ pub struct Path {
 impl Path {
     pub fn new(keys: GatewayKeys, mut gateway: SocketAddr) -> Self {
         gateway.set_port(0);
-        Self { courier: Courier::default(), keys, gateway }
+        Self { channel: ReliableChannel::default(), keys, gateway }
     }
 
     pub fn offer(&self, stream: &mut Outbox) {
@@ -48,7 +48,7 @@ impl Path {
         if from.ip() != self.gateway.ip() {
             return None;
         }
-        let opened = self.keys.open(datagram).ok()?;
+        let opened = self.keys.decrypt(datagram).ok()?;
         if opened.is_newest {
             self.gateway = from;
         }
@@ -57,20 +57,20 @@ impl Path {
 
     #[inline]
     pub fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Heard<'a>, Malformed> {
-        self.courier.handle_note(way, note)
+        self.channel.handle_note(way, note)
     }
 
     #[inline]
     pub fn has_output(&self) -> bool {
-        self.courier.has_output()
+        self.channel.has_output()
     }
 
-    /// Sends `answers`, and whatever the courier has to say.
+    /// Sends `answers`, and whatever the reliable channel has to say.
     #[inline]
     pub fn send(&mut self, answers: &[u8], stream: &mut Outbox, departures: &mut Departures) {
-        let Self { courier, keys, gateway } = self;
-        courier.send(answers, stream, |pieces| {
-            departures.push(*gateway, |out| gateway.port() != 0 && keys.seal(pieces, out));
+        let Self { channel, keys, gateway } = self;
+        channel.send(answers, stream, |pieces| {
+            departures.push(*gateway, |out| gateway.port() != 0 && keys.encrypt(pieces, out));
         });
     }
 }

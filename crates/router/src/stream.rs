@@ -57,7 +57,7 @@ impl Stream {
         self.session.peer()
     }
 
-    /// A shortcut to the same gateway, whose datagrams begin with `number`.
+    /// A datagram transport to the same gateway, whose datagrams begin with `number`.
     pub fn path(&mut self, number: u64) -> Option<Path> {
         Some(Path::new(self.session.take_gateway_keys(number)?, self.socket.peer_addr().ok()?))
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clockwork_router::{DoorConfig, Turns, open};
+use clockwork_router::{RouterConfig, SendWindows, open};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tls::Session;
 use tls::fixture::{CLUSTER, Fixture, GRID};
@@ -21,17 +21,17 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let slot = Duration::from_millis(1);
-    let config = DoorConfig {
+    let config = RouterConfig {
         cluster: CLUSTER,
         grid: GRID,
         me: NodeId(0),
         threads: 1,
-        room: 10,
+        in_flight_limit: 10,
         slot,
-        turns: Turns::default(),
+        send_windows: SendWindows::default(),
     };
-    let doors = open(listener, config, node, Arc::new(|| {})).unwrap();
-    // The door's first try at accepting borrows a descriptor, which the hoard must not miss.
+    let router = open(listener, config, node, Arc::new(|| {})).unwrap();
+    // The router's first try at accepting borrows a descriptor, which the hoard must not miss.
     thread::sleep(Duration::from_millis(200));
 
     let mut hoard: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
@@ -42,10 +42,10 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
 
     drop(hoard);
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert!(session.shake_hands(&mut socket).unwrap(), "the door has given up accepting");
+    assert!(session.shake_hands(&mut socket).unwrap(), "the router has given up accepting");
     session.send(&[1], &mut socket).unwrap();
     let start = Instant::now();
-    while doors.stats().connections == 0 {
+    while router.stats().connections == 0 {
         assert!(start.elapsed() < Duration::from_secs(60), "the gateway has no seat");
         thread::sleep(slot);
     }

@@ -1,6 +1,6 @@
-//! The threads that make and take the protocol's calls: to the arbiter, and between the copies of a shard.
+//! The threads that make and take the protocol's calls: to the arbiter, and between the replicas of a shard.
 //!
-//! Each other copy has callers of its own, so a source that is frozen holds up only the calls to itself. A
+//! Each other replica has callers of its own, so a source that is frozen holds up only the calls to itself. A
 //! caller keeps one stream, with one call in flight on it.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use net::host::Priority;
 use net::{Link, Server, Service, Terms};
-use protocol::{CallId, LoanRequest, TransferReply, TransferRequest};
+use protocol::{BackupReadRequest, CallId, TransferReply, TransferRequest};
 use serde::{Deserialize, Serialize};
 use tls::{Credentials, Role, Session};
 use types::{ArbiterReply, ArbiterRequest, Grid, NodeId};
@@ -31,7 +31,7 @@ const SPARE_STREAMS: usize = 2;
 const WAITING_CALLS_PER_SOURCE: usize = 64;
 
 /// Other nodes choose their own number of streams, and all may want keys at once, so this is generous.
-const SEATS: usize = 256;
+const MAX_CONNECTIONS: usize = 256;
 
 /// How nodes call each other.
 pub const PEER_TERMS: Terms =
@@ -45,7 +45,7 @@ pub enum PeerCall {
     /// For state or slots, which only a copy of the same shard may have.
     Transfer(TransferRequest),
     /// For state or committed slots, which only a backup may ask for in this way.
-    Loan(LoanRequest),
+    BackupRead(BackupReadRequest),
 }
 
 /// What it gets back.
@@ -90,12 +90,12 @@ impl Callers {
     /// False if too many calls to that source are waiting already.
     pub(crate) fn call(&self, call: CallId, source: NodeId, request: TransferRequest) -> bool {
         let queue =
-            self.sources.get(&source).expect("a node fetches only from the other copies of its shard");
+            self.sources.get(&source).expect("a node fetches only from the other replicas of its shard");
         queue.try_send(Outgoing { call, request, asked: Instant::now() }).is_ok()
     }
 }
 
-/// Starts the threads that call one other copy of the shard, and returns their queue.
+/// Starts the threads that call one other replica of the shard, and returns their queue.
 pub(crate) fn start_callers(
     cluster: &Cluster,
     source: NodeId,
@@ -160,28 +160,29 @@ pub(crate) fn serve(
     credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let server = Server::new(listener, PEER_TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    let server =
+        Server::new(listener, PEER_TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
     threads::spawn("transfer-accept", Priority::Normal, move || {
         server.run(move |session, call| answer(directory.grid(), me, &inbox, session, call))
     })
 }
 
-/// Any other node may have keys, only a copy of this shard a transfer, and only a backup a loan. Whoever asks for
-/// more is hung up on.
+/// Any other node may have keys, only a replica of this shard a transfer, and only a backup a backup read. Whoever
+/// asks for more is hung up on.
 fn answer(grid: Grid, me: NodeId, inbox: &Inbox, session: &mut Session, call: PeerCall) -> Option<PeerReply> {
     let caller = session.peer().identity();
     let peer = caller.as_node(grid).filter(|&peer| peer != me);
     match call {
         PeerCall::FrameKeys => keys::accept(peer?, session, inbox).map(|()| PeerReply::Done),
         PeerCall::Transfer(request) => {
-            let copy = peer.filter(|&peer| grid.shard_of(peer) == grid.shard_of(me))?;
+            let replica = peer.filter(|&peer| grid.shard_of(peer) == grid.shard_of(me))?;
             inbox
-                .ask(CALL_TIMEOUT, |responder| Input::Call(copy, request, responder))
+                .ask(CALL_TIMEOUT, |responder| Input::Call(replica, request, responder))
                 .map(PeerReply::Transfer)
         }
-        PeerCall::Loan(request) if caller.role() == Role::Backup => {
-            inbox.ask(CALL_TIMEOUT, |responder| Input::Loan(request, responder)).map(PeerReply::Transfer)
-        }
-        PeerCall::Loan(_) => None,
+        PeerCall::BackupRead(request) if caller.role() == Role::Backup => inbox
+            .ask(CALL_TIMEOUT, |responder| Input::BackupRead(request, responder))
+            .map(PeerReply::Transfer),
+        PeerCall::BackupRead(_) => None,
     }
 }

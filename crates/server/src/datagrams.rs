@@ -15,10 +15,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
-use tls::{ENVELOPE_BYTES, Keyring, Opener, Rejection, Sealer};
+use tls::{Decryptor, ENVELOPE_BYTES, Encryptor, Keyring, Rejection};
 use types::{Grid, Malformed, NodeId, NodeSet};
 
-use crate::keys::Signs;
+use crate::keys::KeySignals;
 
 /// The most that one UDP datagram, or one run of them, can hold.
 const MAX_PAYLOAD: usize = 65_507;
@@ -60,8 +60,8 @@ pub struct DatagramStats {
 #[derive(Default)]
 struct Peer {
     address: Option<SocketAddr>,
-    sealer: Option<Sealer>,
-    signs: Arc<Signs>,
+    encryptor: Option<Encryptor>,
+    signs: Arc<KeySignals>,
     /// Sealed datagrams that wait for a flush, back to back. All but the last are `stride` bytes long.
     run: Vec<u8>,
     stride: usize,
@@ -125,16 +125,16 @@ impl Datagrams {
         self.peers[peer.index()].address = Some(address);
     }
 
-    pub(crate) fn signs(&self) -> Vec<Arc<Signs>> {
+    pub(crate) fn signs(&self) -> Vec<Arc<KeySignals>> {
         self.peers.iter().map(|peer| Arc::clone(&peer.signs)).collect()
     }
 
-    pub(crate) fn add_opener(&mut self, peer: NodeId, opener: Opener) {
-        self.keyring.add(peer, opener);
+    pub(crate) fn add_decryptor(&mut self, peer: NodeId, decryptor: Decryptor) {
+        self.keyring.add(peer, decryptor);
     }
 
-    pub(crate) fn set_sealer(&mut self, peer: NodeId, sealer: Sealer) {
-        self.peers[peer.index()].sealer = Some(sealer);
+    pub(crate) fn set_encryptor(&mut self, peer: NodeId, encryptor: Encryptor) {
+        self.peers[peer.index()].encryptor = Some(encryptor);
         self.peers[peer.index()].signs.is_worn.store(false, Relaxed);
         self.stats.keys += 1;
     }
@@ -150,11 +150,11 @@ impl Datagrams {
         if peer.run.is_empty() {
             peer.stride = length;
         }
-        let is_sealed = peer.sealer.as_mut().is_some_and(|sealer| {
-            if sealer.sealed_bytes() >= self.key_bytes {
+        let is_sealed = peer.encryptor.as_mut().is_some_and(|encryptor| {
+            if encryptor.encrypted_bytes() >= self.key_bytes {
                 peer.signs.is_worn.store(true, Relaxed);
             }
-            sealer.seal(datagram, &mut peer.run)
+            encryptor.encrypt(datagram, &mut peer.run)
         });
         self.stats.unsent += u64::from(!is_sealed);
     }
@@ -203,7 +203,7 @@ impl Datagrams {
         for (note, room) in notes.iter().zip(self.arrivals.chunks_exact_mut(MAX_RECEIVED)) {
             self.stats.from_strangers += u64::from(note.len == 0);
             for envelope in room[..note.len].chunks_mut(note.stride.max(1)) {
-                match self.keyring.open(envelope) {
+                match self.keyring.decrypt(envelope) {
                     Ok((from, datagram)) => {
                         self.peers[from.index()].signs.is_heard.store(true, Relaxed);
                         self.stats.received += 1;
@@ -230,7 +230,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::doorbell::Doorbell;
+    use crate::wakeup::Wakeup;
 
     const SENDER: NodeId = NodeId(0);
     const RECEIVER: NodeId = NodeId(1);
@@ -240,8 +240,8 @@ mod tests {
             [(); 2].map(|()| Datagrams::new(UdpSocket::bind("127.0.0.1:0").unwrap(), u64::MAX).unwrap());
         ends[0].set_address(RECEIVER, ends[1].socket.local_addr().unwrap());
         let [sender, receiver] = tls::fixture::Fixture::default().frame_keys();
-        ends[0].set_sealer(RECEIVER, sender.sealer);
-        ends[1].add_opener(SENDER, receiver.opener);
+        ends[0].set_encryptor(RECEIVER, sender.encryptor);
+        ends[1].add_decryptor(SENDER, receiver.decryptor);
         ends
     }
 
@@ -249,7 +249,7 @@ mod tests {
     fn receive(receiver: &mut Datagrams, count: usize) -> Vec<Vec<u8>> {
         let mut received = Vec::new();
         while received.len() < count {
-            Doorbell::new().unwrap().wait(Some(receiver.as_fd()), Duration::from_secs(60));
+            Wakeup::new().unwrap().wait(Some(receiver.as_fd()), Duration::from_secs(60));
             assert!(receiver.receive(), "only {} of {count} arrived", received.len());
             receiver.deliver(|from, datagram| {
                 assert_eq!(from, SENDER);

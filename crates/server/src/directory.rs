@@ -13,7 +13,7 @@ use tls::Credentials;
 use types::{Grid, NodeId, NodeSet};
 
 use crate::inbox::{Inbox, Input};
-use crate::keys::{Renewer, Signs};
+use crate::keys::{KeySignals, Renewer};
 use crate::{NodeError, addresses, calls, threads};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -82,16 +82,16 @@ impl net::ToSocketAddrs for TransferPort {
 }
 
 /// Keeps the directory and the core thread up with the file.
-pub(crate) struct Registrar {
+pub(crate) struct DirectoryUpdater {
     pub(crate) me: NodeId,
     pub(crate) directory: Directory,
     pub(crate) credentials: Credentials,
     /// By node, for the largest grid that there can be.
-    pub(crate) signs: Vec<Arc<Signs>>,
+    pub(crate) signs: Vec<Arc<KeySignals>>,
     pub(crate) inbox: Inbox,
 }
 
-impl Registrar {
+impl DirectoryUpdater {
     pub(crate) fn start(self, cluster: &Cluster) -> Result<(), NodeError> {
         let mut met = cluster.grid.nodes();
         self.meet(cluster, met.without(self.me))?;
@@ -114,7 +114,7 @@ impl Registrar {
     /// The core thread must be able to call a peer before it knows of it, and know of it before it gets its route.
     fn meet(&self, cluster: &Cluster, peers: NodeSet) -> Result<(), NodeError> {
         let Self { me, directory, credentials, signs, inbox } = self;
-        for source in (peers & cluster.grid.copies_of(cluster.grid.shard_of(*me))).iter() {
+        for source in (peers & cluster.grid.replicas_of(cluster.grid.shard_of(*me))).iter() {
             inbox.post(Input::Source(
                 source,
                 calls::start_callers(cluster, source, directory, credentials, inbox)?,

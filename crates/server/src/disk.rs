@@ -22,24 +22,24 @@ const BULK_THREADS: usize = 8;
 const QUEUE_CAPACITY: usize = 1_024;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every chore is a job")]
-enum Chore {
+enum DiskTask {
     Run(Job),
     Discard(Box<Ledger>),
 }
 
 pub(crate) struct DiskThreads {
     store: Arc<Store<FileDisk>>,
-    log: Sender<Chore>,
-    bulk: Sender<Chore>,
+    log: Sender<DiskTask>,
+    bulk: Sender<DiskTask>,
 }
 
 impl DiskThreads {
     pub(crate) fn start(store: Arc<Store<FileDisk>>, inbox: &Inbox) -> Result<Self, NodeError> {
         let pool = |name, priority, size| {
-            let (queue, chores) = bounded(QUEUE_CAPACITY);
+            let (queue, disk_tasks) = bounded(QUEUE_CAPACITY);
             for _ in 0..size {
-                let (store, chores, inbox) = (Arc::clone(&store), chores.clone(), inbox.clone());
-                threads::spawn(name, priority, move || work(&store, &chores, &inbox))?;
+                let (store, disk_tasks, inbox) = (Arc::clone(&store), disk_tasks.clone(), inbox.clone());
+                threads::spawn(name, priority, move || work(&store, &disk_tasks, &inbox))?;
             }
             Ok::<_, NodeError>(queue)
         };
@@ -55,7 +55,7 @@ impl DiskThreads {
             Queue::Log => &self.log,
             Queue::Bulk => &self.bulk,
         };
-        queue.try_send(Chore::Run(job)).expect("the jobs in flight are bounded");
+        queue.try_send(DiskTask::Run(job)).expect("the jobs in flight are bounded");
     }
 
     pub(crate) fn replayed_commands(&self) -> u64 {
@@ -64,21 +64,21 @@ impl DiskThreads {
 
     /// Unmapping gigabytes takes many slots.
     pub(crate) fn discard(&self, ledger: Box<Ledger>) {
-        self.bulk.try_send(Chore::Discard(ledger)).expect("the jobs in flight are bounded");
+        self.bulk.try_send(DiskTask::Discard(ledger)).expect("the jobs in flight are bounded");
     }
 }
 
-fn work(store: &Store<FileDisk>, chores: &Receiver<Chore>, inbox: &Inbox) {
-    for chore in chores {
-        match chore {
-            Chore::Run(job) => {
+fn work(store: &Store<FileDisk>, disk_tasks: &Receiver<DiskTask>, inbox: &Inbox) {
+    for disk_task in disk_tasks {
+        match disk_task {
+            DiskTask::Run(job) => {
                 let started = Instant::now();
                 inbox.post(match store.run(job) {
                     Ok(done) => Input::Disk(done, started.elapsed()),
                     Err(error) => Input::Failed(error.into()),
                 });
             }
-            Chore::Discard(ledger) => drop(ledger),
+            DiskTask::Discard(ledger) => drop(ledger),
         }
     }
 }

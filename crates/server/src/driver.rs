@@ -1,7 +1,7 @@
 //! The core thread: it owns the protocol, feeds it, and carries out what it asks.
 //!
 //! A turn takes in everything that is waiting, lets the protocol advance, sends out what that produced, and
-//! sleeps until the next deadline, datagram or ring of the doorbell. Nothing else here may block: a core
+//! sleeps until the next deadline, datagram or ring of the wakeup. Nothing else here may block: a core
 //! thread that waits for a disk, a name server or a log misses its slots, and its peers take it for dead.
 
 use std::os::fd::AsFd;
@@ -10,43 +10,43 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use protocol::{Action, Config, Node, Now};
-use router::Doors;
+use router::RouterHandle;
 use storage::Done;
 use types::fault_injection::{Faults, NetworkLayer};
 use types::{ArbiterReply, Moment, NodeId, Ticket};
 
-use crate::admin::{Afterward, NodeReport, Timings};
+use crate::admin::{AfterDrain, NodeReport, Timings};
 use crate::calls::Callers;
 use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
-use crate::doorbell::Doorbell;
 use crate::feed::Barriers;
 use crate::inbox::{self, Input, Order};
-use crate::monitor::Poster;
+use crate::monitor::ReportPublisher;
 use crate::open_calls::OpenCalls;
+use crate::wakeup::Wakeup;
 use crate::{NodeError, events};
 
 /// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
 /// pause of twice the usual `crash_after`.
-const MAX_BATCHES_PER_TURN: usize = 256;
+const MAX_BATCHES_PER_ITERATION: usize = 256;
 /// However much the protocol has to do, it stops this often in a slot, so that frames come in and go out.
 const TURNS_IN_A_BUSY_SLOT: u32 = 2;
 
 /// The core thread's ends of the socket and of the other threads.
-pub(crate) struct Surroundings {
+pub(crate) struct DriverIo {
     pub(crate) inputs: Receiver<Input>,
-    pub(crate) doorbell: Arc<Doorbell>,
+    pub(crate) wakeup: Arc<Wakeup>,
     pub(crate) datagrams: Datagrams,
-    pub(crate) doors: Doors,
+    pub(crate) router: RouterHandle,
     pub(crate) disk: DiskThreads,
     pub(crate) callers: Callers,
-    pub(crate) bulletin: Poster,
+    pub(crate) report_reader: ReportPublisher,
 }
 
 pub(crate) struct Driver {
     node: Node,
-    outside: Surroundings,
+    outside: DriverIo,
     clock: Clock,
     network: NetworkLayer,
     faults: Faults,
@@ -57,14 +57,14 @@ pub(crate) struct Driver {
     failed_calls: Vec<Input>,
     /// Lent to the protocol, for each datagram in turn.
     datagram: Vec<u8>,
-    afterward: Afterward,
+    afterward: AfterDrain,
     timings: Timings,
     /// The answers given, by the number of their outcome.
     outcomes: Box<[u64; 256]>,
 }
 
 impl Driver {
-    pub(crate) fn new(config: Config, fault_seed: u64, outside: Surroundings) -> Self {
+    pub(crate) fn new(config: Config, fault_seed: u64, outside: DriverIo) -> Self {
         let mut clock = Clock::new(fault_seed);
         Self {
             slot: config.settings.slot(),
@@ -77,7 +77,7 @@ impl Driver {
             barriers: Barriers::default(),
             failed_calls: Vec::new(),
             datagram: Vec::new(),
-            afterward: Afterward::Exit,
+            afterward: AfterDrain::Exit,
             timings: Timings::default(),
             outcomes: Box::new([0; 256]),
         }
@@ -92,20 +92,20 @@ impl Driver {
     }
 
     /// Runs until the node has drained, or must stop.
-    pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
+    pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<AfterDrain, NodeError> {
         while !self.node.has_drained() {
             if is_terminated() {
-                self.drain(Afterward::Exit);
+                self.drain(AfterDrain::Exit);
             }
             let started = self.clock.monotonic();
-            let deadline = self.turn()?;
+            let deadline = self.iteration()?;
             self.sleep(started, deadline);
         }
         Ok(self.afterward)
     }
 
     /// Returns when the next turn is due.
-    fn turn(&mut self) -> Result<Moment, NodeError> {
+    fn iteration(&mut self) -> Result<Moment, NodeError> {
         while let Some(failure) = self.failed_calls.pop() {
             self.handle(failure)?;
         }
@@ -113,7 +113,7 @@ impl Driver {
             let Ok(input) = self.outside.inputs.try_recv() else { break };
             self.handle(input)?;
         }
-        self.outside.doors.take_requests(|ticket, request| self.node.handle_request(ticket, request));
+        self.outside.router.take_requests(|ticket, request| self.node.handle_request(ticket, request));
         let now = self.hear_peers();
         let work_until = Instant::now() + self.slot / TURNS_IN_A_BUSY_SLOT;
         let deadline = self.node.advance(now, || Instant::now() < work_until);
@@ -126,23 +126,23 @@ impl Driver {
                 return self.barriers.answer(ticket, &answer);
             }
             self.outcomes[usize::from(answer.outcome.0)] += 1;
-            self.outside.doors.answer(ticket, answer);
+            self.outside.router.answer(ticket, answer);
         });
-        self.outside.doors.flush(self.node.shard_map().filter(|_| self.node.is_serving()));
-        if self.outside.bulletin.is_due(now.monotonic, self.node.is_serving()) {
-            self.outside.bulletin.post(self.report(now));
+        self.outside.router.flush(self.node.shard_map().filter(|_| self.node.is_serving()));
+        if self.outside.report_reader.is_due(now.monotonic, self.node.is_serving()) {
+            self.outside.report_reader.post(self.report(now));
         }
-        // The doors count on a turn in every slot, whatever the protocol is doing.
+        // The routers count on a turn in every slot, whatever the protocol is doing.
         let deadline = deadline.min(now.monotonic + self.slot);
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
     }
 
-    fn sleep(&mut self, turn_started: Moment, deadline: Moment) {
+    fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
         let now = self.clock.monotonic();
-        self.timings.turn.record(now - turn_started);
+        self.timings.iteration.record(now - iteration_started);
         if now < deadline {
             let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
-            self.outside.doorbell.wait(socket, deadline - now);
+            self.outside.wakeup.wait(socket, deadline - now);
             let woken = self.clock.monotonic();
             if woken >= deadline {
                 self.timings.lateness.record(woken - deadline);
@@ -156,7 +156,7 @@ impl Driver {
     /// between the two would look to the protocol like a silence of all its peers.
     fn hear_peers(&mut self) -> Now {
         let mut now = self.clock.now();
-        for _ in 0..MAX_BATCHES_PER_TURN {
+        for _ in 0..MAX_BATCHES_PER_ITERATION {
             if self.network.is_paused(now.monotonic) || !self.outside.datagrams.receive() {
                 break;
             }
@@ -203,9 +203,9 @@ impl Driver {
                     self.node.handle_call(now, from, call, request);
                 }
             }
-            Input::Loan(request, responder) => {
+            Input::BackupRead(request, responder) => {
                 if let Some(call) = self.open_calls.open_for_backup(responder) {
-                    self.node.handle_loan(call, request);
+                    self.node.handle_backup_read(call, request);
                 }
             }
             Input::Reply(from, call, reply) => {
@@ -218,11 +218,11 @@ impl Driver {
                 self.outside.datagrams.set_address(peer, route.address);
                 self.node.set_datagram_bytes(peer, route.datagram_bytes);
             }
-            Input::Opener(peer, opener, responder) => {
-                self.outside.datagrams.add_opener(peer, *opener);
+            Input::Decryptor(peer, decryptor, responder) => {
+                self.outside.datagrams.add_decryptor(peer, *decryptor);
                 responder.respond(());
             }
-            Input::Sealer(peer, sealer) => self.outside.datagrams.set_sealer(peer, *sealer),
+            Input::Encryptor(peer, encryptor) => self.outside.datagrams.set_encryptor(peer, *encryptor),
             Input::Frontier(responder) => responder.respond(self.node.frontier()),
             Input::Barrier(responder) => {
                 if let Some(ticket) = self.barriers.open(responder) {
@@ -237,7 +237,7 @@ impl Driver {
     fn obey(&mut self, now: Now, order: Order) {
         match order {
             Order::Report(responder) => responder.respond(self.report(now)),
-            Order::Record(responder) => responder.respond(self.node.record().cloned()),
+            Order::Configuration(responder) => responder.respond(self.node.configuration().cloned()),
             Order::Testify(responder) => responder.respond(self.node.testify()),
             Order::SetFaults(faults, responder) => {
                 self.set_faults(faults);
@@ -257,7 +257,7 @@ impl Driver {
         }
     }
 
-    fn drain(&mut self, afterward: Afterward) {
+    fn drain(&mut self, afterward: AfterDrain) {
         self.afterward = afterward;
         self.node.drain();
     }
@@ -300,9 +300,9 @@ impl Driver {
             status: self.node.status(now),
             replayed_commands: self.outside.disk.replayed_commands(),
             outcomes: self.outcomes.to_vec(),
-            door: self.outside.doors.stats(),
+            router: self.outside.router.stats(),
             datagrams: self.outside.datagrams.stats(),
-            timings: Timings { answer: self.outside.doors.waits(), ..self.timings.clone() },
+            timings: Timings { answer: self.outside.router.latencies(), ..self.timings.clone() },
             faults: self.faults.clone(),
         }
     }

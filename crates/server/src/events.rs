@@ -1,6 +1,6 @@
 //! What the protocol tells, as lines of the log.
 
-use protocol::{Drain, Event, Hindrance};
+use protocol::{Drain, DrainBlocker, Event};
 
 /// The field `event` is for programs, and stays the same when the words change.
 pub(crate) fn log(event: &Event) {
@@ -9,7 +9,7 @@ pub(crate) fn log(event: &Event) {
         Event::Adopted { epoch, members, reason } => {
             tracing::info!(event = name, epoch = epoch.0, members = members.to_string(), reason, "{event}")
         }
-        Event::Draining(Drain::Staying(why)) if *why != Hindrance::Gateways => {
+        Event::Draining(Drain::Staying(why)) if *why != DrainBlocker::Gateways => {
             tracing::warn!(
                 event = name,
                 "{event}; a second SIGTERM stops it all the same, and loses no answer"

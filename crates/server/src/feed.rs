@@ -1,4 +1,4 @@
-//! Serving the feed's readers, each on a thread of its own. The core thread only says where the copy stands, and
+//! Serving the feed's readers, each on a thread of its own. The core thread only says where the replica stands, and
 //! puts their barriers through the log.
 
 use std::collections::VecDeque;
@@ -12,10 +12,10 @@ use types::{Answer, Class, Slot, Ticket};
 use crate::inbox::{Inbox, Input, Responder};
 
 /// They are apart from the operators' seats, so that no number of readers locks an operator out.
-const SEATS: usize = 32;
+const MAX_CONNECTIONS: usize = 32;
 
 pub(crate) fn add_to(server: Server, store: Arc<Store<FileDisk>>, inbox: Inbox) -> Server {
-    server.also(Terms::FEED, SEATS, move |_, call: Call| {
+    server.also(Terms::FEED, MAX_CONNECTIONS, move |_, call: Call| {
         let frontier = inbox.ask(Terms::FEED.timeout, Input::Frontier)?;
         if call == Call::Barrier && frontier.is_some() && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, Input::Barrier)?;
@@ -38,7 +38,7 @@ pub(crate) struct Barriers {
 impl Barriers {
     /// The ticket for a new barrier. With one waiting for every seat there is none, and the reader must ask again.
     pub(crate) fn open(&mut self, responder: Responder<Option<Slot>>) -> Option<Ticket> {
-        if self.waiting.len() == SEATS {
+        if self.waiting.len() == MAX_CONNECTIONS {
             responder.respond(None);
             return None;
         }

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use protocol::recover::{Consent, Testimony};
-use protocol::{CallId, Hindrance, LoanRequest, TransferReply, TransferRequest};
+use protocol::{BackupReadRequest, CallId, DrainBlocker, TransferReply, TransferRequest};
 use storage::Done;
-use tls::{Opener, Sealer};
+use tls::{Decryptor, Encryptor};
 use types::fault_injection::Faults;
 use types::feed::Frontier;
-use types::{ArbiterReply, NodeId, Record, Slot};
+use types::{ArbiterReply, Configuration, NodeId, Slot};
 
 use crate::NodeError;
 use crate::addresses::Route;
-use crate::admin::{Afterward, NodeReport};
+use crate::admin::{AfterDrain, NodeReport};
 use crate::calls::Outgoing;
-use crate::doorbell::Doorbell;
+use crate::wakeup::Wakeup;
 
 /// More than there are threads that post, so that in practice none of them waits.
 pub(crate) const CAPACITY: usize = 1_024;
@@ -31,19 +31,19 @@ pub(crate) enum Input {
     /// A peer's call. The caller is hung up on if the responder is dropped.
     Call(NodeId, TransferRequest, Responder<TransferReply>),
     /// A backup's call, likewise.
-    Loan(LoanRequest, Responder<TransferReply>),
+    BackupRead(BackupReadRequest, Responder<TransferReply>),
     /// How this node's call to a peer ended.
     Reply(NodeId, CallId, Option<TransferReply>),
-    /// How to call another copy of the shard.
+    /// How to call another replica of the shard.
     Source(NodeId, Sender<Outgoing>),
     /// What the cluster file says now.
     Replicas(u8),
     Route(NodeId, Route),
     /// One more key that a peer may send frames under.
-    Opener(NodeId, Box<Opener>, Responder<()>),
+    Decryptor(NodeId, Box<Decryptor>, Responder<()>),
     /// The key for frames to a peer from now on.
-    Sealer(NodeId, Box<Sealer>),
-    /// Where the copy stands, for a reader of the feed.
+    Encryptor(NodeId, Box<Encryptor>),
+    /// Where the replica stands, for a reader of the feed.
     Frontier(Responder<Option<Frontier>>),
     /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
     Barrier(Responder<Option<Slot>>),
@@ -53,11 +53,11 @@ pub(crate) enum Input {
 /// What an operator wants of the core thread.
 pub(crate) enum Order {
     Report(Responder<NodeReport>),
-    Record(Responder<Option<Record>>),
+    Configuration(Responder<Option<Configuration>>),
     Testify(Responder<Testimony>),
     SetFaults(Faults, Responder<()>),
     /// It is answered with the reason, if the node refuses.
-    Drain(Afterward, Responder<Option<Hindrance>>),
+    Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
 }
 
@@ -81,23 +81,23 @@ impl<T> Responder<T> {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     inputs: Sender<Input>,
-    doorbell: Arc<Doorbell>,
+    wakeup: Arc<Wakeup>,
 }
 
 impl Inbox {
     pub(crate) fn new() -> io::Result<(Self, Receiver<Input>)> {
         let (inputs, receiver) = bounded(CAPACITY);
-        Ok((Self { inputs, doorbell: Arc::new(Doorbell::new()?) }, receiver))
+        Ok((Self { inputs, wakeup: Arc::new(Wakeup::new()?) }, receiver))
     }
 
-    pub(crate) fn doorbell(&self) -> Arc<Doorbell> {
-        Arc::clone(&self.doorbell)
+    pub(crate) fn wakeup(&self) -> Arc<Wakeup> {
+        Arc::clone(&self.wakeup)
     }
 
     /// Waits for room. Once the core thread has stopped, the process is about to, and the input is dropped.
     pub(crate) fn post(&self, input: Input) {
         _ = self.inputs.send(input);
-        self.doorbell.ring();
+        self.wakeup.ring();
     }
 
     /// Posts a question and waits for the answer. `None` if `patience` runs out first.
@@ -108,7 +108,7 @@ impl Inbox {
     ) -> Option<T> {
         let (responder, answer) = Responder::new();
         self.inputs.send_timeout(question(responder), patience).ok()?;
-        self.doorbell.ring();
+        self.wakeup.ring();
         answer.recv_timeout(patience).ok()
     }
 }

@@ -42,7 +42,7 @@ const KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
 /// What the core thread notes about one peer's keys, for the thread that renews them.
 #[derive(Debug, Default)]
-pub(crate) struct Signs {
+pub(crate) struct KeySignals {
     /// A datagram has come since the last look.
     pub(crate) is_heard: AtomicBool,
     /// The key that the core seals under has had its share of bytes.
@@ -55,7 +55,7 @@ pub(crate) struct Renewer {
     pub(crate) identity: Identity,
     pub(crate) directory: Directory,
     pub(crate) credentials: Credentials,
-    pub(crate) signs: Arc<Signs>,
+    pub(crate) signs: Arc<KeySignals>,
     pub(crate) inbox: Inbox,
 }
 
@@ -96,11 +96,11 @@ impl Renewer {
         let address = address.resolve().map_err(NetError::Io)?;
         let terms = Terms { timeout: PATIENCE, ..PEER_TERMS };
         let mut connection = Connection::dial(address, &self.identity, terms, &self.credentials)?;
-        let FrameKeys { sealer, opener } =
+        let FrameKeys { encryptor, decryptor } =
             connection.session().take_frame_keys().expect("the session is new");
-        self.inbox.ask(PATIENCE, |done| Input::Opener(self.peer, opener.into(), done)).ok_or(STUCK)?;
+        self.inbox.ask(PATIENCE, |done| Input::Decryptor(self.peer, decryptor.into(), done)).ok_or(STUCK)?;
         connection.call::<PeerReply>(&PeerCall::FrameKeys)?;
-        self.inbox.post(Input::Sealer(self.peer, sealer.into()));
+        self.inbox.post(Input::Encryptor(self.peer, encryptor.into()));
         Ok(())
     }
 
@@ -120,8 +120,8 @@ impl Renewer {
 
 /// The callee's half. `None` if the session has given keys before, or the core thread does not answer.
 pub(crate) fn accept(caller: NodeId, session: &mut Session, inbox: &Inbox) -> Option<()> {
-    let FrameKeys { sealer, opener } = session.take_frame_keys()?;
-    inbox.ask(PATIENCE, |done| Input::Opener(caller, opener.into(), done))?;
-    inbox.post(Input::Sealer(caller, sealer.into()));
+    let FrameKeys { encryptor, decryptor } = session.take_frame_keys()?;
+    inbox.ask(PATIENCE, |done| Input::Decryptor(caller, decryptor.into(), done))?;
+    inbox.post(Input::Encryptor(caller, encryptor.into()));
     Some(())
 }

@@ -4,9 +4,9 @@
 //! threads, which take work from bounded queues and put the results in the core's inbox:
 //!
 //! ```text
-//!   gateways <-> doors <---------+           +--> disk-log, disk-bulk <-> data folder
+//!   gateways <-> routers <---------+           +--> disk-log, disk-bulk <-> data folder
 //!                                v           v
-//!   peers' frames <-- UDP --> core thread (driver) <--> transfer <-> the shard's other copies, backups
+//!   peers' frames <-- UDP --> core thread (driver) <--> transfer <-> the shard's other replicas, backups
 //!                                ^    |      ^
 //!   admin, feed, cluster-file, --+    |      +--> arbiter-call <-> arbiter
 //!   addresses, frame-keys             +--> bulletin --> monitor
@@ -23,7 +23,6 @@ mod clock;
 mod datagrams;
 mod directory;
 mod disk;
-mod doorbell;
 mod driver;
 mod error;
 mod events;
@@ -36,6 +35,7 @@ mod open_calls;
 mod ports;
 mod start;
 mod threads;
+mod wakeup;
 
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;

@@ -27,7 +27,7 @@ impl Machine {
     }
 
     /// Gateways spread over all nodes, so a larger grid needs fewer on each.
-    pub(crate) fn door_threads(self, grid: Grid) -> usize {
+    pub(crate) fn router_threads(self, grid: Grid) -> usize {
         const ENOUGH_FOR_A_CLUSTER: usize = 8;
         const ENOUGH_FOR_A_NODE: usize = 4;
         let share = ENOUGH_FOR_A_CLUSTER.div_ceil(grid.shards.into()).min(ENOUGH_FOR_A_NODE);

@@ -10,7 +10,7 @@ use protocol::{CallId, TransferReply};
 use crate::inbox::Responder;
 
 const MOST_OPEN: usize = 256;
-/// Backups leave half to joiners, without whom the shard stays short of a copy.
+/// Backups leave half to joiners, without whom the shard stays short of a replica.
 const MOST_OPEN_FOR_A_BACKUP: usize = MOST_OPEN / 2;
 
 #[derive(Default)]
@@ -50,10 +50,10 @@ mod tests {
     #[test]
     fn backups_cannot_leave_a_joiner_without_room() {
         let mut calls = OpenCalls::default();
-        let loans: Vec<_> = iter::from_fn(|| calls.open_for_backup(Responder::new().0)).collect();
+        let backup_reads: Vec<_> = iter::from_fn(|| calls.open_for_backup(Responder::new().0)).collect();
         let peers = iter::from_fn(|| calls.open_for_peer(Responder::new().0)).count();
-        assert_eq!([loans.len(), peers], [MOST_OPEN / 2; 2]);
-        calls.reply(loans[0], TransferReply::NotNow);
+        assert_eq!([backup_reads.len(), peers], [MOST_OPEN / 2; 2]);
+        calls.reply(backup_reads[0], TransferReply::NotNow);
         assert!(calls.open_for_peer(Responder::new().0).is_some());
     }
 }

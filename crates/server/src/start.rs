@@ -7,17 +7,17 @@ use std::time::Duration;
 use config::Cluster;
 use ledger::Memory;
 use net::host::Priority;
-use router::{DoorConfig, Doors, Turns};
+use router::{RouterConfig, RouterHandle, SendWindows};
 use storage::{FileDisk, Identity, Store};
 use tls::Credentials;
 use types::NodeId;
 
-use crate::admin::Afterward;
+use crate::admin::AfterDrain;
 use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
-use crate::directory::{Directory, Registrar};
+use crate::directory::{Directory, DirectoryUpdater};
 use crate::disk::DiskThreads;
-use crate::driver::{Driver, Surroundings};
+use crate::driver::{Driver, DriverIo};
 use crate::inbox::Inbox;
 use crate::machine::Machine;
 use crate::ports::Ports;
@@ -34,7 +34,7 @@ const BUSY_ID_MEMORY: u64 = 1 << 30;
 /// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
 /// threads behind. When this returns, the process must end. The core thread logs through `tracing`, so
 /// the subscriber must never block.
-pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<Afterward, NodeError> {
+pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<AfterDrain, NodeError> {
     net::host::keep_freed_memory();
     threads::stop_process_on_panic();
     net::host::raise_descriptor_limit();
@@ -63,11 +63,12 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         Arc::clone(&store),
         inbox.clone(),
     )?;
-    let bulletin = monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
+    let report_reader =
+        monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
     let disk = DiskThreads::start(store, &inbox)?;
     let callers = Callers::start(cluster, &credentials, &inbox)?;
     let signs = datagrams.signs();
-    Registrar { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
+    DirectoryUpdater { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
         .start(cluster)?;
     tracing::info!(
         "{} of cluster {} is starting; gateways connect to {}",
@@ -76,12 +77,12 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         node.gateways
     );
 
-    // Threads inherit a priority and their cores, so the doors start after this and the others before.
+    // Threads inherit a priority and their cores, so the routers start after this and the others before.
     Priority::Urgent.adopt();
     net::host::avoid_disk_interrupts();
-    let doors = open_doors(ports.gateways, cluster, me, credentials, machine, &inbox)?;
+    let router = open_router(ports.gateways, cluster, me, credentials, machine, &inbox)?;
     let outside =
-        Surroundings { inputs, doorbell: inbox.doorbell(), datagrams, doors, disk, callers, bulletin };
+        DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, router, disk, callers, report_reader };
     let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
     driver.set_faults(node.faults.clone());
     driver.run(is_terminated)
@@ -121,27 +122,26 @@ fn protocol_config(
     })
 }
 
-fn open_doors(
+fn open_router(
     listener: TcpListener,
     cluster: &Cluster,
     me: NodeId,
     credentials: Credentials,
     machine: Machine,
     inbox: &Inbox,
-) -> Result<Doors, NodeError> {
-    let config = DoorConfig {
+) -> Result<RouterHandle, NodeError> {
+    let config = RouterConfig {
         cluster: cluster.id,
         grid: cluster.grid,
         me,
-        threads: cluster.door_threads.unwrap_or(machine.door_threads(cluster.grid)),
-        room: protocol::admission_limit(&cluster.settings, &cluster.tuning),
-        turns: Turns {
-            budget_per_s: cluster.turn_budget_per_s,
-            longest: Duration::from_micros(cluster.longest_turn_micros),
+        threads: cluster.router_threads.unwrap_or(machine.router_threads(cluster.grid)),
+        in_flight_limit: protocol::admission_limit(&cluster.settings, &cluster.tuning),
+        send_windows: SendWindows {
+            budget_per_s: cluster.send_window_budget_per_s,
+            longest: Duration::from_micros(cluster.longest_send_window_micros),
         },
         slot: cluster.settings.slot(),
     };
-    let doorbell = inbox.doorbell();
-    router::open(listener, config, credentials, Arc::new(move || doorbell.ring()))
-        .map_err(NodeError::Resources)
+    let wakeup = inbox.wakeup();
+    router::open(listener, config, credentials, Arc::new(move || wakeup.ring())).map_err(NodeError::Resources)
 }

@@ -34,7 +34,7 @@ pub enum StoreError {
     Full { path: String },
     #[error(
         "the disk failed to sync {path} ({cause}), so nothing written since the last sync can be trusted; \
-         check or replace the disk, then start the node again and it will repair itself from another copy"
+         check or replace the disk, then start the node again and it will repair itself from another replica"
     )]
     SyncFailed { path: String, cause: io::Error },
     #[error("cannot {action} {path} ({cause}); check the disk and the folder's permissions, then try again")]
@@ -56,7 +56,7 @@ impl StoreError {
 /// Why something could not be read.
 #[derive(Debug)]
 pub(crate) enum ReadError {
-    /// The data is gone or wrong, as the text says. Another copy has it.
+    /// The data is gone or wrong, as the text says. Another replica has it.
     Damage(String),
     Fatal(StoreError),
 }

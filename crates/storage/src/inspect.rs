@@ -7,7 +7,7 @@ use std::path::Path;
 
 use ledger::{Ledger, Memory};
 use serde::Serialize;
-use types::{Digest, Entry, Epoch, Point, Record};
+use types::{Configuration, Digest, Entry, Epoch, Point};
 
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, ROOT};
@@ -45,8 +45,8 @@ pub struct CheckpointReport {
     pub bytes: u64,
     /// Whether every part was read and found intact. `None` if they were not read.
     pub verified: Option<bool>,
-    /// The newest record when it was published.
-    pub record: Record,
+    /// The newest configuration when it was published.
+    pub configuration: Configuration,
     /// The epoch in which the folder was installed.
     pub born_in: Epoch,
 }
@@ -78,7 +78,7 @@ pub enum Event {
     /// The entries after this point were voided.
     Trim(Point),
     /// The node learned of this epoch.
-    Record(Record),
+    Configuration(Configuration),
     /// The node sealed this epoch.
     Seal(Epoch),
 }
@@ -119,10 +119,16 @@ pub fn ledger(path: &Path) -> Result<Result<Ledger, String>, StoreError> {
         };
         let terms = LedgerTerms {
             shard: identity.shard,
-            settings: published.record.settings,
+            settings: published.configuration.settings,
             memory: Memory::default(),
         };
-        recovery::load(&folder, &Parts::default(), &terms, published.record.hash_key, &published.checkpoint)
+        recovery::load(
+            &folder,
+            &Parts::default(),
+            &terms,
+            published.configuration.hash_key,
+            &published.checkpoint,
+        )
     }))
 }
 
@@ -173,7 +179,7 @@ impl Report {
             parts: checkpoint.parts.len(),
             bytes: checkpoint.bytes(),
             verified: (verify == Verify::Everything).then_some(self.damage.is_empty()),
-            record: published.record.clone(),
+            configuration: published.configuration.clone(),
             born_in: published.born_in,
         });
         Ok(())
@@ -193,7 +199,7 @@ impl Report {
             let notes = &batch.contents.notes;
             log.bytes = batch.place.end - published.replay_from;
             log.events.extend(notes.trim.map(Event::Trim));
-            log.events.extend(notes.record.clone().map(Event::Record));
+            log.events.extend(notes.configuration.clone().map(Event::Configuration));
             log.events.extend(notes.seal.map(Event::Seal));
         };
         let committed = |entry: Entry| {

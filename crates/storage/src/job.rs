@@ -5,14 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledger::{Part, PartKey, Trail};
 use types::feed::Scrubbed;
-use types::{Entry, Epoch, Record, Slot};
+use types::{Configuration, Entry, Epoch, Slot};
 
 use crate::{Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
 
 /// Work for [`Store::run`](crate::Store::run).
 ///
 /// `Recover`, `Clear` and `Install` run alone. `Remove` never overlaps `WritePart` or `StorePart`, nor one
-/// `Publish`, `AppendFeed` or `MendFeed` another of its kind.
+/// `Publish`, `AppendFeed` or `RepairFeed` another of its kind.
 #[derive(Debug)]
 pub enum Job {
     /// Write and sync a batch of the log.
@@ -24,7 +24,7 @@ pub enum Job {
         /// Parts to spare, if they are intact.
         keep: Vec<PartId>,
     },
-    /// Store a part that came from another copy.
+    /// Store a part that came from another replica.
     StorePart {
         /// What it should be.
         id: PartId,
@@ -35,10 +35,10 @@ pub enum Job {
     Install {
         /// What the log follows. Its parts are all present.
         checkpoint: Arc<Checkpoint>,
-        /// The newest record. The folder is born in its epoch.
-        record: Record,
+        /// The newest configuration. The folder is born in its epoch.
+        configuration: Configuration,
     },
-    /// Store a part of this copy's own snapshot.
+    /// Store a part of this replica's own snapshot.
     WritePart(Part),
     /// Atomically and durably make a checkpoint the folder's own.
     Publish {
@@ -46,8 +46,8 @@ pub enum Job {
         checkpoint: Arc<Checkpoint>,
         /// Where the log holds every live entry after it.
         replay_from: LogPosition,
-        /// The newest record.
-        record: Record,
+        /// The newest configuration.
+        configuration: Configuration,
         /// The epoch in which the folder was installed.
         born_in: Epoch,
     },
@@ -67,22 +67,22 @@ pub enum Job {
         /// Which.
         read: LogRead,
     },
-    /// Check a stretch of the log for rot.
+    /// Check a stretch of the log for corruption.
     ScrubLog(LogScrub),
-    /// Check the manifest for rot.
+    /// Check the manifest for corruption.
     ScrubManifest,
     /// Add committed entries to the feed. The next `Publish` makes them durable.
     AppendFeed(Vec<Trail>),
-    /// Check the feed's newest file that has entries up to this slot for corruption. `MendFeed` tells what it found.
+    /// Check the feed's newest file that has entries up to this slot for corruption. `RepairFeed` tells what it found.
     ScrubFeed(Slot),
     /// Replace the feed's damaged files, fill part of a gap, and look for the next older one.
-    MendFeed {
+    RepairFeed {
         /// The last entry that the gap lacks.
         gap: Slot,
-        /// What another copy had for it, which may be nothing.
+        /// What another replica had for it, which may be nothing.
         blocks: Bytes,
     },
-    /// Read the blocks for another copy's gap in the feed.
+    /// Read the blocks for another replica's gap in the feed.
     ReadFeed {
         /// Comes back with the result.
         reader: u64,
@@ -143,27 +143,27 @@ pub enum Done {
         reader: u64,
         /// The part.
         id: PartId,
-        /// `None` if it is missing or rotten.
+        /// `None` if it is missing or corrupt.
         bytes: Option<Bytes>,
     },
     /// Of `ReadLog`.
     LogRead {
         /// As in the job.
         reader: u64,
-        /// `None` if they were overwritten or are rotten.
+        /// `None` if they were overwritten or are corrupt.
         entries: Option<Vec<Entry>>,
     },
     /// Of `AppendFeed`.
     FeedAppended,
-    /// Of `MendFeed`.
-    FeedMended(FeedRepair),
+    /// Of `RepairFeed`.
+    FeedRepaired(FeedRepair),
     /// Of `ScrubFeed`.
     FeedScrubbed(Scrubbed),
     /// Of `ReadFeed`.
     FeedRead {
         /// As in the job.
         reader: u64,
-        /// `None` if this copy lacks them too.
+        /// `None` if this replica lacks them too.
         blocks: Option<Bytes>,
     },
     /// Of `ScrubLog`.

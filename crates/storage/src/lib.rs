@@ -1,11 +1,11 @@
-//! A copy's log and checkpoints, over a disk that the simulator can fail.
+//! A replica's log and checkpoints, over a disk that the simulator can fail.
 //!
 //! The crate has two halves. [`Log`] does no I/O and lives in the protocol core: it gathers batches and
 //! knows where things are. [`Store`] runs each [`Job`] on a [`Disk`], blocking, and returns a [`Done`].
 //!
 //! What goes wrong falls in two classes (Rule 11). A write or a sync that fails is a [`StoreError`], and
 //! the process must stop. Damage found by reading is an ordinary result, which the protocol repairs from
-//! another copy. `docs/storage.md` describes the files.
+//! another replica. `docs/storage.md` describes the files.
 
 mod buffer;
 mod checkpoint;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use types::{Epoch, Reader, Record};
+use types::{Configuration, Epoch, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;
@@ -29,7 +29,7 @@ pub(crate) struct Manifest {
 pub(crate) struct Published {
     pub checkpoint: Arc<Checkpoint>,
     pub replay_from: LogPosition,
-    pub record: Record,
+    pub configuration: Configuration,
     pub born_in: Epoch,
     pub ring: Ring,
 }

@@ -101,7 +101,7 @@ impl Parts {
         file.read_at(0, &mut loaded.buffer)?;
         drop(turn);
         if PartId::of(loaded.bytes()) != id {
-            return Err(ReadError::Damage(format!("{} is rotten", file.path)));
+            return Err(ReadError::Damage(format!("{} is corrupt", file.path)));
         }
         Ok(loaded)
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledger::{Ledger, LoadError, Loader, Memory};
-use types::{Entry, Epoch, HashKey, Record, Settings, ShardId};
+use types::{Configuration, Entry, Epoch, HashKey, Settings, ShardId};
 
 use crate::error::ReadError;
 use crate::folder::Folder;
@@ -25,8 +25,8 @@ pub enum Recovery {
     Damaged {
         /// What is wrong, for the operator.
         reason: String,
-        /// The newest record that could still be read.
-        record: Option<Record>,
+        /// The newest configuration that could still be read.
+        configuration: Option<Configuration>,
     },
     /// Everything that was ever synced to it.
     Intact(Box<Recovered>),
@@ -45,7 +45,7 @@ pub struct Recovered {
     /// Where the log holds every live entry after the checkpoint.
     pub replay_from: LogPosition,
     /// The newest in the manifest or the log.
-    pub record: Record,
+    pub configuration: Configuration,
     /// The epoch in which the folder was installed.
     pub born_in: Epoch,
 }
@@ -56,7 +56,7 @@ impl fmt::Debug for Recovered {
             .field("checkpoint", &self.checkpoint.image.applied)
             .field("applied", &self.ledger.applied())
             .field("end", &self.log.end())
-            .field("epoch", &self.record.epoch)
+            .field("epoch", &self.configuration.epoch)
             .finish_non_exhaustive()
     }
 }
@@ -128,17 +128,21 @@ pub(crate) fn replay<F: DiskFile>(
 }
 
 /// Makes `newest` the batch's record, if that is newer.
-pub(crate) fn note_record(newest: &mut Record, batch: &Stored) {
-    if let Some(record) = batch.contents.notes.record.as_ref().filter(|record| record.epoch > newest.epoch) {
-        newest.clone_from(record);
+pub(crate) fn note_configuration(newest: &mut Configuration, batch: &Stored) {
+    if let Some(configuration) =
+        batch.contents.notes.configuration.as_ref().filter(|configuration| configuration.epoch > newest.epoch)
+    {
+        newest.clone_from(configuration);
     }
 }
 
-/// The newest record that a damaged folder still shows.
-pub(crate) fn salvage_record<D: Disk>(folder: &Folder<D>, published: &Published) -> Record {
-    let mut newest = published.record.clone();
+/// The newest configuration that a damaged folder still shows.
+pub(crate) fn salvage_configuration<D: Disk>(folder: &Folder<D>, published: &Published) -> Configuration {
+    let mut newest = published.configuration.clone();
     if let Ok(file) = LogFile::open(folder, published.ring) {
-        Batches::new(&file, published.lap()).flatten().for_each(|batch| note_record(&mut newest, &batch));
+        Batches::new(&file, published.lap())
+            .flatten()
+            .for_each(|batch| note_configuration(&mut newest, &batch));
     }
     newest
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ledger::Memory;
 use types::feed::{Call, Frontier, Reply};
 use types::planted::Bug;
-use types::{Digest, Record, Requests, Settings, Tuning};
+use types::{Configuration, Digest, Requests, Settings, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
@@ -59,7 +59,8 @@ impl<D: Disk> Store<D> {
         }
         // Under other settings a sound checkpoint might not load, and would then be thrown away as damaged.
         let published = manifest.and_then(|manifest| manifest.published);
-        if let Some(found) = published.map(|it| it.record.settings).filter(|found| *found != settings) {
+        if let Some(found) = published.map(|it| it.configuration.settings).filter(|found| *found != settings)
+        {
             return Err(StoreError::OtherSettings {
                 folder: folder.describe(ROOT),
                 found: format!("{found:?}"),
@@ -95,7 +96,7 @@ impl<D: Disk> Store<D> {
         self.feed.is_some()
     }
 
-    /// Answers a reader of the feed. `frontier` is where the copy stood just before, if it is serving.
+    /// Answers a reader of the feed. `frontier` is where the replica stood just before, if it is serving.
     pub fn answer_reader(&self, call: Call, frontier: Option<Frontier>) -> Result<Reply, StoreError> {
         match (&self.feed, frontier) {
             (None, _) => Ok(Reply::Off),
@@ -120,14 +121,22 @@ impl<D: Disk> Store<D> {
                 }
                 Done::PartStored { id, intact }
             }
-            Job::Install { checkpoint, record } => Done::Recovered(self.install(checkpoint, record)?),
+            Job::Install { checkpoint, configuration } => {
+                Done::Recovered(self.install(checkpoint, configuration)?)
+            }
             Job::WritePart(part) => {
                 let id = PartId::of(&part.bytes);
                 parts.write(folder, id, &part.bytes)?;
                 Done::PartWritten { key: part.key, id }
             }
-            Job::Publish { checkpoint, replay_from, record, born_in } => {
-                self.publish(Published { checkpoint, replay_from, record, born_in, ring: self.log().ring })?;
+            Job::Publish { checkpoint, replay_from, configuration, born_in } => {
+                self.publish(Published {
+                    checkpoint,
+                    replay_from,
+                    configuration,
+                    born_in,
+                    ring: self.log().ring,
+                })?;
                 Done::Published
             }
             Job::Remove(ids) => {
@@ -147,7 +156,7 @@ impl<D: Disk> Store<D> {
                 Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
             }
             Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
-            Job::MendFeed { gap, blocks } => Done::FeedMended(self.feed().mend(folder, gap, blocks)?),
+            Job::RepairFeed { gap, blocks } => Done::FeedRepaired(self.feed().repair(folder, gap, blocks)?),
             Job::ScrubFeed(slot) => Done::FeedScrubbed(self.feed().scrub(folder, slot)?),
             Job::ReadFeed { reader, gap } => {
                 let blocks = self.feed.as_ref().map_or(Ok(None), |feed| feed.read_segment(folder, gap))?;
@@ -195,18 +204,28 @@ impl<D: Disk> Store<D> {
         Ok(present)
     }
 
-    fn install(&self, checkpoint: Arc<Checkpoint>, record: Record) -> Result<Recovery, StoreError> {
+    fn install(
+        &self,
+        checkpoint: Arc<Checkpoint>,
+        configuration: Configuration,
+    ) -> Result<Recovery, StoreError> {
         assert!(self.log.lock().unwrap().is_none(), "only a blank folder takes a checkpoint");
         // A new folder has no manifest yet, and a log without one would look like damage.
         self.mark_blank()?;
         let Identity { cluster, node, .. } = self.identity;
-        let origin = [cluster.0, node.0.into(), record.epoch.0, checkpoint.image.applied.digest.0];
+        let origin = [cluster.0, node.0.into(), configuration.epoch.0, checkpoint.image.applied.digest.0];
         let salt = Digest::default().then(origin.map(u64::to_le_bytes).as_flattened());
         let ring = Ring::new(self.log_bytes, salt.0 as u32);
         LogFile::create(&self.folder, ring)?;
         self.folder.sync_directory(ROOT)?;
-        let born_in = record.epoch;
-        self.publish(Published { checkpoint, replay_from: LogPosition::default(), record, born_in, ring })?;
+        let born_in = configuration.epoch;
+        self.publish(Published {
+            checkpoint,
+            replay_from: LogPosition::default(),
+            configuration,
+            born_in,
+            ring,
+        })?;
         self.recover()
     }
 
@@ -216,23 +235,24 @@ impl<D: Disk> Store<D> {
         self.folder.sync_directory(ROOT)?;
         let published = match survive(Manifest::read(&self.folder))? {
             Ok(manifest) => manifest.and_then(|manifest| manifest.published),
-            Err(reason) => return Ok(Recovery::Damaged { reason, record: None }),
+            Err(reason) => return Ok(Recovery::Damaged { reason, configuration: None }),
         };
         // A blank folder keeps its parts, so that a copy that was interrupted need not start over.
         let Some(published) = published else { return self.folder.remove(LOG).map(|()| Recovery::Blank) };
         Ok(match survive(self.resume(&published))? {
             Ok(recovered) => Recovery::Intact(Box::new(recovered)),
-            Err(reason) => {
-                Recovery::Damaged { reason, record: Some(recovery::salvage_record(&self.folder, &published)) }
-            }
+            Err(reason) => Recovery::Damaged {
+                reason,
+                configuration: Some(recovery::salvage_configuration(&self.folder, &published)),
+            },
         })
     }
 
     fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
-        let Published { checkpoint, replay_from, mut record, born_in, ring } = published.clone();
+        let Published { checkpoint, replay_from, mut configuration, born_in, ring } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
         let mut ledger =
-            recovery::load(&self.folder, &self.parts, &self.terms, record.hash_key, &checkpoint)?;
+            recovery::load(&self.folder, &self.parts, &self.terms, configuration.hash_key, &checkpoint)?;
         if let Some(feed) = &self.feed {
             feed.begin(&self.folder, ledger.applied().slot)?;
             ledger.leave_trails();
@@ -242,7 +262,7 @@ impl<D: Disk> Store<D> {
             &file,
             published,
             self.folder.allows_threads(),
-            |batch| recovery::note_record(&mut record, batch),
+            |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| {
                 ledger.apply(&entry, |_, _| {});
                 let commands = entry.frames().flat_map(|(_, commands)| Requests::new(commands)).count();
@@ -263,6 +283,6 @@ impl<D: Disk> Store<D> {
         file.settle(torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
-        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, record, born_in })
+        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in })
     }
 }

@@ -33,12 +33,12 @@ fn main() {
     }
 
     let ([mut sender, receiver], mut keyring) = (fixture.frame_keys(), Keyring::default());
-    keyring.add(NodeId(0), receiver.opener);
+    keyring.add(NodeId(0), receiver.decryptor);
     for bytes in [100, 1_440, 60_000] {
         let datagram = vec![1; bytes];
         report(&format!("a datagram of {bytes} bytes sealed and opened"), (8 << 20) / bytes, |_| {
             line.clear();
-            assert!(sender.sealer.seal(&datagram, &mut line) && keyring.open(&mut line).is_ok());
+            assert!(sender.encryptor.encrypt(&datagram, &mut line) && keyring.decrypt(&mut line).is_ok());
         });
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, RwLock, Weak};
 use std::time::Duration;
 use std::{fmt, thread};
 
-use crate::peer::Roll;
+use crate::peer::PeerRegistry;
 use crate::policy::{Policy, Sources};
 use crate::{Certificate, Folder, Identity, TrustError, files};
 
@@ -23,7 +23,7 @@ struct Shared {
     holder: PathBuf,
     identity: Identity,
     policy: RwLock<Arc<Policy>>,
-    roll: Roll,
+    roll: PeerRegistry,
 }
 
 impl Credentials {
@@ -38,7 +38,7 @@ impl Credentials {
             holder: holder.into(),
             identity: policy.own.identity.clone(),
             policy: RwLock::new(Arc::new(policy)),
-            roll: Roll::default(),
+            roll: PeerRegistry::default(),
         })))
     }
 
@@ -72,7 +72,7 @@ impl Credentials {
         Arc::clone(&self.0.policy.read().expect(NEVER_POISONED))
     }
 
-    pub(crate) fn roll(&self) -> &Roll {
+    pub(crate) fn roll(&self) -> &PeerRegistry {
         &self.0.roll
     }
 

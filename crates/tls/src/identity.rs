@@ -23,13 +23,13 @@ pub enum Role {
     /// Does what a gateway does, and also opens accounts, credits them, lists their holds, and keeps their
     /// profiles and controls.
     Issuer,
-    /// Reads status, injects faults, accepts losses and creates the record.
+    /// Reads status, injects faults, accepts losses and creates the configuration.
     Operator,
     /// Reads the feed of changes, and nothing else.
     Settlement,
-    /// Sends frames, copies state and swaps the record.
+    /// Sends frames, copies state and swaps the configuration.
     Node,
-    /// Keeps the record.
+    /// Keeps the configuration.
     Arbiter,
     /// Copies every shard, and reads balances.
     Backup,

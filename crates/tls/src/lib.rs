@@ -3,7 +3,7 @@
 //! ```text
 //! Authority --writes--> certificate folder --read and watched by--> Credentials
 //!                                                                       |
-//!                            Sealer, Opener <--exports keys-- Session (mutual TLS 1.3) --proves--> Peer
+//!                            Encryptor, Opener <--exports keys-- Session (mutual TLS 1.3) --proves--> Peer
 //! ```
 //!
 //! A certificate names an [`Identity`]: a cluster, a [`Role`] and a name. Nothing here owns a socket. All the
@@ -29,7 +29,9 @@ pub use credentials::Credentials;
 pub use error::{SessionError, TrustError};
 pub use etcd::{EtcdCredentials, EtcdFiles, EtcdStream};
 pub use files::Folder;
-pub use frames::{ENVELOPE_BYTES, FrameKeys, GatewayKeys, Keyring, Opened, Opener, Rejection, Sealer};
+pub use frames::{
+    Decrypted, Decryptor, ENVELOPE_BYTES, Encryptor, FrameKeys, GatewayKeys, Keyring, Rejection,
+};
 pub use identity::{Identity, Role};
 pub use peer::Peer;
 pub use session::Session;

@@ -1,6 +1,6 @@
 //! The proven holder at the other end of a session, for as long as its certificate stays good.
 //!
-//! Checking a chain again takes a tenth of a millisecond, and a door has thousands. So the thread that watches
+//! Checking a chain again takes a tenth of a millisecond, and a router has thousands. So the thread that watches
 //! the files does it, once for each certificate, and the threads that serve only look at a flag.
 
 use std::collections::BTreeMap;
@@ -62,9 +62,9 @@ impl Peer {
 
 /// The peers that somebody in this process still talks to, by their chains.
 #[derive(Default)]
-pub(crate) struct Roll(Mutex<BTreeMap<Vec<u8>, Weak<Standing>>>);
+pub(crate) struct PeerRegistry(Mutex<BTreeMap<Vec<u8>, Weak<Standing>>>);
 
-impl Roll {
+impl PeerRegistry {
     /// Enters a chain that the policy of this `edition` has accepted, which may no longer be the newest.
     pub(crate) fn enter(
         &self,

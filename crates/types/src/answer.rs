@@ -58,7 +58,7 @@ named_codes! {
     ALREADY_EXPIRED = 16, "already_expired";
     /// The available balance is below the new limit.
     BALANCE_BELOW_LIMIT = 17, "balance_below_limit";
-    /// The node is not ready or not a member, or the shard has too few copies.
+    /// The node is not ready or not a member, or the shard has too few replicas.
     UNAVAILABLE = 64, "unavailable";
     /// There is no room for the request just now.
     OVERLOADED = 65, "overloaded";
@@ -104,7 +104,7 @@ impl fmt::Debug for Outcome {
 pub struct Position {
     /// The slot in which the command was framed.
     pub slot: Slot,
-    /// `lane << 32 | shard << 24 | index`, where the index counts the commands of one frame.
+    /// `sequencer << 32 | shard << 24 | index`, where the index counts the commands of one frame.
     pub place: u64,
 }
 
@@ -114,11 +114,11 @@ impl Position {
 
     /// The position of a frame's command number `index`.
     #[inline]
-    pub fn new(slot: Slot, lane: NodeId, shard: ShardId, index: u32) -> Self {
+    pub fn new(slot: Slot, sequencer: NodeId, shard: ShardId, index: u32) -> Self {
         debug_assert!(index < 1 << Self::INDEX_BITS, "a frame is bounded by `Settings::frame_bytes`");
         Self {
             slot,
-            place: u64::from(lane.0) << 32 | u64::from(shard.0) << Self::INDEX_BITS | u64::from(index),
+            place: u64::from(sequencer.0) << 32 | u64::from(shard.0) << Self::INDEX_BITS | u64::from(index),
         }
     }
 }
@@ -146,10 +146,10 @@ impl Answer<'_> {
         Self { outcome, position: Position::default(), balance: 0, payload: &[] }
     }
 
-    /// Appends the answer to the results that a copy returns to a lane:
+    /// Appends the answer to the results that a replica returns to a sequencer:
     /// `outcome u8 | flags u8 | balance i64 | [slot u64 | place u64] | [length u32 | payload]`.
     ///
-    /// The lane knows where it `framed` the command, so only a retry's earlier position is spelled out.
+    /// The sequencer knows where it `framed` the command, so only a retry's earlier position is spelled out.
     #[inline]
     pub fn encode_result(&self, framed: Position, out: &mut Vec<u8>) {
         let moved = self.position != framed && self.outcome.class() == Class::Decided;

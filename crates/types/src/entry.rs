@@ -42,7 +42,7 @@ pub struct Point {
     pub digest: Digest,
 }
 
-/// Every lane's commands for one shard in one slot. A slot with no commands has no entry.
+/// Every sequencer's commands for one shard in one slot. A slot with no commands has no entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// The epoch in which the slot was closed.
@@ -51,12 +51,12 @@ pub struct Entry {
     pub point: Point,
     /// The slot's ledger time.
     pub time: UnixTime,
-    /// For each lane that had commands, lowest first: `lane u8 | length u32 | commands`.
+    /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`.
     pub body: Bytes,
 }
 
 impl Entry {
-    /// What a body needs for each lane besides its commands.
+    /// What a body needs for each sequencer besides its commands.
     pub const FRAME_OVERHEAD: usize = 5;
 
     /// The entry that follows a log whose digest is `previous`.
@@ -76,14 +76,14 @@ impl Entry {
         previous.then(head.as_flattened()).then(&self.body)
     }
 
-    /// Appends one lane's commands to a body that is being built.
-    pub fn push_frame(body: &mut Vec<u8>, lane: NodeId, commands: &[u8]) {
-        body.push(lane.0);
+    /// Appends one sequencer's commands to a body that is being built.
+    pub fn push_frame(body: &mut Vec<u8>, sequencer: NodeId, commands: &[u8]) {
+        body.push(sequencer.0);
         body.extend_from_slice(&(commands.len() as u32).to_le_bytes());
         body.extend_from_slice(commands);
     }
 
-    /// Each lane's encoded commands, in order.
+    /// Each sequencer's encoded commands, in order.
     pub fn frames(&self) -> impl Iterator<Item = (NodeId, &[u8])> {
         let mut reader = Reader::new(&self.body);
         std::iter::from_fn(move || Some((NodeId(reader.u8().ok()?), reader.sized().ok()?)))

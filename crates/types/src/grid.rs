@@ -31,7 +31,7 @@ impl ShardId {
     }
 }
 
-/// A place in the grid: `replica * shards + shard`. It is also the number of the node's lane.
+/// A place in the grid: `replica * shards + shard`. It is also the number of the node's sequencer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u8);
 
@@ -45,7 +45,7 @@ impl NodeId {
 /// How many replicas and shards a cluster has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grid {
-    /// Full copies of the ledger.
+    /// Full replicas of the ledger.
     pub replicas: u8,
     /// Nodes in each replica.
     pub shards: u8,
@@ -75,13 +75,13 @@ impl Grid {
         self.shard_ids().filter(|&shard| keep(shard)).collect()
     }
 
-    /// The node that holds `shard` in `replica`.
-    pub fn node(self, replica: u8, shard: ShardId) -> NodeId {
-        NodeId(replica * self.shards + shard.0)
+    /// The node that holds `shard` in `replica_set`.
+    pub fn node(self, replica_set: u8, shard: ShardId) -> NodeId {
+        NodeId(replica_set * self.shards + shard.0)
     }
 
     /// The replica that `node` is part of.
-    pub fn replica_of(self, node: NodeId) -> u8 {
+    pub fn replica_set_of(self, node: NodeId) -> u8 {
         node.0 / self.shards
     }
 
@@ -91,13 +91,13 @@ impl Grid {
     }
 
     /// Every node that holds `shard`.
-    pub fn copies_of(self, shard: ShardId) -> NodeSet {
-        (0..self.replicas).map(|replica| self.node(replica, shard)).collect()
+    pub fn replicas_of(self, shard: ShardId) -> NodeSet {
+        (0..self.replicas).map(|replica_set| self.node(replica_set, shard)).collect()
     }
 
     /// The name that people use, such as `r1s0`.
     pub fn name(self, node: NodeId) -> String {
-        format!("r{}s{}", self.replica_of(node), self.shard_of(node).0)
+        format!("r{}s{}", self.replica_set_of(node), self.shard_of(node).0)
     }
 
     /// The node with this name, if the grid has one.

@@ -9,8 +9,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-/// A cluster's secret. It is drawn with the first record, and never changes. Nodes, operators and backups know it.
-/// It must never reach a gateway, the cluster file, a log or a metric.
+/// A cluster's secret. It is drawn with the first configuration, and never changes. Nodes, operators and backups know
+/// it. It must never reach a gateway, the cluster file, a log or a metric.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HashKey([u8; 16]);
 
@@ -27,7 +27,7 @@ pub enum HashUse {
 }
 
 impl HashKey {
-    /// Marks a backup of format 1, whose cluster had no key. No record may have it.
+    /// Marks a backup of format 1, whose cluster had no key. No configuration may have it.
     pub const NONE: Self = Self([0; 16]);
 
     /// A key of these bytes, which must be random and secret.

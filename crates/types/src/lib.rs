@@ -5,6 +5,7 @@
 
 mod answer;
 mod codec;
+mod configuration;
 mod entry;
 pub mod fault_injection;
 pub mod feed;
@@ -14,7 +15,6 @@ mod hash_key;
 mod instruction;
 pub mod packed;
 pub mod planted;
-mod record;
 mod request;
 mod sets;
 mod settings;
@@ -24,11 +24,11 @@ mod time;
 
 pub use answer::{Answer, Class, Outcome, Position, Results};
 pub use codec::{Malformed, Reader};
+pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Ended};
 pub use entry::{Digest, Entry, Point};
 pub use grid::{ClusterId, Grid, Incarnation, NodeId, ShardId};
 pub use hash_key::{HashKey, HashUse};
 pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};
-pub use record::{ArbiterReply, ArbiterRequest, Ended, Record};
 pub use request::{AccountId, Kind, Request, RequestId, Requests, Ticket};
 pub use sets::{NodeSet, ShardSet};
 pub use settings::{Settings, Tuning};

@@ -8,11 +8,11 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "planted-bugs", derive(strum::EnumString))]
 pub enum Bug {
-    /// Rule 1: a copy takes a late lane's slot to be empty.
+    /// Rule 1: a replica takes a late sequencer's slot to be empty.
     SilenceIsEmpty,
-    /// Rule 2: a lane frames commands in a slot that it has already closed.
+    /// Rule 2: a sequencer frames commands in a slot that it has already closed.
     ReopenSlot,
-    /// Rule 3: a lane answers from one copy, which applied the slot before it was committed.
+    /// Rule 3: a sequencer answers from one replica, which applied the slot before it was committed.
     AnswerBeforeCommit,
     /// Rule 4: digests that disagree are ignored.
     IgnoreDigests,
@@ -24,15 +24,15 @@ pub enum Bug {
     ConfirmBeyondLimit,
     /// Rule 5: a member whose slot clock was set back waits for the slots that it has closed.
     WaitForClosedSlots,
-    /// Rule 6: joiners alone may make up a shard's new copies.
+    /// Rule 6: joiners alone may make up a shard's new replicas.
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.
     AssumeSwapWon,
-    /// Rule 7: a lost record is rebuilt without the word of every node.
+    /// Rule 7: a lost configuration is rebuilt without the word of every node.
     RebuildWithoutEveryNode,
-    /// Rule 7: a lost record is rebuilt on the word of a node whose disk is damaged.
+    /// Rule 7: a lost configuration is rebuilt on the word of a node whose disk is damaged.
     RebuildFromDamagedDisk,
-    /// Rule 7: a node that has told the operator its newest record still takes a late reply of the old arbiter.
+    /// Rule 7: a node that has told the operator its newest configuration still takes a late reply of the old arbiter.
     HeedOldArbiter,
     /// Rule 8: a restarted process takes up its old membership.
     RestartKeepsMembership,
@@ -40,10 +40,10 @@ pub enum Bug {
     NoTrimming,
     /// Rule 9: what was applied ahead of a cut is not undone.
     NoUndo,
-    /// Rule 10: a cold start does not wait for every copy of the last epoch.
+    /// Rule 10: a cold start does not wait for every replica of the last epoch.
     ColdStartFromAnyDisk,
-    /// Rule 10: a cold start does not wait for copies outside the proposer's own grid.
-    OverlookRemovedCopies,
+    /// Rule 10: a cold start does not wait for replicas outside the proposer's own grid.
+    OverlookRemovedReplicas,
     /// Rule 10: the loss of a replica is accepted although it answers the operator.
     GiveUpRunningReplica,
     /// Rule 10: a shard goes on from a shorter log than the operator was shown.
@@ -65,16 +65,16 @@ pub enum Bug {
     /// The feed's files are read only when somebody asks for them.
     FeedNotScrubbed,
 
-    /// A node fetches from a peer before it has read the arbiter's record.
-    FetchBeforeRecord,
+    /// A node fetches from a peer before it has read the arbiter's configuration.
+    FetchBeforeConfiguration,
     /// A member's disk that is short of the last cut fetches up to it.
     OldDiskFetches,
-    /// Entries whose epoch the record has forgotten are trimmed, although the last cut contains them.
+    /// Entries whose epoch the configuration has forgotten are trimmed, although the last cut contains them.
     TrimPastForgottenCut,
     /// A joiner installs a checkpoint of an epoch that it does not know.
     InstallLaterCheckpoint,
-    /// A node with no log goes by the record in its damaged folder.
-    RebuildBeforeRecord,
+    /// A node with no log goes by the configuration in its damaged folder.
+    RebuildBeforeConfiguration,
     /// A node clears its disk whenever its source says that the log is gone.
     GiveUpListedDisk,
     /// A new cluster does not wait for a node that is still making its log.
@@ -102,7 +102,7 @@ pub enum Bug {
     /// A joiner counts its gain in bytes of commands, and eases its throttle after any gain.
     EaseThrottleOnAnyGain,
     /// A joiner whose source keeps letting go of its checkpoint does not slow the shard.
-    NoThrottleForLostCopies,
+    NoThrottleForLostReplicas,
     /// A joiner may fetch less than one frame in a round trip.
     FetchLessThanAFrame,
     /// A joiner may fetch only a few blocks of the log in a round trip.
@@ -129,7 +129,8 @@ pub enum Bug {
     QueueIsSkew,
     /// A node that hardly ever runs counts as a witness of another's skew.
     TrustStarvedNode,
-    /// A member begins an epoch at the record's time and goes on from there, however long the record took to come.
+    /// A member begins an epoch at the configuration's time and goes on from there, however long the configuration
+    /// took to come.
     BeginAtRecordsTime,
     /// A member closes slots although its own wall clock says that its slot clock is far behind.
     CloseSlotsInDoubt,

@@ -216,7 +216,7 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The requests in a run of encoded ones. It ends at the first that is malformed, so every copy reads the
+/// The requests in a run of encoded ones. It ends at the first that is malformed, so every replica reads the
 /// same commands from the same bytes, whatever they are.
 #[derive(Clone, Debug)]
 pub struct Requests<'a>(Reader<'a>);
@@ -242,7 +242,7 @@ impl<'a> Iterator for Requests<'a> {
     }
 }
 
-/// Where an answer must go. Whoever hands a request to a lane chooses it, and gets it back exactly once.
+/// Where an answer must go. Whoever hands a request to a sequencer chooses it, and gets it back exactly once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
 
-/// What every node must agree on, because answers or the schedule depend on it. The arbiter's record holds
+/// What every node must agree on, because answers or the schedule depend on it. The arbiter's configuration holds
 /// it, and a node whose cluster file differs does not start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
@@ -14,16 +14,16 @@ pub struct Settings {
     pub shards: u8,
     /// The length of a slot.
     pub slot_micros: u32,
-    /// A shard with fewer copies refuses requests.
+    /// A shard with fewer replicas refuses requests.
     pub min_copies: u8,
     /// An ID is remembered at least this long from the time in it.
     pub retry_window_millis: u64,
-    /// Bytes for one shard's remembered requests.
+    /// Bytes for one shard's idempotency table entries.
     pub id_memory: u64,
     /// Bytes for one shard's accounts and profiles.
     pub account_memory: u64,
-    /// The most that a lane sends one shard in one slot, counting each command by its [cost](crate::Request::cost).
-    /// A single command always fits.
+    /// The most that a sequencer sends one shard in one slot, counting each command by its
+    /// [cost](crate::Request::cost). A single command always fits.
     pub frame_bytes: u32,
     /// The most bytes of commands between two checkpoints. A small ledger takes them more often.
     pub checkpoint_every: u64,
@@ -63,7 +63,7 @@ pub struct Tuning {
     pub loss_bound: u32,
     /// A member applies an entry on arrival, ahead of its commit, unless its slot has commands at more than this
     /// rate. That saves a hop, but takes a quarter more of the ledger's time, which a busy shard needs for bursts.
-    pub ahead_bytes_per_s: u64,
+    pub speculation_bytes_per_s: u64,
     /// This many missed frames mark their sender as crashed.
     pub crash_after: u32,
     /// A sync that takes this many slots marks the disk as hung.
@@ -72,8 +72,8 @@ pub struct Tuning {
     pub redial_millis: u32,
     /// How far two slot clocks may differ.
     pub skew_bound_micros: u32,
-    /// The most bytes of requests that a lane keeps unanswered, over all shards, counted by cost.
-    pub lane_bytes: u64,
+    /// The most bytes of requests that a sequencer keeps unanswered, over all shards, counted by cost.
+    pub sequencer_bytes: u64,
     /// The size of the log, which is a ring.
     pub log_bytes: u64,
     /// The size of one file of a checkpoint, and of one message of a copy.
@@ -84,7 +84,7 @@ pub struct Tuning {
     pub copy_bytes_per_s: u64,
     /// How many parts, or stretches of the log, a joiner asks for at once.
     pub copy_streams: u8,
-    /// How fast the files are read again in search of rot.
+    /// How fast the files are read again in search of corruption.
     pub scrub_bytes_per_s: u64,
     /// The room for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
@@ -101,12 +101,12 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             loss_bound: 3,
-            ahead_bytes_per_s: 32 * MIB,
+            speculation_bytes_per_s: 32 * MIB,
             crash_after: 50,
             hung_after: 1_000,
             redial_millis: 1_500,
             skew_bound_micros: 2_000,
-            lane_bytes: 64 * MIB,
+            sequencer_bytes: 64 * MIB,
             log_bytes: 256 * MIB,
             part_bytes: 2 * MIB as u32,
             checkpoint_bytes_per_s: 400 * MIB,

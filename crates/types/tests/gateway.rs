@@ -46,7 +46,7 @@ fn the_documented_example_is_what_each_end_writes() {
     ToGateway::Serving(true).encode(&mut node);
     let position = Position { slot: Slot(1_000), place: 1 << 32 };
     node.push(Tag(7), &Answer { outcome: Outcome::OK, position, balance: 8_750, payload: &[] });
-    ToGateway::Turn { period: Duration::from_millis(2), first_in: Duration::from_micros(300) }
+    ToGateway::SendWindow { period: Duration::from_millis(2), first_in: Duration::from_micros(300) }
         .encode(&mut node);
     ToGateway::Pong.encode(&mut node);
     ToGateway::Goodbye { reason: Reason::TOO_SLOW, text: "slow" }.encode(&mut node);

@@ -1,6 +1,6 @@
-//! The thread between the door and a peer: requests leave in batches, and results come back.
+//! The thread between the router and a peer: requests leave in batches, and results come back.
 //!
-//! The door admits only so many requests, which bounds every queue that a batch passes through.
+//! The router admits only so many requests, which bounds every queue that a batch passes through.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -11,14 +11,14 @@ use anyhow::Context;
 use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
-use router::{DoorConfig, Doors, Turns};
+use router::{RouterConfig, RouterHandle, SendWindows};
 use serde::{Deserialize, Serialize};
 use tls::Credentials;
 use tokio::sync::mpsc::UnboundedSender;
 use types::{Answer, NodeId, Outcome, Position, Results, ShardId, Slot, Ticket};
 
 /// Both as in a Clockwork node.
-const DOOR_ROOM: usize = 1 << 19;
+const IN_FLIGHT_LIMIT: usize = 1 << 19;
 const BACKLOG: i32 = 4_096;
 
 /// Encoded requests, and where each one's answer goes.
@@ -32,7 +32,7 @@ pub struct Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decided {
     pub slot: Slot,
-    pub lane: NodeId,
+    pub sequencer: NodeId,
     pub results: Bytes,
 }
 
@@ -49,50 +49,50 @@ pub struct Front {
     /// An account's requests always go to the same one.
     pub partitions: Vec<UnboundedSender<Batch>>,
     pub finished: Receiver<Finished>,
-    /// How often it takes what the door has admitted.
+    /// How often it takes what the router has admitted.
     pub gather: Duration,
     /// The most requests in a batch.
     pub batch_size: usize,
 }
 
 impl Front {
-    /// Opens the door and serves for good.
+    /// Opens the router and serves for good.
     pub fn run(self, cluster: &Cluster, me: NodeId, credentials: Credentials) -> anyhow::Result<()> {
-        let config = DoorConfig {
+        let config = RouterConfig {
             cluster: cluster.id,
             grid: cluster.grid,
             me,
-            threads: cluster.door_threads.context("set `door_threads` in the cluster file")?,
-            turns: Turns {
-                budget_per_s: cluster.turn_budget_per_s,
-                longest: Duration::from_micros(cluster.longest_turn_micros),
+            threads: cluster.router_threads.context("set `router_threads` in the cluster file")?,
+            send_windows: SendWindows {
+                budget_per_s: cluster.send_window_budget_per_s,
+                longest: Duration::from_micros(cluster.longest_send_window_micros),
             },
-            room: DOOR_ROOM,
+            in_flight_limit: IN_FLIGHT_LIMIT,
             slot: cluster.settings.slot(),
         };
         let listener = TcpListener::bind(cluster.node(me).gateways.listen_on()?)?;
         rustix::net::listen(&listener, BACKLOG)?;
-        // It looks more often than once a slot, so the door need not wake it.
-        let mut doors = router::open(listener, config, credentials, Arc::new(|| ()))?;
+        // It looks more often than once a slot, so the router need not wake it.
+        let mut router = router::open(listener, config, credentials, Arc::new(|| ()))?;
         let mut next_look = Instant::now();
         loop {
             let first = self.finished.recv_deadline(next_look).ok();
             for finished in first.into_iter().chain(self.finished.try_iter()) {
-                answer(&mut doors, finished);
+                answer(&mut router, finished);
             }
             if Instant::now() >= next_look {
                 next_look = Instant::now() + self.gather;
-                self.pass_on_requests(&mut doors);
+                self.pass_on_requests(&mut router);
             }
-            doors.flush(Some(types::ShardMap::new(types::HashKey::new([1; 16]), 1)));
+            router.flush(Some(types::ShardMap::new(types::HashKey::new([1; 16]), 1)));
         }
     }
 
-    fn pass_on_requests(&self, doors: &mut Doors) {
+    fn pass_on_requests(&self, router: &mut RouterHandle) {
         let count = self.partitions.len();
         let mut batches: Vec<_> = iter::repeat_with(Batch::default).take(count).collect();
         let send = |partition: usize, batch| self.partitions[partition].send(batch).expect("no worker ends");
-        doors.take_requests(|ticket, request| {
+        router.take_requests(|ticket, request| {
             let partition = (request.account.0 % count as u64) as usize;
             let batch = &mut batches[partition];
             batch.tickets.push(ticket);
@@ -109,14 +109,14 @@ impl Front {
     }
 }
 
-fn answer(doors: &mut Doors, Finished { tickets, decided }: Finished) {
-    let Some(Decided { slot, lane, results }) = decided else {
+fn answer(router: &mut RouterHandle, Finished { tickets, decided }: Finished) {
+    let Some(Decided { slot, sequencer, results }) = decided else {
         return tickets
             .into_iter()
-            .for_each(|ticket| doors.answer(ticket, Answer::undecided(Outcome::UNKNOWN)));
+            .for_each(|ticket| router.answer(ticket, Answer::undecided(Outcome::UNKNOWN)));
     };
-    let mut results = Results::new(Position::new(slot, lane, ShardId(0), 0), &results);
+    let mut results = Results::new(Position::new(slot, sequencer, ShardId(0), 0), &results);
     for ticket in tickets {
-        doors.answer(ticket, results.take().expect("each command has a result"));
+        router.answer(ticket, results.take().expect("each command has a result"));
     }
 }

@@ -1,7 +1,7 @@
 //! Measures what Kestrel could run instead of Clockwork. `README.md` says how each peer is set up.
 //!
-//! Every peer stands behind Clockwork's own door and gives each answer a position. So one load tool drives them
-//! all, one checker judges them all, and only what is behind the door differs.
+//! Every peer stands behind Clockwork's own router and gives each answer a position. So one load tool drives them
+//! all, one checker judges them all, and only what is behind the router differs.
 //!
 //! ```text
 //!   compare --starts--> node --> front --batches--> raft      (five such processes)
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 enum Command {
     /// Finds each peer's highest rate with p99 within 10 ms, its rate at saturation, and its stall in a crash
     Compare(Box<compare::Args>),
-    /// One process with a door. It takes the flags of `clockwork node`, so that a `LocalCluster` can start it.
+    /// One process with a router. It takes the flags of `clockwork node`, so that a `LocalCluster` can start it.
     #[command(hide = true)]
     Node {
         #[arg(long)]
@@ -35,7 +35,7 @@ enum Command {
     },
 }
 
-/// What stands behind a node's door. It is kept in a file beside the cluster file.
+/// What stands behind a node's router. It is kept in a file beside the cluster file.
 #[derive(Debug, Serialize, Deserialize)]
 enum Backend {
     Raft(raft::Tuning),

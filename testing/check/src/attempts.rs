@@ -82,8 +82,8 @@ pub(crate) fn gather<'a>(
         }
         let originals = attempts.clone().filter(|attempt| attempt.kind != Kind::REVERSE);
         let reversals = attempts.filter(|attempt| attempt.kind == Kind::REVERSE);
-        let original = judge(originals.clone(), terms, report);
-        let reversal = judge(reversals.clone(), terms, report);
+        let original = evaluate(originals.clone(), terms, report);
+        let reversal = evaluate(reversals.clone(), terms, report);
         account.add(original, reversal, originals.clone());
         account.add(reversal, original, reversals);
         account.unsettled.allow_for(original, reversal, originals);
@@ -141,7 +141,7 @@ impl Unsettled {
 }
 
 /// Checks that the attempts of one request agree, and tells what became of it.
-fn judge<'a>(
+fn evaluate<'a>(
     attempts: impl Iterator<Item = &'a Record> + Clone,
     terms: &Terms,
     report: &mut Report,

@@ -3,7 +3,7 @@
 //! Linearizability is hard to check in general because the order has to be guessed. Clockwork names its order:
 //! every decided answer has a position. So the check takes that claim and tests it three ways:
 //!
-//! 1. `attempts`: all attempts with one account and ID tell one story, and each refusal has a reason.
+//! 1. `attempts`: all attempts with one account and ID tell one scenario, and each refusal has a reason.
 //! 2. `replay`: an account's answers, in the order of their positions, are what one ledger would say.
 //!    `cards` does this for an account that uses holds, partial approvals or controls.
 //! 3. `order`: positions are unique, and agree with real time across all accounts.
@@ -93,7 +93,7 @@ pub fn check(history: &[Record], terms: &Terms) -> Result<Report, HistoryError> 
 
 /// Checks histories that together hold every request since the opening, for each account that they name.
 pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, HistoryError> {
-    Ok(judge(histories, |_| true, terms)?.0)
+    Ok(evaluate(histories, |_| true, terms)?.0)
 }
 
 /// Checks the records, from all histories, of some of the accounts, and adds them to `outline`. The check is
@@ -106,7 +106,7 @@ pub fn check_bucket(
     if records.is_empty() {
         return Ok(Report::default());
     }
-    let (report, placed) = judge(&[records], |_| true, terms)?;
+    let (report, placed) = evaluate(&[records], |_| true, terms)?;
     placed.iter().flatten().for_each(|placed| outline.note(placed));
     Ok(report)
 }
@@ -114,13 +114,13 @@ pub fn check_bucket(
 /// Checks a history from which one account's plain requests were `packed` away.
 pub fn check_with_packed(history: &[Record], packed: &Packed, terms: &Terms) -> Result<Report, HistoryError> {
     let mut outline = Outline::default();
-    let (others, placed) = judge(&[history], |account| account != packed.account(), terms)?;
+    let (others, placed) = evaluate(&[history], |account| account != packed.account(), terms)?;
     placed.into_iter().flatten().for_each(|placed| outline.note(&placed));
     Ok(others.merge(packed.check(history, terms, &mut outline)).merge(outline.check(terms)))
 }
 
 /// Judges the accounts that are `wanted`, and returns their decided requests too.
-fn judge<'a>(
+fn evaluate<'a>(
     histories: &[&'a [Record]],
     wanted: impl Fn(u64) -> bool + Sync,
     terms: &Terms,

@@ -45,7 +45,7 @@ impl fmt::Display for Promise {
             Self::AtMostOnce => "a retried ID is applied at most once",
             Self::RightOutcome => "every outcome follows the ledger's rules",
             Self::RefusalsHaveNoEffect => "a refusal has no effect",
-            Self::HonestRefusals => "a request is refused as unfit exactly when it is",
+            Self::HonestRefusals => "a request is refused as unhealthy exactly when it is",
         })
     }
 }

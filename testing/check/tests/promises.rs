@@ -35,7 +35,7 @@ fn read() -> Record {
     request(Kind::READ, 0, 0)
 }
 
-trait Story: Sized {
+trait RecordBuilder: Sized {
     fn decided(self, slot: u64, outcome: Outcome, balance: i64) -> Self;
     fn during(self, sent: u64, answered: u64) -> Self;
     fn on(self, account: u64) -> Self;
@@ -50,7 +50,7 @@ trait Story: Sized {
     }
 }
 
-impl Story for Record {
+impl RecordBuilder for Record {
     fn decided(self, slot: u64, outcome: Outcome, balance: i64) -> Self {
         Self { slot, outcome, balance, ..self }.during(slot, slot)
     }

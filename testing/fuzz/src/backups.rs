@@ -54,7 +54,9 @@ pub fn read(file: File) {
 fn believe(manifest: &Manifest) {
     manifest.bytes();
     let cluster = Cluster::parse(CLUSTER_FILE, Path::new("/ledger/cluster.toml")).expect("it is valid");
-    assert!(manifest.record_for(&cluster).ok().is_none_or(|record| record.is_plausible()));
+    assert!(
+        manifest.configuration_for(&cluster).ok().is_none_or(|configuration| configuration.is_plausible())
+    );
     let image = &manifest.shards[0].checkpoint.image;
     _ = Loader::new(ShardId(0), &manifest.settings, manifest.hash_key, &Memory::default(), image)
         .and_then(Loader::finish);

@@ -4,7 +4,7 @@ use arbitrary::Arbitrary;
 use net::{Service, greeting};
 use server::admin::NodeReport;
 use types::fault_injection::Faults;
-use types::{ArbiterRequest, Record};
+use types::{ArbiterRequest, Configuration};
 
 use crate::cluster::{Channel, HASH_KEY, ID, settings};
 use crate::edit::{Edit, edited};
@@ -30,7 +30,7 @@ pub fn receive(call: Call<'_>) {
             }
         }
         Call::ToArbiter(bytes) => {
-            let stored = Record::genesis(ID, settings(1), HASH_KEY);
+            let stored = Configuration::genesis(ID, settings(1), HASH_KEY);
             if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
                 && let Some(next) = arbiter::decide(&stored, &request)
             {

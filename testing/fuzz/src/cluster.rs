@@ -3,12 +3,12 @@
 //! Everything else is instant and reliable. Bad timing is the simulator's subject; bad bytes are this one's.
 
 use ledger::Memory;
-use protocol::{Action, CallId, Config, LoanRequest, Node, Now, TransferReply, TransferRequest};
+use protocol::{Action, BackupReadRequest, CallId, Config, Node, Now, TransferReply, TransferRequest};
 use storage::{Identity, MemoryDisk, Store};
 use types::feed::{Call, Reply};
 use types::{
-    AccountId, ArbiterReply, ArbiterRequest, ClusterId, Digest, Entry, Grid, HashKey, Kind, Moment, NodeId,
-    Record, Request, RequestId, Settings, Ticket, Tuning, UnixTime,
+    AccountId, ArbiterReply, ArbiterRequest, ClusterId, Configuration, Digest, Entry, Grid, HashKey, Kind,
+    Moment, NodeId, Request, RequestId, Settings, Ticket, Tuning, UnixTime,
 };
 
 use crate::edit::{Edit, edited, edited_message};
@@ -70,7 +70,7 @@ struct Process {
 pub struct Cluster {
     grid: Grid,
     tuning: Tuning,
-    record: Record,
+    configuration: Configuration,
     disks: Vec<MemoryDisk>,
     processes: Vec<Option<Process>>,
     now: Now,
@@ -85,7 +85,7 @@ impl Cluster {
         let mut cluster = Self {
             grid,
             tuning,
-            record: Record::genesis(ID, settings(grid.shards), HASH_KEY),
+            configuration: Configuration::genesis(ID, settings(grid.shards), HASH_KEY),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
             processes: (0..grid.size()).map(|_| None).collect(),
             now: Now { monotonic: Moment(0), wall: START, slot_clock_error: 0 },
@@ -130,8 +130,8 @@ impl Cluster {
         self.processes[me.index()] = store.map(|store| Process { node: Node::new(config, self.now), store });
     }
 
-    /// Gives a lane a few requests, which between them fill every kind of checkpoint part.
-    pub fn submit(&mut self, lane: NodeId, count: u8) {
+    /// Gives a sequencer a few requests, which between them fill every kind of checkpoint part.
+    pub fn submit(&mut self, sequencer: NodeId, count: u8) {
         for _ in 0..count {
             let serial = self.next_serial();
             let (kind, payload): (_, &[u8]) = match serial % 3 {
@@ -141,18 +141,18 @@ impl Cluster {
             };
             let (id, account) =
                 (RequestId::new(self.now.wall.millis(), serial.into()), AccountId(serial % 16));
-            if let Some(node) = self.node(lane) {
+            if let Some(node) = self.node(sequencer) {
                 node.handle_request(Ticket(serial), Request { kind, id, account, amount: 9, payload });
             }
         }
     }
 
     pub fn run_slot(&mut self) {
-        let slot = self.record.settings.slot();
+        let slot = self.configuration.settings.slot();
         self.now = Now { monotonic: self.now.monotonic + slot, wall: self.now.wall + slot, ..self.now };
         // The second turn does what a node puts off until its frames have left.
         for _ in 0..2 {
-            self.grid.nodes().iter().for_each(|node| self.turn(node));
+            self.grid.nodes().iter().for_each(|node| self.iteration(node));
         }
     }
 
@@ -162,10 +162,10 @@ impl Cluster {
     }
 
     /// Calls a node as a backup would. Nobody reads the reply.
-    pub fn borrow(&mut self, lender: NodeId, request: LoanRequest) {
+    pub fn borrow(&mut self, backup_source: NodeId, request: BackupReadRequest) {
         let call = CallId(self.next_serial() << 32 | u64::from(BACKUP.0));
-        if let Some(node) = self.node(lender) {
-            node.handle_loan(call, request);
+        if let Some(node) = self.node(backup_source) {
+            node.handle_backup_read(call, request);
         }
     }
 
@@ -175,7 +175,7 @@ impl Cluster {
         store.answer_reader(call, node.frontier()).ok()
     }
 
-    fn turn(&mut self, me: NodeId) {
+    fn iteration(&mut self, me: NodeId) {
         let (now, mut datagram) = (self.now, Vec::new());
         let Some(node) = self.node(me) else { return };
         node.advance(now, || true);
@@ -217,10 +217,10 @@ impl Cluster {
     }
 
     fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
-        if let Some(next) = arbiter::decide(&self.record, request) {
-            self.record = next.clone();
+        if let Some(next) = arbiter::decide(&self.configuration, request) {
+            self.configuration = next.clone();
         }
-        let reply = ArbiterReply::Current { record: self.record.clone(), clock: self.now.wall };
+        let reply = ArbiterReply::Current { configuration: self.configuration.clone(), clock: self.now.wall };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),
             None => reply,
@@ -285,8 +285,8 @@ fn with_digests(mut forged: TransferReply, honest: &TransferReply) -> TransferRe
             *entry = Entry::new(end.digest, entry.epoch, entry.point.slot, entry.time, entry.body.clone());
             end = entry.point;
         }
-        if stretch.held == honest.held && stretch.held.slot == end.slot {
-            stretch.held = end;
+        if stretch.durable == honest.durable && stretch.durable.slot == end.slot {
+            stretch.durable = end;
         }
     }
     forged

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
 use tls::fixture::{Fixture, pair};
-use tls::{Credentials, Keyring, Sealer};
+use tls::{Credentials, Encryptor, Keyring};
 use types::NodeId;
 
 use crate::edit::{Edit, edited};
@@ -27,7 +27,7 @@ pub enum Step {
     Deliver(u8, Vec<Edit>),
 }
 
-struct Sealed {
+struct Encrypted {
     datagram: Vec<u8>,
     envelope: Vec<u8>,
     has_opened: bool,
@@ -35,24 +35,24 @@ struct Sealed {
 
 pub fn open(steps: Vec<Step>) {
     let mut keyring = Keyring::default();
-    let (mut sealer, mut keys) = (exchange(&mut keyring), 1);
-    let mut sealed = Vec::<Sealed>::new();
+    let (mut encryptor, mut keys) = (exchange(&mut keyring), 1);
+    let mut encrypted = Vec::<Encrypted>::new();
     for step in steps {
         match step {
-            Step::NewKey if keys < MOST_KEYS => (sealer, keys) = (exchange(&mut keyring), keys + 1),
+            Step::NewKey if keys < MOST_KEYS => (encryptor, keys) = (exchange(&mut keyring), keys + 1),
             Step::Seal(datagram, lost) => {
                 let mut envelope = Vec::new();
                 for _ in 0..=lost % 10_000 {
                     envelope.clear();
-                    assert!(sealer.seal(&datagram, &mut envelope));
+                    assert!(encryptor.encrypt(&datagram, &mut envelope));
                 }
-                sealed.push(Sealed { datagram, envelope, has_opened: false });
+                encrypted.push(Encrypted { datagram, envelope, has_opened: false });
             }
-            Step::Deliver(choice, edits) if !sealed.is_empty() => {
-                let arrived = edited(&sealed[usize::from(choice) % sealed.len()].envelope, &edits);
-                if let Ok(opened) = keyring.open(&mut arrived.clone()) {
+            Step::Deliver(choice, edits) if !encrypted.is_empty() => {
+                let arrived = edited(&encrypted[usize::from(choice) % encrypted.len()].envelope, &edits);
+                if let Ok(opened) = keyring.decrypt(&mut arrived.clone()) {
                     let genuine =
-                        sealed.iter_mut().find(|it| it.envelope == arrived).expect("no forgery opens");
+                        encrypted.iter_mut().find(|it| it.envelope == arrived).expect("no forgery opens");
                     assert_eq!(opened, (SENDER, &genuine.datagram[..]));
                     assert!(!std::mem::replace(&mut genuine.has_opened, true), "no replay opens");
                 }
@@ -61,13 +61,13 @@ pub fn open(steps: Vec<Step>) {
         }
     }
     let mut last = Vec::new();
-    assert!(sealer.seal(b"last", &mut last));
-    assert!(keyring.open(&mut last).is_ok(), "nothing that came before shuts out the sender");
+    assert!(encryptor.encrypt(b"last", &mut last));
+    assert!(keyring.decrypt(&mut last).is_ok(), "nothing that came before shuts out the sender");
 }
 
-fn exchange(keyring: &mut Keyring) -> Sealer {
+fn exchange(keyring: &mut Keyring) -> Encryptor {
     let [sender, receiver] =
         pair(&NODES[0], &NODES[1]).unwrap().map(|mut end| end.take_frame_keys().unwrap());
-    keyring.add(SENDER, receiver.opener);
-    sender.sealer
+    keyring.add(SENDER, receiver.decryptor);
+    sender.encryptor
 }

@@ -1,4 +1,4 @@
-//! What a member of etcd replies. The record inside is the business of the `calls` target.
+//! What a member of etcd replies. The configuration inside is the business of the `calls` target.
 
 use std::io::Read;
 

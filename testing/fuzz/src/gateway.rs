@@ -46,7 +46,7 @@ pub enum Speech {
     Welcome,
     Serving(bool),
     Pong,
-    Turn(u16, u16),
+    SendWindow(u16, u16),
     Goodbye(u8),
     Answers(Vec<(u8, u8)>),
 }
@@ -61,8 +61,8 @@ impl Speech {
             }
             Self::Serving(serving) => ToGateway::Serving(*serving).encode(&mut out),
             Self::Pong => ToGateway::Pong.encode(&mut out),
-            Self::Turn(period, first) => {
-                ToGateway::Turn { period: micros(period), first_in: micros(first) }.encode(&mut out);
+            Self::SendWindow(period, first) => {
+                ToGateway::SendWindow { period: micros(period), first_in: micros(first) }.encode(&mut out);
             }
             Self::Goodbye(reason) => {
                 ToGateway::Goodbye { reason: Reason(*reason), text: "bye" }.encode(&mut out)

@@ -19,15 +19,15 @@ const PART_BYTES: usize = 256;
 #[derive(Arbitrary, Debug)]
 pub struct Slot {
     millis_later: u8,
-    lane: u8,
+    sequencer: u8,
     commands: Vec<Command>,
     edits: Vec<Edit>,
 }
 
 impl Slot {
-    /// Whether a copy could have merged it.
+    /// Whether a replica could have merged it.
     pub fn is_honest(&self) -> bool {
-        self.edits.is_empty() && usize::from(self.lane) < types::Grid::MAX_NODES
+        self.edits.is_empty() && usize::from(self.sequencer) < types::Grid::MAX_NODES
     }
 }
 
@@ -94,7 +94,7 @@ impl Shard {
     /// Takes a checkpoint while `entry` is applied ahead, and then undoes the entry.
     fn take_checkpoint_before(&mut self, entry: &Entry) {
         self.ledger.begin_snapshot(PART_BYTES);
-        self.ledger.apply_ahead(entry, |_, _| {});
+        self.ledger.apply_speculatively(entry, |_, _| {});
         self.finish_checkpoint();
         self.ledger.undo_after(self.ledger.applied().slot);
     }
@@ -123,7 +123,7 @@ pub fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
         *time = *time + Duration::from_millis(slot.millis_later.into());
         let (mut commands, mut body) = (Vec::new(), Vec::new());
         slot.commands.iter().for_each(|command| command.encode(time.millis(), hold, &mut commands));
-        Entry::push_frame(&mut body, NodeId(slot.lane), &commands);
+        Entry::push_frame(&mut body, NodeId(slot.sequencer), &commands);
         let entry =
             Entry::new(end.digest, Epoch(1), end.slot.next(), *time, edited(&body, &slot.edits).into());
         *end = entry.point;
@@ -134,16 +134,16 @@ pub fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
 /// Applies an entry, checks that each command got one result, and returns the results.
 fn apply(ledger: &mut Ledger, entry: &Entry) -> Vec<u8> {
     let (mut frames, mut all) = (entry.frames(), Vec::new());
-    ledger.apply(entry, |lane, bytes| {
+    ledger.apply(entry, |sequencer, bytes| {
         let (_, commands) = frames.next().expect("results are for a frame");
-        let mut results = Results::new(Position::new(entry.point.slot, lane, SHARD, 0), bytes);
+        let mut results = Results::new(Position::new(entry.point.slot, sequencer, SHARD, 0), bytes);
         assert_eq!(std::iter::from_fn(|| results.take().ok()).count(), Requests::new(commands).count());
         all.extend_from_slice(bytes);
     });
     all
 }
 
-/// Any body can be applied. A copy that loaded a checkpoint before each entry gives the same results, and so does
+/// Any body can be applied. A replica that loaded a checkpoint before each entry gives the same results, and so does
 /// one that had applied the entry once already and undone it.
 pub fn entries(slots: Vec<Slot>) {
     let (mut steady, mut restarted, mut undoing) = (Shard::new(), Shard::new(), Shard::new());

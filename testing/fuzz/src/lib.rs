@@ -11,7 +11,7 @@
 mod backups;
 mod calls;
 mod cluster;
-mod doors;
+mod datagram_transport;
 mod edit;
 mod envelope;
 mod etcd;
@@ -20,10 +20,10 @@ mod files;
 mod folder;
 mod gateway;
 mod ledgers;
+mod listeners;
 mod metrics;
 mod readers;
 mod script;
-mod shortcut;
 mod tools;
 
 use arbitrary::{Arbitrary, Unstructured};
@@ -37,7 +37,7 @@ pub type Target = fn(&[u8]);
 pub const TARGETS: &[(&str, Target)] = &[
     ("to_node", |input| run(input, gateway::to_node)),
     ("to_gateway", |input| run(input, gateway::to_gateway)),
-    ("shortcut", |input| run(input, shortcut::exchange)),
+    ("datagram_transport", |input| run(input, datagram_transport::exchange)),
     ("envelope", |input| run(input, envelope::open)),
     ("frames", |input| run(input, |script| script::play(script, Channel::Frames))),
     ("transfer", |input| run(input, |script| script::play(script, Channel::Transfer))),
@@ -53,8 +53,8 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("probes", tools::probes),
     ("files", |input| run(input, files::read)),
     ("backup", |input| run(input, backups::read)),
-    ("http", doors::http),
-    ("iso8583", doors::iso8583),
+    ("http", listeners::http),
+    ("iso8583", listeners::iso8583),
     ("metrics", metrics::request),
 ];
 

@@ -1,7 +1,7 @@
 //! Those who read a live cluster, backups and readers of the feed, and the files that the feed is served from.
 
 use arbitrary::Arbitrary;
-use protocol::LoanRequest;
+use protocol::BackupReadRequest;
 use storage::PartId;
 use types::feed::{Block, Call, Reply};
 use types::{Grid, Slot, Tuning};
@@ -25,9 +25,9 @@ pub enum Step {
     },
     Reach(u8),
     Read(u8, Edge),
-    BorrowCheckpoint(u8),
-    BorrowPart(u8, u8),
-    BorrowEntries(u8, Edge),
+    BackupCheckpoint(u8),
+    BackupPart(u8, u8),
+    BackupEntries(u8, Edge),
     /// It restarts with one block of one segment edited.
     Forge {
         node: u8,
@@ -59,8 +59,8 @@ pub fn call(steps: Vec<Step>) {
 fn take(cluster: &mut Cluster, step: Step) {
     match step {
         Step::Run { slots } => {
-            for lane in 0..=slots % 16 {
-                cluster.submit(cluster.pick(lane), 12);
+            for sequencer in 0..=slots % 16 {
+                cluster.submit(cluster.pick(sequencer), 12);
                 cluster.run_slot();
             }
         }
@@ -70,12 +70,12 @@ fn take(cluster: &mut Cluster, step: Step) {
             }
         }
         Step::Read(node, after) => read(cluster, node, Slot(after.value())),
-        Step::BorrowCheckpoint(node) => cluster.borrow(cluster.pick(node), LoanRequest::Checkpoint),
-        Step::BorrowPart(node, name) => {
-            cluster.borrow(cluster.pick(node), LoanRequest::Part(PartId::of(&[name])))
+        Step::BackupCheckpoint(node) => cluster.borrow(cluster.pick(node), BackupReadRequest::Checkpoint),
+        Step::BackupPart(node, name) => {
+            cluster.borrow(cluster.pick(node), BackupReadRequest::Part(PartId::of(&[name])))
         }
-        Step::BorrowEntries(node, after) => {
-            cluster.borrow(cluster.pick(node), LoanRequest::Committed { after: Slot(after.value()) });
+        Step::BackupEntries(node, after) => {
+            cluster.borrow(cluster.pick(node), BackupReadRequest::Committed { after: Slot(after.value()) });
         }
         Step::Forge { node, segment, block, edits } => {
             let node = cluster.pick(node);

@@ -11,9 +11,9 @@ const GRIDS: [(u8, u8); 3] = [(2, 1), (3, 1), (2, 2)];
 /// With longer scripts the fuzzer spends its time on new schedules, and hardly any on edits.
 const MOST_STEPS: usize = 5;
 /// Leaves a checkpoint with every kind of part, and some entries behind it.
-const PRELUDE: Step = Step::Run { slots: 7, lane: 0, requests: 12 };
+const PRELUDE: Step = Step::Run { slots: 7, sequencer: 0, requests: 12 };
 /// Long enough for a forgery to be logged, applied, and cut by a change of epoch.
-const AFTERMATH: Step = Step::Run { slots: 12, lane: 1, requests: 1 };
+const AFTERMATH: Step = Step::Run { slots: 12, sequencer: 1, requests: 1 };
 
 #[derive(Arbitrary, Debug)]
 pub struct Script {
@@ -24,7 +24,7 @@ pub struct Script {
 
 #[derive(Arbitrary, Debug)]
 enum Step {
-    Run { slots: u8, lane: u8, requests: u8 },
+    Run { slots: u8, sequencer: u8, requests: u8 },
     Kill(u8),
     Restart(u8),
     Meddle(Meddling),
@@ -47,9 +47,9 @@ pub fn play(script: Script, channel: Channel) {
     let chosen = script.steps.into_iter().take(MOST_STEPS);
     for step in [PRELUDE, Step::Meddle(script.meddling)].into_iter().chain(chosen).chain([AFTERMATH]) {
         match step {
-            Step::Run { slots, lane, requests } => {
+            Step::Run { slots, sequencer, requests } => {
                 for _ in 0..=slots % 16 {
-                    cluster.submit(cluster.pick(lane), requests % 16);
+                    cluster.submit(cluster.pick(sequencer), requests % 16);
                     cluster.run_slot();
                 }
             }

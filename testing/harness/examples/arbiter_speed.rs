@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use arbiter::Arbiter;
-use clockwork_harness::{Keeper, Layout, LocalCluster};
-use types::{ArbiterRequest, Grid, NodeId, Record};
+use clockwork_harness::{ArbiterKind, Layout, LocalCluster};
+use types::{ArbiterRequest, Configuration, Grid, NodeId};
 
 const CALLS: usize = 300;
 const FAULTS: usize = 25;
@@ -21,14 +21,14 @@ const CRASH_AFTER: Duration = Duration::from_millis(50);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let binary: PathBuf = std::env::args_os().nth(1).ok_or("name the clockwork binary")?.into();
-    measure(&binary, Keeper::BuiltIn)?;
-    measure(&binary, Keeper::OwnEtcd)
+    measure(&binary, ArbiterKind::BuiltIn)?;
+    measure(&binary, ArbiterKind::OwnEtcd)
 }
 
-fn measure(binary: &Path, keeper: Keeper) -> Result<(), Box<dyn Error>> {
-    println!("{keeper:?}");
+fn measure(binary: &Path, arbiter_kind: ArbiterKind) -> Result<(), Box<dyn Error>> {
+    println!("{arbiter_kind:?}");
     let (folder, layout) =
-        (tempfile::tempdir()?, Layout::small(Grid { replicas: 1, shards: 1 }).kept_by(keeper));
+        (tempfile::tempdir()?, Layout::small(Grid { replicas: 1, shards: 1 }).with_arbiter(arbiter_kind));
     let mut local = LocalCluster::create(binary, folder.path(), &layout)?;
     local.arbiters().try_for_each(|process| local.start(process))?;
     let cluster = local.cluster().clone();
@@ -36,12 +36,12 @@ fn measure(binary: &Path, keeper: Keeper) -> Result<(), Box<dyn Error>> {
     let connect = || arbiter::connect(&cluster, credentials.clone());
     let caller = &mut *connect();
     caller.keep_warm()?;
-    let mut record = read(caller);
+    let mut configuration = read(caller);
     thread::sleep(REST);
 
     show("first read", (0..CALLS).map(|_| time(|| read(&mut *connect()))));
     show("read", (0..CALLS).map(|_| time(|| read(caller))));
-    show("swap", (0..CALLS).map(|_| time(|| swap(caller, &mut record))));
+    show("swap", (0..CALLS).map(|_| time(|| swap(caller, &mut configuration))));
     for (name, is_silent) in [("leader killed", false), ("leader silent", true)] {
         let mut times = Vec::new();
         for _ in 0..FAULTS {
@@ -54,7 +54,7 @@ fn measure(binary: &Path, keeper: Keeper) -> Result<(), Box<dyn Error>> {
                 }
                 thread::sleep(CRASH_AFTER);
                 read(caller);
-                swap(caller, &mut record);
+                swap(caller, &mut configuration);
             }));
             local.restart(leader)?;
             thread::sleep(REST);
@@ -64,20 +64,23 @@ fn measure(binary: &Path, keeper: Keeper) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn ask(caller: &mut dyn Arbiter, request: &ArbiterRequest) -> Record {
+fn ask(caller: &mut dyn Arbiter, request: &ArbiterRequest) -> Configuration {
     loop {
         if let Ok(report) = caller.ask(request) {
-            return report.record.expect("the record was created");
+            return report.configuration.expect("the configuration was created");
         }
     }
 }
 
-fn read(caller: &mut dyn Arbiter) -> Record {
+fn read(caller: &mut dyn Arbiter) -> Configuration {
     ask(caller, &ArbiterRequest::Read)
 }
 
-fn swap(caller: &mut dyn Arbiter, record: &mut Record) {
-    *record = ask(caller, &ArbiterRequest::Swap(Record { epoch: record.epoch.next(), ..record.clone() }));
+fn swap(caller: &mut dyn Arbiter, configuration: &mut Configuration) {
+    *configuration = ask(
+        caller,
+        &ArbiterRequest::Swap(Configuration { epoch: configuration.epoch.next(), ..configuration.clone() }),
+    );
 }
 
 fn time<T>(work: impl FnOnce() -> T) -> Duration {

@@ -12,7 +12,7 @@ use tls::Authority;
 use types::NodeId;
 
 use crate::ports::Ports;
-use crate::{Keeper, Layout, LocalEdge, LocalError, etcd, spawner};
+use crate::{ArbiterKind, Layout, LocalEdge, LocalError, etcd, spawner};
 
 /// One of a cluster's processes. Wherever one is asked for, a `NodeId` will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,22 +59,22 @@ impl LocalCluster {
             return Err(LocalError::Exists(folder));
         }
         let mut ports = Ports::reserve(layout.grid)?;
-        let draft = match &layout.keeper {
-            Keeper::BuiltIn | Keeper::BuiltInWithoutRecord => ports.draft(layout.grid),
-            Keeper::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
-            Keeper::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
+        let draft = match &layout.arbiter_kind {
+            ArbiterKind::BuiltIn | ArbiterKind::BuiltInWithoutConfiguration => ports.draft(layout.grid),
+            ArbiterKind::OwnEtcd => ports.draft(layout.grid).with_etcd(&ports.add_etcd(etcd::MEMBERS)?),
+            ArbiterKind::Etcd(urls) => ports.draft(layout.grid).with_etcd(urls),
         };
         let draft = draft.with(&layout.overrides);
         // The file comes last, so whoever sees it finds a whole cluster. Only etcd's own members need it sooner.
         let cluster = draft.check(&path)?;
-        match layout.keeper {
-            Keeper::BuiltIn => arbiter::initialize(&cluster, layout.hash_key)?,
-            Keeper::Etcd(_) => etcd::create_record(&cluster, layout.hash_key)?,
-            Keeper::BuiltInWithoutRecord | Keeper::OwnEtcd => {}
+        match layout.arbiter_kind {
+            ArbiterKind::BuiltIn => arbiter::initialize(&cluster, layout.hash_key)?,
+            ArbiterKind::Etcd(_) => etcd::create_configuration(&cluster, layout.hash_key)?,
+            ArbiterKind::BuiltInWithoutConfiguration | ArbiterKind::OwnEtcd => {}
         }
         etcd::certify(&cluster, &Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?)?;
         let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
-        if layout.keeper == Keeper::OwnEtcd {
+        if layout.arbiter_kind == ArbiterKind::OwnEtcd {
             local.arbiters = (0..etcd::MEMBERS).map(Process::Etcd).collect();
             local.found_etcd(layout.hash_key)?;
         }
@@ -142,7 +142,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The processes that keep the record, running or not.
+    /// The processes that keep the configuration, running or not.
     pub fn arbiters(&self) -> impl Iterator<Item = Process> + use<> {
         self.arbiters.clone().into_iter()
     }

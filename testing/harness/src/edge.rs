@@ -12,9 +12,9 @@ use crate::ports::Ports;
 /// Where an edge listens, and how it is run.
 #[derive(Debug)]
 pub struct LocalEdge {
-    /// Its HTTP door.
+    /// Its HTTP router.
     pub http: Address,
-    /// Its ISO 8583 door.
+    /// Its ISO 8583 listener.
     pub iso8583: Address,
     /// Whether both speak TLS.
     pub is_secure: bool,

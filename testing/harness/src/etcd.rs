@@ -1,4 +1,4 @@
-//! A local cluster whose record is in etcd.
+//! A local cluster whose configuration is in etcd.
 
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -25,7 +25,7 @@ impl LocalCluster {
         members.find_map(|(member, status)| status.ok()?.is_leader.then_some(member))
     }
 
-    /// Runs its own etcd for just long enough to give it the record.
+    /// Runs its own etcd for just long enough to give it the configuration.
     pub(crate) fn found_etcd(&mut self, hash_key: HashKey) -> Result<(), LocalError> {
         self.arbiters().try_for_each(|member| self.start(member))?;
         let deadline = Instant::now() + TIME_TO_START;
@@ -38,7 +38,7 @@ impl LocalCluster {
             }
             thread::sleep(BETWEEN_LOOKS);
         }
-        create_record_by(deadline, self.cluster(), hash_key)?;
+        create_configuration_by(deadline, self.cluster(), hash_key)?;
         self.kill_all();
         Ok(())
     }
@@ -56,11 +56,15 @@ pub(crate) fn certify(cluster: &Cluster, authority: &Authority) -> Result<(), Tr
 }
 
 /// For somebody else's etcd, which may have been started only just now.
-pub(crate) fn create_record(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
-    create_record_by(Instant::now() + TIME_TO_ELECT, cluster, hash_key)
+pub(crate) fn create_configuration(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
+    create_configuration_by(Instant::now() + TIME_TO_ELECT, cluster, hash_key)
 }
 
-fn create_record_by(deadline: Instant, cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
+fn create_configuration_by(
+    deadline: Instant,
+    cluster: &Cluster,
+    hash_key: HashKey,
+) -> Result<(), ArbiterError> {
     loop {
         match arbiter::initialize(cluster, hash_key) {
             Err(ArbiterError::EtcdUnreachable(_)) if Instant::now() < deadline => {}

@@ -11,14 +11,14 @@ use crate::LocalError;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
-/// Who keeps a local cluster's record.
+/// Who keeps a local cluster's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum Keeper {
+pub enum ArbiterKind {
     /// The built-in arbiter.
     #[default]
     BuiltIn,
-    /// The same, with no record yet: a restore gives it one.
-    BuiltInWithoutRecord,
+    /// The same, with no configuration yet: a restore gives it one.
+    BuiltInWithoutConfiguration,
     /// Three members of etcd that are among the cluster's processes.
     OwnEtcd,
     /// An etcd that somebody else runs.
@@ -29,13 +29,13 @@ pub enum Keeper {
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub(crate) grid: Grid,
-    pub(crate) keeper: Keeper,
+    pub(crate) arbiter_kind: ArbiterKind,
     pub(crate) hash_key: HashKey,
     pub(crate) overrides: Vec<Override>,
 }
 
 impl Layout {
-    /// For tests: each shard has room for about 3 million remembered requests and 800,000 bare accounts.
+    /// For tests: each shard has room for about 3 million idempotency table entries and 800,000 bare accounts.
     pub fn small(grid: Grid) -> Self {
         Self::sized(grid, 64 * MIB, 128 * MIB, 32 * MIB)
     }
@@ -59,10 +59,10 @@ impl Layout {
         Self { hash_key, ..self }
     }
 
-    /// Says who keeps the record.
+    /// Says who keeps the configuration.
     #[must_use]
-    pub fn kept_by(self, keeper: Keeper) -> Self {
-        Self { keeper, ..self }
+    pub fn with_arbiter(self, arbiter_kind: ArbiterKind) -> Self {
+        Self { arbiter_kind, ..self }
     }
 
     /// Turns the feed on, with room for about ten million changes of each shard.
@@ -100,16 +100,16 @@ impl Layout {
             .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
     }
 
-    /// A node by itself would size its door as if it had the machine to itself, and a network with few packets.
+    /// A node by itself would size its router as if it had the machine to itself, and a network with few packets.
     fn sharing_cores(self, cores: usize) -> Self {
-        /// One replica's doors must be able to take all gateways. More threads than that only cost.
+        /// One replica's routers must be able to take all gateways. More threads than that only cost.
         const CORES_FOR_A_THREAD: usize = 8;
-        /// The doors then take about an eighth of the machine.
+        /// The routers then take about an eighth of the machine.
         const MESSAGES_PER_S_FOR_A_CORE: usize = 21_250;
         const MOST_CORES: usize = 64;
         let (grid, cores) = (self.grid, cores.min(MOST_CORES));
-        self.set("door_threads", cores.div_ceil(CORES_FOR_A_THREAD * usize::from(grid.shards))).set(
-            "turn_budget_per_s",
+        self.set("router_threads", cores.div_ceil(CORES_FOR_A_THREAD * usize::from(grid.shards))).set(
+            "send_window_budget_per_s",
             (cores * MESSAGES_PER_S_FOR_A_CORE / grid.size()).max(MESSAGES_PER_S_FOR_A_CORE),
         )
     }
@@ -117,7 +117,7 @@ impl Layout {
     fn sized(grid: Grid, accounts: u64, ids: u64, log: u64) -> Self {
         Self {
             grid,
-            keeper: Keeper::default(),
+            arbiter_kind: ArbiterKind::default(),
             hash_key: HashKey::new(rand::random()),
             overrides: Vec::new(),
         }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
 pub use edge::LocalEdge;
-pub use layout::{Keeper, Layout};
+pub use layout::{ArbiterKind, Layout};
 
 /// Why a local cluster could not be laid out or run.
 #[derive(Debug, thiserror::Error)]
@@ -33,7 +33,7 @@ pub enum LocalError {
     /// The settings make no cluster.
     #[error(transparent)]
     Config(#[from] config::ConfigError),
-    /// The record could not be created.
+    /// The configuration could not be created.
     #[error(transparent)]
     Arbiter(#[from] arbiter::ArbiterError),
     /// The certificates could not be made.
@@ -48,7 +48,7 @@ pub enum LocalError {
     /// The folder has a cluster already.
     #[error("{0} already holds a cluster; resume it, or choose an empty folder")]
     Exists(PathBuf),
-    /// An override would change what the record has fixed.
+    /// An override would change what the configuration has fixed.
     #[error(
         "the cluster in {0} keeps the grid and the sizes that it began with; use a new folder for others"
     )]

@@ -79,7 +79,7 @@ impl Ports {
         Draft::new(grid, &self.0[0].address(0), |node| std::array::from_fn(|index| self.of(node, index)))
     }
 
-    /// What moves `cluster` to the reserved ports. Addresses are in no record and on no node's disk.
+    /// What moves `cluster` to the reserved ports. Addresses are in no configuration and on no node's disk.
     pub(crate) fn moves(&self, cluster: &Cluster) -> Vec<Override> {
         let arbiter =
             cluster.arbiter.built_in().map(|_| Override::new("arbiter.address", self.0[0].address(0)));

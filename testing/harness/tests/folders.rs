@@ -41,7 +41,7 @@ fn a_folder_has_one_owner_and_is_never_laid_out_twice() {
 }
 
 #[test]
-fn resuming_may_change_tuning_but_not_what_the_record_has_fixed() {
+fn resuming_may_change_tuning_but_not_what_the_configuration_has_fixed() {
     let folder = tempfile::tempdir().unwrap();
     drop(create(folder.path()).unwrap());
     let resized = resume(folder.path(), &[Override::new("id_memory", "2 GiB")]);

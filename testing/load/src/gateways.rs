@@ -124,7 +124,7 @@ impl<T> Gateways<T> {
     }
 
     /// Sends and receives, waiting until `wake_at` at most. `ended` gets a time after the answer's arrival.
-    pub fn turn(
+    pub fn run_iteration(
         &mut self,
         wake_at: UnixTime,
         mut ended: impl FnMut(UnixTime, Completion<T>),

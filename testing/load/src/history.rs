@@ -154,11 +154,11 @@ pub(crate) mod tests {
     use super::*;
     use crate::trace::tests::arrival;
 
-    pub fn exchange(arrival: Arrival, wait_ns: u64, outcome: Outcome) -> Exchange {
+    pub fn exchange(arrival: Arrival, latency_ns: u64, outcome: Outcome) -> Exchange {
         Exchange {
             arrival,
             sent: UnixTime(arrival.at_ns),
-            answered: UnixTime(arrival.at_ns + wait_ns),
+            answered: UnixTime(arrival.at_ns + latency_ns),
             position: Position { slot: Slot(11), place: 12 },
             balance: -13,
             moved: 0,

@@ -1,7 +1,7 @@
 //! Drives a cluster as its gateways would, and reports what they saw. `docs/load.md` is the guide.
 //!
 //! ```text
-//!   trace or traffic -> dealer -> senders (each with its own gateways) -> figures -> recorder -> history file
+//!   trace or traffic -> dispatcher -> senders (each with its own gateways) -> figures -> recorder -> history file
 //! ```
 //!
 //! Each arrow is a bounded queue between threads. The senders do nothing but send, receive and read the clock,
@@ -12,11 +12,10 @@
 
 mod accounts;
 mod audit;
+mod batch_queue;
 mod clock;
 pub mod command;
-mod conveyor;
-mod crew;
-mod dealer;
+mod dispatcher;
 mod gateways;
 mod history;
 mod history_writer;
@@ -34,6 +33,7 @@ mod statistics;
 mod sweep;
 mod trace;
 pub mod traffic;
+mod worker_pool;
 
 pub use accounts::profile;
 pub use audit::Audited;
@@ -42,7 +42,7 @@ pub use part::Part;
 pub use parts::{Checked, PartFigures, PartReport, Sharing};
 pub use plan::{Accounts, Generated, Plan, Source};
 pub use progress::{Progress, Stage};
-pub use report::{Report, Wait};
+pub use report::{Latency, Report};
 pub use run::Load;
 pub use statistics::{Counts, Figures, MISSED_MS, Span, Summary, TICK, Tick, Timeline};
 pub use trace::{Arrival, Detail, TraceError, TraceReader};

@@ -6,8 +6,8 @@ use std::{io, thread};
 use types::{AccountId, Outcome};
 
 use crate::audit::{Audit, Audited};
-use crate::conveyor::{Loader, Unloader, conveyor};
-use crate::dealer::News;
+use crate::batch_queue::{Loader, Unloader, batch_queue};
+use crate::dispatcher::DispatchProgress;
 use crate::history::{Exchange, Phase, Share};
 use crate::progress::Control;
 use crate::statistics::Statistics;
@@ -56,12 +56,12 @@ impl Named {
 fn count(
     senders: &Unloader<Exchange>,
     onward: &Loader<Exchange>,
-    news: &News,
+    dispatch_progress: &DispatchProgress,
     control: &Control,
 ) -> Option<Statistics> {
     let (mut batch, mut statistics) = (Vec::new(), None);
     while senders.receive(&mut batch).is_ok() {
-        let start = *news.start.wait();
+        let start = *dispatch_progress.start.wait();
         let statistics = statistics.get_or_insert_with(|| Statistics::new(start));
         batch.iter().for_each(|exchange| statistics.note(exchange));
         onward.send(&mut batch).expect("the recorder takes every batch");
@@ -69,7 +69,7 @@ fn count(
         progress.counts = statistics.counts();
         progress.done = progress.counts.offered;
     }
-    statistics.or_else(|| news.start.get().map(|&start| Statistics::new(start)))
+    statistics.or_else(|| dispatch_progress.start.get().map(|&start| Statistics::new(start)))
 }
 
 pub(crate) struct Recorder<H> {
@@ -95,14 +95,14 @@ impl<H: History> Recorder<H> {
     pub fn follow(
         &mut self,
         senders: &Unloader<Exchange>,
-        news: &News,
+        dispatch_progress: &DispatchProgress,
         control: &Control,
     ) -> Option<Statistics> {
-        let (onward, counted) = conveyor(QUEUED_BATCHES);
+        let (onward, counted) = batch_queue(QUEUED_BATCHES);
         thread::scope(|scope| {
             let counter = thread::Builder::new()
                 .name("load-figures".into())
-                .spawn_scoped(scope, move || count(senders, &onward, news, control))
+                .spawn_scoped(scope, move || count(senders, &onward, dispatch_progress, control))
                 .expect("a process that has started its senders can start one more thread");
             self.record(&counted, control);
             counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

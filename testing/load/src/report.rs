@@ -45,9 +45,9 @@ pub struct Report {
 
 /// A wait in milliseconds, for people to read.
 #[derive(Clone, Copy, Debug)]
-pub struct Wait(pub f64);
+pub struct Latency(pub f64);
 
-impl fmt::Display for Wait {
+impl fmt::Display for Latency {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.0 >= MISSED_MS { f.write_str("missed") } else { write!(f, "{:.2} ms", self.0) }
     }
@@ -55,7 +55,7 @@ impl fmt::Display for Wait {
 
 fn line(figures: &Figures, late_p99_ms: f64, late_max_ms: f64) -> String {
     let Figures { offered_per_s, decided_per_s, p50_ms, p99_ms, max_ms, .. } = *figures;
-    let [p50, p99, max, late_p99, late_max] = [p50_ms, p99_ms, max_ms, late_p99_ms, late_max_ms].map(Wait);
+    let [p50, p99, max, late_p99, late_max] = [p50_ms, p99_ms, max_ms, late_p99_ms, late_max_ms].map(Latency);
     format!(
         "{decided_per_s:.0} of {offered_per_s:.0}/s; p50 {p50}, p99 {p99}, max {max}; sent late p99 {late_p99}, \
          max {late_max}"
@@ -78,10 +78,10 @@ impl fmt::Display for Report {
         let outcomes: Vec<_> = outcomes.iter().map(|(name, count)| format!("{count} {name}")).collect();
         writeln!(f, "outcomes  {}", outcomes.join(", "))?;
         let [p50, p99, p999, max] =
-            [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms].map(Wait);
-        let worst = Wait(self.summary.worst_10s_p99_ms);
+            [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms].map(Latency);
+        let worst = Latency(self.summary.worst_10s_p99_ms);
         writeln!(f, "waits     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")?;
-        let [p99, max] = [self.summary.late_p99_ms, self.summary.late_max_ms].map(Wait);
+        let [p99, max] = [self.summary.late_p99_ms, self.summary.late_max_ms].map(Latency);
         writeln!(
             f,
             "sent late p99 {p99}, max {max} (the tool's own part of the waits; threads: {})",

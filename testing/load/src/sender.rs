@@ -7,8 +7,8 @@ use std::{io, thread};
 use crossbeam_channel::TryRecvError;
 use types::{Outcome, UnixTime};
 
+use crate::batch_queue::{Loader, Unloader};
 use crate::clock::Clock;
-use crate::conveyor::{Loader, Unloader};
 use crate::gateways::Gateways;
 use crate::history::{Attempt, Exchange, Phase};
 use crate::progress::Control;
@@ -16,13 +16,13 @@ use crate::settling::Settling;
 use crate::trace::Arrival;
 
 /// A sender that has fallen behind still reads its answers after this many requests.
-const SENDS_PER_TURN: usize = 8192;
+const SENDS_PER_ITERATION: usize = 8192;
 /// Beyond this many unanswered or unsettled requests, further ones wait, and are counted as late.
 const MOST_PENDING: usize = 4 << 20;
 const BATCH: usize = 1024;
 /// The longest that a sender sleeps, or keeps answers from the recorder.
 const NAP: Duration = Duration::from_millis(10);
-/// How soon it looks again for arrivals when the dealer has none at hand.
+/// How soon it looks again for arrivals when the dispatcher has none at hand.
 const HUNGRY_NAP: Duration = Duration::from_millis(1);
 /// A busy sender starts a round this often, and rests between. If it woke for each request and each answer
 /// instead, waking it would cost the nodes more than their writes do. The rest counts in every wait.
@@ -133,7 +133,7 @@ impl Sender {
     }
 
     fn send_due(&mut self, now: UnixTime) {
-        for _ in 0..SENDS_PER_TURN.min(self.room()) {
+        for _ in 0..SENDS_PER_ITERATION.min(self.room()) {
             let Some(arrival) = self.arrivals.take_due(now) else { return };
             let attempt = Attempt { arrival, sent: now, phase: Phase::Load };
             if arrival.must_not_be_sent() {
@@ -163,7 +163,7 @@ impl Sender {
     }
 
     fn receive(&mut self, wake_at: UnixTime) -> io::Result<()> {
-        self.gateways.turn(wake_at, |now, completion| {
+        self.gateways.run_iteration(wake_at, |now, completion| {
             let exchange = completion.token.completed(now, &completion);
             self.unsettled.handle_end(&exchange);
             self.ended.push(exchange);

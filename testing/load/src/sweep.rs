@@ -9,13 +9,13 @@ use types::{AccountId, Class, Kind, Outcome, Request, RequestId, UnixTime};
 
 use crate::accounts::write_profile;
 use crate::clock::Clock;
-use crate::crew::{Crew, Hand};
 use crate::gateways::Gateways;
 use crate::history::{Attempt, Exchange, Phase};
 use crate::part::Part;
 use crate::plan::Accounts;
 use crate::progress::{Control, Stage};
 use crate::trace::{Arrival, Detail};
+use crate::worker_pool::{Worker, WorkerPool};
 
 /// An account is asked only when all that came this many before it are decided. Resuming an interrupted
 /// opening relies on it.
@@ -125,7 +125,7 @@ impl Sweeper<'_> {
         sink: impl FnMut(&Exchange, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.control.begin(stage, Some(accounts.len() as u64));
-        self.sweep_share(stage, question, Crew::of(1).hand(0), accounts, sink)
+        self.sweep_share(stage, question, WorkerPool::of(1).hand(0), accounts, sink)
     }
 
     /// The same, for one hand's share of the accounts. It ends early if another hand fails.
@@ -133,7 +133,7 @@ impl Sweeper<'_> {
         &mut self,
         stage: Stage,
         question: Question,
-        hand: Hand<'_>,
+        hand: Worker<'_>,
         accounts: impl ExactSizeIterator<Item = AccountId>,
         mut sink: impl FnMut(&Exchange, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
@@ -145,19 +145,22 @@ impl Sweeper<'_> {
             self.check(stage, &window, now)?;
             let paused = now < window.paused_until;
             if !paused {
-                window.end = hand.slowest() + (WINDOW / hand.crew_size()) as u64;
-                let most_bytes = MOST_BYTES_IN_FLIGHT / hand.crew_size() / self.part.count() as usize;
+                window.end = hand.slowest() + (WINDOW / hand.worker_count()) as u64;
+                let most_bytes = MOST_BYTES_IN_FLIGHT / hand.worker_count() / self.part.count() as usize;
                 self.send(question, &mut window, &mut accounts, most_bytes, now);
             }
             let first_before = window.first;
             let mut result = Ok(());
-            self.gateways.turn(if paused { window.paused_until } else { now + NAP }, |now, completion| {
-                if let Some(exchange) = window.handle_answer(now, &completion)
-                    && result.is_ok()
-                {
-                    result = sink(&exchange, &completion.payload);
-                }
-            })?;
+            self.gateways.run_iteration(
+                if paused { window.paused_until } else { now + NAP },
+                |now, completion| {
+                    if let Some(exchange) = window.handle_answer(now, &completion)
+                        && result.is_ok()
+                    {
+                        result = sink(&exchange, &completion.payload);
+                    }
+                },
+            )?;
             result?;
             hand.note_decided(window.first);
             self.control.progress().done += window.first - first_before;

@@ -6,7 +6,7 @@ use rand::Rng;
 use types::fault_injection::{ClockFaults, HostClock};
 use types::{Moment, UnixTime};
 
-use crate::dice::Dice;
+use crate::random_source::RandomSource;
 
 /// The true Unix time at which every run begins.
 const DAWN: UnixTime = UnixTime(1_800_000_000_000_000_000);
@@ -40,11 +40,11 @@ pub struct Clock {
 
 impl Clock {
     /// A clock in good order, whose wall time is up to some tens of milliseconds off.
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(rng: &mut RandomSource) -> Self {
         Self {
-            origin: Moment(dice.spread(1..=1 << 50) - 1),
-            drift_ppm: dice.random_range(-100..=100),
-            wall_offset: dice.signed(1_000..=40_000_000),
+            origin: Moment(rng.spread(1..=1 << 50) - 1),
+            drift_ppm: rng.random_range(-100..=100),
+            wall_offset: rng.signed(1_000..=40_000_000),
             wall_step: 0,
             stood_still_at: Duration::ZERO,
             stood_still_for: Duration::ZERO,
@@ -99,10 +99,10 @@ mod tests {
 
     #[test]
     fn a_sleeper_never_wakes_before_its_deadline() {
-        let mut dice = Dice::new(1);
+        let mut rng = RandomSource::new(1);
         for _ in 0..10_000 {
-            let clock = Clock::draw(&mut dice);
-            let deadline = clock.origin + Duration::from_nanos(dice.spread(1..=1 << 40));
+            let clock = Clock::draw(&mut rng);
+            let deadline = clock.origin + Duration::from_nanos(rng.spread(1..=1 << 40));
             let woken = clock.monotonic(clock.when(deadline));
             assert!(woken >= deadline && woken - deadline < Duration::from_nanos(5));
         }

@@ -7,13 +7,13 @@ use std::fmt;
 pub enum Check {
     /// The answers keep every promise, as gateways saw them and as nodes gave them.
     History,
-    /// Copies apply one log, which no cut shortens, and reach one state.
-    Copies,
+    /// Replicas apply one log, which no cut shortens, and reach one state.
+    Replicas,
     /// Ledger time never runs backward, and never jumps on one clock's word.
     LedgerTime,
     /// Every request is answered exactly once.
     AnsweredOnce,
-    /// Only an incarnation that the record names decides anything.
+    /// Only an incarnation that the configuration names decides anything.
     Membership,
     /// An alarm is raised, or a process stops, exactly when there is cause.
     Alarms,
@@ -48,7 +48,7 @@ impl fmt::Display for Failure {
     }
 }
 
-/// Why a run ends before its story does.
+/// Why a run ends before its scenario does.
 #[derive(Debug)]
 pub enum Halt {
     Failed(Failure),

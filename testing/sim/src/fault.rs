@@ -10,13 +10,13 @@ pub enum Fault {
     Kill,
     /// The machine goes silent, and loses some of its unsynced writes.
     PowerCut,
-    /// The power goes for all copies of a shard, a whole replica, or everything.
+    /// The power goes for all replicas of a shard, a whole replica, or everything.
     Blackout,
     /// The process stands still.
     Pause,
 
     /// The process runs on, but its traffic is held.
-    HeldTraffic,
+    DelayedTraffic,
     Loss,
     /// Runs of K, K+1 or more losses on each link.
     Bursts,
@@ -61,7 +61,7 @@ pub enum Fault {
     /// The disk goes back to an earlier state.
     Rollback,
     /// One bit flips.
-    Rot,
+    Corruption,
     LostFile,
 
     ArbiterDown,
@@ -76,7 +76,7 @@ pub enum Fault {
     /// Many requests arrive at once.
     Surge,
 
-    /// The node, all copies of its shard, or its replica are asked to leave. Each restarts once it has.
+    /// The node, all replicas of its shard, or its replica are asked to leave. Each restarts once it has.
     Drain,
     /// The cluster files of some or all hosts lose their last replica for a while, whatever that is doing.
     FewerReplicas,
@@ -85,14 +85,14 @@ pub enum Fault {
 impl Fault {
     /// Whether it destroys data that was synced.
     pub fn destroys_data(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::Rot | Self::LostFile)
+        matches!(self, Self::Wipe | Self::Rollback | Self::Corruption | Self::LostFile)
     }
 
     /// How often it strikes, compared with the other faults of a run.
     pub fn weight(self) -> u32 {
         match self {
             Self::Kill | Self::PowerCut | Self::Pause => 4,
-            Self::Rollback | Self::Rot | Self::Drain | Self::FewerReplicas => 2,
+            Self::Rollback | Self::Corruption | Self::Drain | Self::FewerReplicas => 2,
             Self::Isolation | Self::OneWay | Self::PartialCut | Self::CrashInJob | Self::Blackout => 2,
             _ => 1,
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use protocol::{Counters, Drain, Event, Hindrance, Reason, Stuck, Unfit};
+use protocol::{Counters, Drain, DrainBlocker, Event, Reason, Stuck, Unhealthy};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use types::Outcome;
 
@@ -15,9 +15,9 @@ pub enum Probe {
     SealedForSilence,
     SealedForRestart,
     SealedOnHearsay,
-    SealedForDeafness,
+    SealedForOneWayPartition,
     SealedForAbsence,
-    SealedForUnfitness,
+    SealedForUnhealthiness,
     SealedForJoiner,
     SealedForTime,
     SealedForDrain,
@@ -27,26 +27,26 @@ pub enum Probe {
     Evicted,
     Drained,
     Leaving,
-    StayedAsLastCopy,
+    StayedAsLastReplica,
     ReplicasChanged,
     Trimmed,
     Undone,
     Recovered,
     RecoveredWithUndecidedEntries,
     FoundDamage,
-    FoundRot,
+    FoundCorruption,
     Copying,
     CopyingWithReuse,
     TooFarBehind,
     CaughtUp,
     Unpinned,
     Checkpointed,
-    StuckForMissingCopy,
+    StuckForMissingReplica,
     StuckWithNoGoodDisk,
     StuckBySplit,
-    UnfitDisk,
-    UnfitClock,
-    FitAgain,
+    UnhealthyDisk,
+    UnhealthyClock,
+    HealthyAgain,
     ArbiterLost,
     ArbiterBack,
     LossAccepted,
@@ -55,7 +55,7 @@ pub enum Probe {
 
     ResentCommands,
     LateSlots,
-    Repairs,
+    Retransmissions,
     LossesBeyondBound,
     CheckpointsCompared,
     Throttled,
@@ -66,7 +66,7 @@ pub enum Probe {
     LoneSurvivor,
     LedgerTimeJumped,
     ReceiveBufferOverflowed,
-    StruckMidTurn,
+    StruckMidIteration,
     StoppedByDisk,
     Ambushed,
 
@@ -104,26 +104,26 @@ impl Probe {
             Event::Evicted { .. } => Self::Evicted,
             Event::Drained { .. } => Self::Drained,
             Event::Draining(Drain::Leaving) => Self::Leaving,
-            Event::Draining(Drain::Staying(Hindrance::LastCopy { .. })) => Self::StayedAsLastCopy,
+            Event::Draining(Drain::Staying(DrainBlocker::LastReplica { .. })) => Self::StayedAsLastReplica,
             Event::Replicas(_) => Self::ReplicasChanged,
             Event::Trimmed { undone: 0, .. } => Self::Trimmed,
             Event::Trimmed { .. } => Self::Undone,
             Event::Recovered { undecided: 0, .. } => Self::Recovered,
             Event::Recovered { .. } => Self::RecoveredWithUndecidedEntries,
             Event::Damaged { .. } => Self::FoundDamage,
-            Event::Rot { .. } | Event::FeedDamaged { .. } => Self::FoundRot,
+            Event::Corruption { .. } | Event::FeedDamaged { .. } => Self::FoundCorruption,
             Event::Copying { reused: 0, .. } => Self::Copying,
             Event::Copying { .. } => Self::CopyingWithReuse,
             Event::TooFarBehind { .. } => Self::TooFarBehind,
             Event::CaughtUp { .. } => Self::CaughtUp,
             Event::Unpinned(_) => Self::Unpinned,
             Event::Checkpointed { .. } => Self::Checkpointed,
-            Event::Stuck(Stuck::Missing { .. }) => Self::StuckForMissingCopy,
+            Event::Stuck(Stuck::Missing { .. }) => Self::StuckForMissingReplica,
             Event::Stuck(Stuck::NoGoodDisk { .. }) => Self::StuckWithNoGoodDisk,
             Event::Stuck(Stuck::Split(_)) => Self::StuckBySplit,
-            Event::Unfit(Unfit::Disk) => Self::UnfitDisk,
-            Event::Unfit(Unfit::Clock) => Self::UnfitClock,
-            Event::Fit => Self::FitAgain,
+            Event::Unhealthy(Unhealthy::Disk) => Self::UnhealthyDisk,
+            Event::Unhealthy(Unhealthy::Clock) => Self::UnhealthyClock,
+            Event::Healthy => Self::HealthyAgain,
             Event::ArbiterLost => Self::ArbiterLost,
             Event::ArbiterBack => Self::ArbiterBack,
             Event::LossAccepted { .. } => Self::LossAccepted,
@@ -137,9 +137,9 @@ impl Probe {
             Reason::Silent(_) => Self::SealedForSilence,
             Reason::Restarted(_) => Self::SealedForRestart,
             Reason::Heard(_) => Self::SealedOnHearsay,
-            Reason::Deaf(_) => Self::SealedForDeafness,
+            Reason::OneWayPartition(_) => Self::SealedForOneWayPartition,
             Reason::Absent(_) => Self::SealedForAbsence,
-            Reason::Unfit(..) => Self::SealedForUnfitness,
+            Reason::Unhealthy(..) => Self::SealedForUnhealthiness,
             Reason::Drained(_) => Self::SealedForDrain,
             Reason::Joiner(_) => Self::SealedForJoiner,
             Reason::ClockSetBack => Self::SealedForTime,
@@ -204,7 +204,7 @@ impl Tally {
     pub(crate) fn add_counters(&mut self, counters: &Counters) {
         self.count(Probe::ResentCommands as usize, counters.resent);
         self.count(Probe::LateSlots as usize, counters.slots_late);
-        self.count(Probe::Repairs as usize, counters.repairs_sent);
+        self.count(Probe::Retransmissions as usize, counters.retransmissions_sent);
         self.count(Probe::LossesBeyondBound as usize, counters.losses_beyond_bound);
         self.count(Probe::CheckpointsCompared as usize, counters.checkpoints_compared);
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use clap::ValueEnum;
 use types::Digest;
 
-use crate::dice::Dice;
 use crate::failure::{Halt, Step};
-use crate::scenario::Scenario;
+use crate::parameters::Parameters;
+use crate::random_source::RandomSource;
 use crate::world::{Death, World};
-use crate::{Check, Failure, Profile, Tally, story};
+use crate::{Check, Failure, Profile, Tally, random_scenarios};
 
 /// How much a run prints. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -64,16 +64,16 @@ impl Run {
 
     /// Runs it on this thread. A panic in any crate is a failure like any other.
     pub fn run(self, trace: Trace) -> Report {
-        let mut dice = Dice::new(self.seed);
-        let mut scenario = Scenario::draw(&mut dice, self.profile);
+        let mut rng = RandomSource::new(self.seed);
+        let mut parameters = Parameters::draw(&mut rng, self.profile);
         if !self.is_plain {
-            scenario.add_cards_and_feed(self.seed, &mut dice);
+            parameters.add_cards_and_feed(self.seed, &mut rng);
         }
-        let mut world = World::new(scenario, dice, trace);
-        world.say(Trace::Events, format_args!("{:?}", world.scenario));
+        let mut world = World::new(parameters, rng, trace);
+        world.say(Trace::Events, format_args!("{:?}", world.parameters));
 
-        let ending = world.run_and_check(story::tell);
-        let decided = world.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count();
+        let ending = world.run_and_check(random_scenarios::tell);
+        let decided = world.checker.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()).count();
         Report {
             was_cut_short: matches!(ending, Err(Halt::BeyondAssumption)),
             failure: if let Err(Halt::Failed(failure)) = ending { Some(failure) } else { None },
@@ -92,7 +92,7 @@ impl World {
             let ending = events(self);
             self.grid().nodes().iter().for_each(|node| self.stop(node, Death::PowerCut));
             // A wrong answer is the better clue, and often the cause of whatever else went wrong.
-            self.judge.check_histories().and(ending)
+            self.checker.check_histories().and(ending)
         })
     }
 }

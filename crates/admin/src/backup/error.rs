@@ -39,7 +39,7 @@ pub enum BackupError {
     /// The copy kept losing the race with the shard's log.
     #[error("shard {} changes faster than it is copied; raise --rate, or use a faster place", .0.0)]
     TooSlow(ShardId),
-    /// A copy's log does not go on from what was fetched.
+    /// A replica's log does not go on from what was fetched.
     #[error("shard {}'s log changed after slot {}, as it does if a loss is accepted; try again", .0.0, .1)]
     Forked(ShardId, Slot),
     /// There is no manifest.
@@ -62,7 +62,7 @@ pub enum BackupError {
     Misfit(ShardId, Misfit),
     /// The old cluster's nodes could mix with the new one's.
     #[error(
-        "the backup is of this very cluster, {0}; restore into a new one, from `clockwork init --no-record`"
+        "the backup is of this very cluster, {0}; restore into a new one, from `clockwork init --no-configuration`"
     )]
     SameCluster(ClusterId),
     /// A data folder already holds a shard.

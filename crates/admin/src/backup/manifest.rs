@@ -43,7 +43,7 @@ pub struct ShardFiles {
     pub segments: Vec<PartId>,
     /// The last of those entries.
     pub end: Point,
-    /// The slot of a checkpoint that a copy took during that log, and the digest of its whole state there.
+    /// The slot of a checkpoint that a replica took during that log, and the digest of its whole state there.
     pub witness: Option<Point>,
 }
 

@@ -24,7 +24,7 @@ pub struct Backup {
 pub struct Rebuilt {
     /// The shard.
     pub shard: ShardId,
-    /// Its accounts and remembered requests.
+    /// Its accounts and idempotency table entries.
     #[serde(flatten)]
     pub stats: Stats,
 }

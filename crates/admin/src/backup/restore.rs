@@ -1,15 +1,15 @@
 //! Making a new cluster out of a backup.
 //!
 //! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
-//! as epoch 2 began: the record names every node and has a cut for each shard, and each folder's log ends at that cut.
-//! Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never empty, and
-//! never from another backup. A node whose folder is empty copies from its sibling.
+//! as epoch 2 began: the configuration names every node and has a cut for each shard, and each folder's log ends at
+//! that cut. Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never
+//! empty, and never from another backup. A node whose folder is empty copies from its peer.
 //!
-//! The folders have the record of epoch 1. That is newer than an empty cluster's, so they refuse such an arbiter. And
-//! it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
+//! The folders have the configuration of epoch 1. That is newer than an empty cluster's, so they refuse such an
+//! arbiter. And it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
 //!
-//! The record and the folders are functions of the backup and the cluster file alone. So each machine can restore
-//! its own node, in any order.
+//! The configuration and the folders are functions of the backup and the cluster file alone. So each machine can
+//! restore its own node, in any order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,33 +17,35 @@ use std::sync::Arc;
 use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
-use types::{Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Record, ShardId, ShardMap};
+use types::{
+    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, ShardId, ShardMap,
+};
 
 use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
 
 const FOLDERS_EPOCH: Epoch = Epoch(1);
 
 impl Manifest {
-    /// The first record for the arbiter of `cluster`, if that is restored from this backup.
-    pub fn record_for(&self, cluster: &Cluster) -> Result<Record, BackupError> {
-        self.record_of(FOLDERS_EPOCH.next(), cluster)
+    /// The first configuration for the arbiter of `cluster`, if that is restored from this backup.
+    pub fn configuration_for(&self, cluster: &Cluster) -> Result<Configuration, BackupError> {
+        self.configuration_of(FOLDERS_EPOCH.next(), cluster)
     }
 
-    fn record_of(&self, epoch: Epoch, cluster: &Cluster) -> Result<Record, BackupError> {
+    fn configuration_of(&self, epoch: Epoch, cluster: &Cluster) -> Result<Configuration, BackupError> {
         if cluster.id == self.cluster {
             return Err(BackupError::SameCluster(cluster.id));
         }
         let origin = Digest(cluster.id.0).then(&self.encode());
         let cut = |shard: ShardId| Point { slot: self.slot, digest: origin.then(&[shard.0]) };
         let ended = |epoch| Ended { epoch: Epoch(epoch), cuts: cluster.grid.shard_ids().map(cut).collect() };
-        Ok(Record {
+        Ok(Configuration {
             epoch,
             members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
             first_slot: self.slot.first_after_restore(cluster.id),
             first_time: self.time + self.settings.slot(),
             ended: (0..epoch.0).map(ended).collect(),
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
-            ..Record::genesis(cluster.id, cluster.settings, self.next_hash_key())
+            ..Configuration::genesis(cluster.id, cluster.settings, self.next_hash_key())
         })
     }
 
@@ -57,22 +59,23 @@ impl Manifest {
 impl Backup {
     /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
     pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
-        let record = self.manifest().record_of(FOLDERS_EPOCH, cluster)?;
+        let configuration = self.manifest().configuration_of(FOLDERS_EPOCH, cluster)?;
         let mut restored = Vec::new();
         for shard in cluster.grid.shard_ids() {
-            let copies = nodes & cluster.grid.copies_of(shard);
-            if copies.is_empty() {
+            let replicas = nodes & cluster.grid.replicas_of(shard);
+            if replicas.is_empty() {
                 continue;
             }
-            let folders = copies.iter().map(|node| self.blank_folder(cluster, node));
+            let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let ledger = self.reshard(&record, shard)?;
+            let ledger = self.reshard(&configuration, shard)?;
             restored.push(Rebuilt { shard, stats: ledger.stats() });
             tracing::info!("writing the new shard {}", shard.0);
             let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
-            for (node, folder) in copies.iter().zip(folders) {
+            for (node, folder) in replicas.iter().zip(folders) {
                 // This loads the folder again, as its node will.
-                let install = Job::Install { checkpoint: checkpoint.clone(), record: record.clone() };
+                let install =
+                    Job::Install { checkpoint: checkpoint.clone(), configuration: configuration.clone() };
                 if !matches!(folder.run(install)?, Done::Recovered(Recovery::Intact(_))) {
                     return Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone()));
                 }
@@ -92,10 +95,21 @@ impl Backup {
         }
     }
 
-    pub(crate) fn reshard(&self, record: &Record, shard: ShardId) -> Result<Ledger, BackupError> {
-        let (map, cut, manifest) = (record.shard_map(), record.last_cut(shard), self.manifest());
-        let mut resharder =
-            Resharder::new(shard, &record.settings, record.hash_key, &self.memory, cut, manifest.time)?;
+    pub(crate) fn reshard(
+        &self,
+        configuration: &Configuration,
+        shard: ShardId,
+    ) -> Result<Ledger, BackupError> {
+        let (map, cut, manifest) =
+            (configuration.shard_map(), configuration.last_cut(shard), self.manifest());
+        let mut resharder = Resharder::new(
+            shard,
+            &configuration.settings,
+            configuration.hash_key,
+            &self.memory,
+            cut,
+            manifest.time,
+        )?;
         for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
             resharder
                 .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)

@@ -45,19 +45,20 @@ fn restores(backup: &Backup) {
 
     let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
-    assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.remembered > 0));
+    assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.idempotency_entries > 0));
 
-    let record = backup.manifest().record_for(&cluster).unwrap();
-    assert!(record.is_plausible());
+    let configuration = backup.manifest().configuration_for(&cluster).unwrap();
+    assert!(configuration.is_plausible());
     for account in (1..=ACCOUNTS).map(AccountId) {
-        let mut ledger = backup.reshard(&record, record.shard_map().shard_for(account)).unwrap();
+        let mut ledger =
+            backup.reshard(&configuration, configuration.shard_map().shard_for(account)).unwrap();
         let mut body = Vec::new();
         Entry::push_frame(&mut body, NodeId(0), &life_of(account, time_of(account.0)));
         let retries = Entry::new(
             ledger.applied().digest,
-            record.epoch,
-            record.first_slot,
-            record.first_time,
+            configuration.epoch,
+            configuration.first_slot,
+            configuration.first_time,
             body.into(),
         );
         ledger.apply(&retries, |_, results| {

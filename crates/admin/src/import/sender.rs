@@ -109,7 +109,7 @@ impl Sender {
     ) {
         let mut in_flight = VecDeque::<(Instant, Pending, &mut Request)>::new();
         for request in requests.iter_mut().filter(|request| !request.is_decided()) {
-            let now = self.await_turn(if carries_profile { request.row.profile.len() } else { 0 });
+            let now = self.await_pace(if carries_profile { request.row.profile.len() } else { 0 });
             while let is_full = in_flight.len() >= MOST_IN_FLIGHT
                 && let Some((_, pending, oldest)) =
                     in_flight.pop_front_if(|(sent, ..)| is_full || now - *sent > LONGEST_LEAD)
@@ -122,7 +122,7 @@ impl Sender {
     }
 
     /// Sleeps until the next request may go, and returns the time.
-    fn await_turn(&mut self, profile_bytes: usize) -> Instant {
+    fn await_pace(&mut self, profile_bytes: usize) -> Instant {
         let now = Instant::now();
         let due = self.next_due.max(now - LONGEST_BURST);
         self.next_due = due + self.between_requests * (1 + profile_bytes / BYTES_FOR_A_REQUEST) as u32;

@@ -3,7 +3,7 @@
 use config::Address;
 use net::Link;
 use tls::{Credentials, Identity, Role};
-use types::{ArbiterRequest, ClusterId, Record};
+use types::{ArbiterRequest, ClusterId, Configuration};
 
 use super::message::{Call, Reply, TERMS};
 use crate::{Arbiter, ArbiterError, Report};
@@ -22,8 +22,8 @@ impl BuiltIn {
 
     fn exchange(&mut self, call: &Call) -> Result<Report, ArbiterError> {
         let unreachable = |error| ArbiterError::Unreachable(self.address.clone(), error);
-        let Reply { record, clock, pid } = self.link.call(call).map_err(unreachable)?;
-        Ok(Report { record, clock, pid: Some(pid) })
+        let Reply { configuration, clock, pid } = self.link.call(call).map_err(unreachable)?;
+        Ok(Report { configuration, clock, pid: Some(pid) })
     }
 }
 
@@ -32,7 +32,7 @@ impl Arbiter for BuiltIn {
         self.exchange(&Call::Ask(request.clone()))
     }
 
-    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError> {
-        self.exchange(&Call::Create(record.clone()))
+    fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError> {
+        self.exchange(&Call::Create(configuration.clone()))
     }
 }

@@ -1,4 +1,4 @@
-//! The record on disk.
+//! The configuration on disk.
 //!
 //! The file `record` is replaced by renaming a synced file over it, so a crash leaves the old one or the new one,
 //! and a wrong checksum always means damage. There is no older copy to fall back on, on purpose: falling back
@@ -9,21 +9,21 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use types::{ClusterId, Record};
+use types::{ClusterId, Configuration};
 
 use crate::ArbiterError;
 use crate::stored::{self, Unreadable};
 
-const RECORD: &str = "record";
+const CONFIGURATION: &str = "record";
 const NEXT: &str = "record.next";
 const DAMAGED: &str = "record.damaged";
 
-/// A locked folder, and the record that is durably in it.
+/// A locked folder, and the configuration that is durably in it.
 pub(crate) struct Folder {
     path: PathBuf,
     /// Holds the lock, and syncs the names of the files.
     handle: File,
-    record: Option<Record>,
+    configuration: Option<Configuration>,
 }
 
 impl Folder {
@@ -37,38 +37,38 @@ impl Folder {
         })?;
         // The folder may be new, or the last process may have died between its rename and its sync.
         handle.sync_all().and_then(|()| File::open(path.join(".."))?.sync_all()).map_err(disk)?;
-        let record = match fs::read(path.join(RECORD)) {
+        let configuration = match fs::read(path.join(CONFIGURATION)) {
             Ok(bytes) => decode_or_set_aside(path, &bytes)?,
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             Err(error) => return Err(disk(error)),
         };
-        match record {
+        match configuration {
             Some(other) if other.cluster != cluster => {
                 Err(ArbiterError::OtherCluster(path.into(), other.cluster))
             }
-            record => Ok(Self { path: path.into(), handle, record }),
+            configuration => Ok(Self { path: path.into(), handle, configuration }),
         }
     }
 
-    pub(crate) fn record(&self) -> Option<&Record> {
-        self.record.as_ref()
+    pub(crate) fn configuration(&self) -> Option<&Configuration> {
+        self.configuration.as_ref()
     }
 
-    /// After an error nobody knows which record the disk holds, so the folder must not be used again.
-    pub(crate) fn store(&mut self, record: Record) -> Result<(), ArbiterError> {
-        self.replace_file(&stored::encode(&record))
+    /// After an error nobody knows which configuration the disk holds, so the folder must not be used again.
+    pub(crate) fn store(&mut self, configuration: Configuration) -> Result<(), ArbiterError> {
+        self.replace_file(&stored::encode(&configuration))
             .map_err(|error| ArbiterError::Disk(self.path.clone(), error))?;
-        self.record = Some(record);
+        self.configuration = Some(configuration);
         Ok(())
     }
 
     fn replace_file(&self, text: &str) -> io::Result<()> {
         let next = self.path.join(NEXT);
-        // The record has the cluster's hash key.
+        // The configuration has the cluster's hash key.
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&next)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(next, self.path.join(RECORD))?;
+        fs::rename(next, self.path.join(CONFIGURATION))?;
         self.handle.sync_all()
     }
 }
@@ -80,10 +80,10 @@ impl Drop for Folder {
     }
 }
 
-fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Record>, ArbiterError> {
-    let (file, aside) = (folder.join(RECORD), folder.join(DAMAGED));
+fn decode_or_set_aside(folder: &Path, bytes: &[u8]) -> Result<Option<Configuration>, ArbiterError> {
+    let (file, aside) = (folder.join(CONFIGURATION), folder.join(DAMAGED));
     match stored::decode(bytes) {
-        Ok(record) => Ok(Some(record)),
+        Ok(configuration) => Ok(Some(configuration)),
         Err(Unreadable::OtherFormat(format)) => {
             Err(ArbiterError::OtherFormat(file.display().to_string(), format))
         }
@@ -103,27 +103,28 @@ mod tests {
 
     const CLUSTER: ClusterId = ClusterId(u64::MAX);
 
-    fn stored_in(path: &Path) -> Record {
-        let mut record = Record::genesis(CLUSTER, Settings::default(), types::HashKey::new([1; 16]));
-        record.members.insert(NodeId(1), Incarnation(u64::MAX - 1));
-        Folder::open(path, CLUSTER).unwrap().store(record.clone()).unwrap();
-        record
+    fn stored_in(path: &Path) -> Configuration {
+        let mut configuration =
+            Configuration::genesis(CLUSTER, Settings::default(), types::HashKey::new([1; 16]));
+        configuration.members.insert(NodeId(1), Incarnation(u64::MAX - 1));
+        Folder::open(path, CLUSTER).unwrap().store(configuration.clone()).unwrap();
+        configuration
     }
 
     #[test]
-    fn a_record_outlives_its_process_and_a_half_written_successor() {
+    fn a_configuration_outlives_its_process_and_a_half_written_successor() {
         let path = tempfile::tempdir().unwrap();
-        let record = stored_in(path.path());
+        let configuration = stored_in(path.path());
         fs::write(path.path().join(NEXT), "clockwork rec").unwrap();
-        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().record(), Some(&record));
+        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().configuration(), Some(&configuration));
     }
 
     #[test]
-    fn a_damaged_record_is_missing_and_is_kept_for_the_operator() {
+    fn a_damaged_configuration_is_missing_and_is_kept_for_the_operator() {
         let path = tempfile::tempdir().unwrap();
-        fs::write(path.path().join(RECORD), "rot").unwrap();
-        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().record(), None);
-        assert_eq!(fs::read(path.path().join(DAMAGED)).unwrap(), b"rot");
+        fs::write(path.path().join(CONFIGURATION), "corruption").unwrap();
+        assert_eq!(Folder::open(path.path(), CLUSTER).unwrap().configuration(), None);
+        assert_eq!(fs::read(path.path().join(DAMAGED)).unwrap(), b"corruption");
     }
 
     #[test]

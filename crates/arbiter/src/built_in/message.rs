@@ -3,25 +3,25 @@
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
 use tls::{Identity, Role};
-use types::{ArbiterRequest, Record, UnixTime};
+use types::{ArbiterRequest, Configuration, UnixTime};
 
 use crate::CALL_TIMEOUT;
 
-/// The record of the largest grid takes under 64 KiB.
+/// The configuration of the largest grid takes under 64 KiB.
 const MESSAGE_BYTES: usize = 256 * 1024;
 
 pub(crate) const TERMS: Terms =
     Terms { service: Service::Arbiter, message_bytes: MESSAGE_BYTES, timeout: CALL_TIMEOUT };
 
-/// Each is safe to repeat: the second time it finds its own record, or a later one, and changes nothing.
+/// Each is safe to repeat: the second time it finds its own configuration, or a later one, and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     Ask(ArbiterRequest),
-    Create(Record),
+    Create(Configuration),
 }
 
 impl Call {
-    /// Only the nodes decide who is a member, and only a person can say that a record is truly lost.
+    /// Only the nodes decide who is a member, and only a person can say that a configuration is truly lost.
     pub(crate) fn is_allowed_for(&self, caller: &Identity) -> bool {
         let (is_node, is_operator) = (caller.role() == Role::Node, caller.role() == Role::Operator);
         match self {
@@ -35,7 +35,7 @@ impl Call {
 /// The state after any call.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
-    pub record: Option<Record>,
+    pub configuration: Option<Configuration>,
     pub clock: UnixTime,
     pub pid: u32,
 }

@@ -9,14 +9,14 @@ use std::{process, thread};
 use config::Cluster;
 use net::Server;
 use tls::{Identity, Role};
-use types::{ClusterId, Grid, Record, UnixTime};
+use types::{ClusterId, Configuration, Grid, UnixTime};
 
 use super::folder::Folder;
 use super::message::{Call, Reply, TERMS};
 use crate::{ArbiterError, decide};
 
 /// Every node of the largest grid, as many stale streams of their former selves, and operators.
-const SEATS: usize = 4 * Grid::MAX_NODES;
+const MAX_CONNECTIONS: usize = 4 * Grid::MAX_NODES;
 
 /// Runs the built-in arbiter. It returns only if it cannot start or its disk fails, and then the process must
 /// exit: a sync that failed once cannot be trusted when it is tried again.
@@ -26,34 +26,38 @@ pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
     let credentials = cluster.credentials_of(&Identity::named_after(cluster.id, Role::Arbiter))?;
     let folder = Folder::open(data_dir, cluster.id)?;
     let listener = address.listen_on().and_then(TcpListener::bind);
-    let server = listener.and_then(|listener| Server::new(listener, TERMS, credentials, SEATS));
+    let server = listener.and_then(|listener| Server::new(listener, TERMS, credentials, MAX_CONNECTIONS));
     let server = server.map_err(|error| ArbiterError::Listen(address.clone(), error))?;
-    match folder.record() {
-        Some(record) => tracing::info!("the arbiter listens on {address}, in epoch {}", record.epoch),
+    match folder.configuration() {
+        Some(configuration) => {
+            tracing::info!("the arbiter listens on {address}, in epoch {}", configuration.epoch)
+        }
         None => tracing::error!(
-            "the arbiter listens on {address}, but has no record in {}; for a new cluster run \
-             `clockwork init --record` or `restore --record`, and for one that has run before \
-             `clockwork recover rebuild-record`",
+            "the arbiter listens on {address}, but has no configuration in {}; for a new cluster run \
+             `clockwork init --configuration` or `restore --configuration`, and for one that has run before \
+             `clockwork recover rebuild-configuration`",
             data_dir.display()
         ),
     }
 
     let (failures, failure) = mpsc::sync_channel(1);
-    let keeper =
-        Keeper { cluster: cluster.id, grid: cluster.grid, folder: Mutex::new(Some(folder)), failures };
-    thread::spawn(move || server.run(move |session, call| keeper.handle(session.peer().identity(), call)));
-    Err(failure.recv().expect("the keeper lives for ever"))
+    let arbiter_state =
+        ArbiterState { cluster: cluster.id, grid: cluster.grid, folder: Mutex::new(Some(folder)), failures };
+    thread::spawn(move || {
+        server.run(move |session, call| arbiter_state.handle(session.peer().identity(), call))
+    });
+    Err(failure.recv().expect("the arbiter lives for ever"))
 }
 
-struct Keeper {
+struct ArbiterState {
     cluster: ClusterId,
     grid: Grid,
-    /// Locked across the sync, so that no reader sees a record before it is durable. `None` after a failure.
+    /// Locked across the sync, so that no reader sees a configuration before it is durable. `None` after a failure.
     folder: Mutex<Option<Folder>>,
     failures: mpsc::SyncSender<ArbiterError>,
 }
 
-impl Keeper {
+impl ArbiterState {
     fn handle(&self, caller: &Identity, call: Call) -> Option<Reply> {
         if !call.is_allowed_for(caller) {
             tracing::warn!("hung up on {caller}, whose role does not allow its call");
@@ -61,10 +65,10 @@ impl Keeper {
         }
         let mut guard = self.folder.lock().expect("nothing panics while it holds the folder");
         let folder = guard.as_mut()?;
-        let next = match (&call, folder.record()) {
+        let next = match (&call, folder.configuration()) {
             (Call::Ask(request), Some(stored)) => decide(stored, request),
-            (Call::Create(record), None) if record.cluster != self.cluster => return None,
-            (Call::Create(record), None) => Some(record),
+            (Call::Create(configuration), None) if configuration.cluster != self.cluster => return None,
+            (Call::Create(configuration), None) => Some(configuration),
             (Call::Ask(_), None) | (Call::Create(_), Some(_)) => None,
         };
         if let Some(next) = next
@@ -74,18 +78,18 @@ impl Keeper {
             self.failures.send(error).expect("`serve` waits for the first failure, and there is no second");
             return None;
         }
-        let record = folder.record().cloned();
+        let configuration = folder.configuration().cloned();
         drop(guard);
         if let Some(next) = next {
             announce(self.grid, next);
         }
-        Some(Reply { record, clock: wall_clock(), pid: process::id() })
+        Some(Reply { configuration, clock: wall_clock(), pid: process::id() })
     }
 }
 
-fn announce(grid: Grid, record: &Record) {
-    let members: Vec<_> = record.members.keys().map(|&node| grid.name(node)).collect();
-    tracing::info!("epoch {} has the members [{}]", record.epoch, members.join(", "));
+fn announce(grid: Grid, configuration: &Configuration) {
+    let members: Vec<_> = configuration.members.keys().map(|&node| grid.name(node)).collect();
+    tracing::info!("epoch {} has the members [{}]", configuration.epoch, members.join(", "));
 }
 
 fn wall_clock() -> UnixTime {

@@ -13,7 +13,7 @@ use crate::ArbiterError;
 /// was paused or cut off does not depose a healthy leader when it returns.
 const TIMING: [&str; 3] = ["--heartbeat-interval=10", "--election-timeout=50", "--pre-vote"];
 
-/// Only the newest record matters, and by default etcd keeps every one until its disk is full.
+/// Only the newest configuration matters, and by default etcd keeps every one until its disk is full.
 const HOUSEKEEPING: [&str; 3] = ["--auto-compaction-retention=1h", "--logger=zap", "--log-level=warn"];
 
 /// The command that runs the member of the cluster's etcd that has this place in its list. Members talk to each

@@ -14,7 +14,7 @@ use ureq_proto::http::{self, Request};
 
 use super::MemberError;
 
-/// The record of the largest grid takes under 512 KiB as etcd sends it.
+/// The configuration of the largest grid takes under 512 KiB as etcd sends it.
 const MOST_RESPONSE_BYTES: usize = 1 << 20;
 const HEAD_BYTES: usize = 1 << 10;
 const READ_BYTES: usize = 16 << 10;

@@ -1,14 +1,14 @@
-//! The record in etcd, through its JSON gateway.
+//! The configuration in etcd, through its JSON gateway.
 //!
-//! Every call is one transaction that ends by reading the record, and any member may be asked. A call is not
+//! Every call is one transaction that ends by reading the configuration, and any member may be asked. A call is not
 //! made until something has failed, and the same blow may have taken a member of etcd. Waiting does not tell which:
 //! a member may be dead, silent, or cut off from the others, and a healthy one says nothing for seconds about
 //! what it has passed to a dead leader. So a call is sent again at short gaps, to each member in turn. No
 //! attempt is given up for a later one, and the first reply wins.
 //!
-//! That is safe because a transaction changes the record only if it finds the epoch before its own. A second
-//! copy, however late, finds its own record or a later one, and only reports it. Nobody asks which copy won:
-//! the record says whether the swap did (Rule 7).
+//! That is safe because a transaction changes the configuration only if it finds the epoch before its own. A second
+//! copy, however late, finds its own configuration or a later one, and only reports it. Nobody asks which replica won:
+//! the configuration says whether the swap did (Rule 7).
 
 mod command;
 mod http;
@@ -27,7 +27,7 @@ pub use member::MemberStatus;
 use net::NetError;
 use tls::TrustError;
 pub use transaction::Key;
-use types::{ArbiterRequest, Record, UnixTime};
+use types::{ArbiterRequest, Configuration, UnixTime};
 
 use self::http::Response;
 use self::member::Member;
@@ -123,8 +123,9 @@ impl Etcd {
                 match outcome.and_then(value_and_clock) {
                     Ok((value, clock)) => {
                         self.preferred = index;
-                        let record = value.map(|value| self.key.record_in(&value)).transpose()?;
-                        return Ok(Report { record, clock, pid: None });
+                        let configuration =
+                            value.map(|value| self.key.configuration_in(&value)).transpose()?;
+                        return Ok(Report { configuration, clock, pid: None });
                     }
                     Err(error) => failures[index] = error,
                 }
@@ -161,13 +162,13 @@ impl Arbiter for Etcd {
         })
     }
 
-    /// URLs of separate etcds could each be given the record, and would then each let a swap win.
-    fn offer(&mut self, record: &Record) -> Result<Report, ArbiterError> {
+    /// URLs of separate etcds could each be given the configuration, and would then each let a swap win.
+    fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError> {
         let statuses: Vec<_> = survey(&self.config).into_iter().flatten().collect();
         if statuses.iter().any(|status| status.etcd != statuses[0].etcd) {
             return Err(ArbiterError::SeparateEtcds);
         }
-        self.commit(&self.key.create(record))
+        self.commit(&self.key.create(configuration))
     }
 
     fn keep_warm(&mut self) -> io::Result<()> {

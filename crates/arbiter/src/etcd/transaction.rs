@@ -1,6 +1,6 @@
 //! What is said to etcd, and what its reply means.
 //!
-//! A cluster has one key. Its value is a line with the epoch, in digits of a fixed width, and then the record.
+//! A cluster has one key. Its value is a line with the epoch, in digits of a fixed width, and then the configuration.
 //! etcd compares values as strings, so it can apply [`decide`](crate::decide)'s rule by itself: a swap takes one
 //! round trip, and depends on no revision that a restore from a snapshot could make the client misremember.
 
@@ -9,7 +9,7 @@ use std::fmt;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use types::{ClusterId, Epoch, Record};
+use types::{ClusterId, Configuration, Epoch};
 
 use super::MemberError;
 use crate::{ArbiterError, stored};
@@ -19,7 +19,7 @@ pub(super) const PATH: &str = "/v3/kv/txn";
 /// It displays as the body of a request.
 pub(super) type Transaction = Value;
 
-/// Where one cluster's record is. It displays as the key.
+/// Where one cluster's configuration is. It displays as the key.
 #[derive(Clone, Copy, Debug)]
 pub struct Key(ClusterId);
 
@@ -34,8 +34,8 @@ impl Key {
         json!({ "success": [self.get()] })
     }
 
-    /// No comparison of a value holds for a missing key, so a swap never creates the record.
-    pub(super) fn swap(&self, next: &Record) -> Transaction {
+    /// No comparison of a value holds for a missing key, so a swap never creates the configuration.
+    pub(super) fn swap(&self, next: &Configuration) -> Transaction {
         let Some(before) = next.epoch.0.checked_sub(1) else { return self.read() };
         let compare = |result, epoch| {
             let bound = BASE64.encode(epoch_line(epoch));
@@ -44,28 +44,30 @@ impl Key {
         self.put_if(&[compare("GREATER", Epoch(before)), compare("LESS", next.epoch)], next)
     }
 
-    pub(super) fn create(&self, record: &Record) -> Transaction {
-        self.put_if(&[json!({ "key": self.encoded(), "target": "VERSION", "version": 0 })], record)
+    pub(super) fn create(&self, configuration: &Configuration) -> Transaction {
+        self.put_if(&[json!({ "key": self.encoded(), "target": "VERSION", "version": 0 })], configuration)
     }
 
-    /// The record in this key's `value`.
-    pub(super) fn record_in(&self, value: &[u8]) -> Result<Record, ArbiterError> {
+    /// The configuration in this key's `value`.
+    pub(super) fn configuration_in(&self, value: &[u8]) -> Result<Configuration, ArbiterError> {
         let rest = value.splitn(2, |&byte| byte == b'\n').nth(1);
-        let record = match rest.map(stored::decode) {
+        let configuration = match rest.map(stored::decode) {
             Some(Err(stored::Unreadable::OtherFormat(format))) => {
                 return Err(ArbiterError::OtherFormat(format!("etcd's key {self}"), format));
             }
             decoded => decoded.and_then(Result::ok),
         };
-        let record = record.filter(|record| value.starts_with(epoch_line(record.epoch).as_bytes()));
-        record.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
+        let configuration = configuration
+            .filter(|configuration| value.starts_with(epoch_line(configuration.epoch).as_bytes()));
+        configuration.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }
 
-    fn put_if(&self, compare: &[Value], record: &Record) -> Transaction {
-        if record.cluster != self.0 {
+    fn put_if(&self, compare: &[Value], configuration: &Configuration) -> Transaction {
+        if configuration.cluster != self.0 {
             return self.read();
         }
-        let value = BASE64.encode(format!("{}\n{}", epoch_line(record.epoch), stored::encode(record)));
+        let value =
+            BASE64.encode(format!("{}\n{}", epoch_line(configuration.epoch), stored::encode(configuration)));
         let put = json!({ "request_put": { "key": self.encoded(), "value": value } });
         json!({ "compare": compare, "success": [put, self.get()], "failure": [self.get()] })
     }

@@ -52,7 +52,7 @@ pub struct Driver<T> {
     events: Events,
     waker: Waker,
     origin: Instant,
-    seats: Vec<Seat<T>>,
+    entries: Vec<GatewayEntry<T>>,
     /// The gateways to advance in this round.
     stirred: Vec<GatewayIndex>,
     timers: BinaryHeap<Reverse<(Moment, GatewayIndex)>>,
@@ -61,7 +61,7 @@ pub struct Driver<T> {
 
 /// A gateway and its sockets.
 #[derive(Debug)]
-struct Seat<T> {
+struct GatewayEntry<T> {
     gateway: Gateway<T>,
     /// By node.
     streams: Vec<Option<(ConnectionId, Box<Stream>)>>,
@@ -83,7 +83,7 @@ impl<T> Driver<T> {
             poll,
             events: Events::with_capacity(4096),
             origin: Instant::now(),
-            seats: Vec::new(),
+            entries: Vec::new(),
             stirred: Vec::new(),
             timers: BinaryHeap::new(),
             buffers: Buffers::default(),
@@ -93,8 +93,8 @@ impl<T> Driver<T> {
     /// Adds a gateway, which starts to connect in the next `poll`.
     pub fn add_gateway(&mut self, options: Options) -> GatewayIndex {
         let (cluster, grid) = (self.endpoints.cluster(), self.grid);
-        let index = GatewayIndex(self.seats.len());
-        self.seats.push(Seat {
+        let index = GatewayIndex(self.entries.len());
+        self.entries.push(GatewayEntry {
             gateway: Gateway::new(cluster, grid, options, rand::random()),
             streams: grid.nodes().iter().map(|_| None).collect(),
             heard_from: NodeSet::EMPTY,
@@ -107,7 +107,7 @@ impl<T> Driver<T> {
 
     /// A gateway, to ask how it is doing.
     pub fn gateway(&self, index: GatewayIndex) -> &Gateway<T> {
-        &self.seats[index.0].gateway
+        &self.entries[index.0].gateway
     }
 
     /// Lets other threads end a wait.
@@ -127,7 +127,7 @@ impl<T> Driver<T> {
 
     /// A fresh ID, made by this gateway from the host's wall clock.
     pub fn new_id(&mut self, index: GatewayIndex) -> RequestId {
-        self.seats[index.0].gateway.new_id(wall_clock())
+        self.entries[index.0].gateway.new_id(wall_clock())
     }
 
     /// As [`Gateway::submit`]. Nothing is sent before the next `poll`, so that requests leave in batches.
@@ -138,11 +138,11 @@ impl<T> Driver<T> {
         deadline: Moment,
         token: T,
     ) -> Result<(), Completion<T>> {
-        let seat = &self.seats[index.0];
-        if !seat.gateway.awaits_turn() || seat.timer.is_none_or(|timer| deadline < timer) {
+        let entry = &self.entries[index.0];
+        if !entry.gateway.awaits_send_window() || entry.timer.is_none_or(|timer| deadline < timer) {
             self.stir(index);
         }
-        self.seats[index.0].gateway.submit(request, deadline, token)
+        self.entries[index.0].gateway.submit(request, deadline, token)
     }
 
     /// Polls until every gateway has a node that serves. Call it before the first request.
@@ -151,7 +151,8 @@ impl<T> Driver<T> {
     pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
         let until = self.now() + limit;
         let nodes = self.grid.nodes();
-        while let Some(Seat { gateway, .. }) = self.seats.iter().find(|seat| seat.gateway.active().is_none())
+        while let Some(GatewayEntry { gateway, .. }) =
+            self.entries.iter().find(|entry| entry.gateway.active().is_none())
         {
             // One node alone may be the one that is set up wrongly.
             let lasting = nodes.filter(|node| gateway.trouble(node).is_some_and(|it| it.is_lasting()));
@@ -177,15 +178,15 @@ impl<T> Driver<T> {
         self.stir_due(now);
         self.follow_grid();
         for index in self.stirred.drain(..) {
-            let seat = &mut self.seats[index.0];
-            seat.is_stirred = false;
-            let due = seat.advance(now, index, &self.endpoints, self.poll.registry(), &mut self.buffers);
+            let entry = &mut self.entries[index.0];
+            entry.is_stirred = false;
+            let due = entry.advance(now, index, &self.endpoints, self.poll.registry(), &mut self.buffers);
             // A timer that is too early only costs an idle look, which is cheaper than moving it each time.
-            if seat.timer.is_none_or(|timer| due < timer) {
-                seat.timer = Some(due);
+            if entry.timer.is_none_or(|timer| due < timer) {
+                entry.timer = Some(due);
                 self.timers.push(Reverse((due, index)));
             }
-            while let Some(completion) = seat.gateway.poll_completion() {
+            while let Some(completion) = entry.gateway.poll_completion() {
                 completed(index, completion);
             }
         }
@@ -208,7 +209,7 @@ impl<T> Driver<T> {
     fn read_sockets(&mut self, now: Moment) {
         for event in self.events.iter().filter(|event| event.token() != WAKER) {
             let (index, node, way) = owner_of(event.token());
-            let Seat { gateway, streams, heard_from, is_stirred, .. } = &mut self.seats[index.0];
+            let GatewayEntry { gateway, streams, heard_from, is_stirred, .. } = &mut self.entries[index.0];
             let Some((connection, stream)) = &mut streams[node.index()] else { continue };
             let received = &mut |messages: &[u8]| gateway.handle_bytes(now, *connection, messages);
             let read = match way {
@@ -232,8 +233,8 @@ impl<T> Driver<T> {
         if mem::replace(&mut self.grid, grid) == grid {
             return;
         }
-        for index in (0..self.seats.len()).map(GatewayIndex) {
-            let Seat { gateway, streams, .. } = &mut self.seats[index.0];
+        for index in (0..self.entries.len()).map(GatewayIndex) {
+            let GatewayEntry { gateway, streams, .. } = &mut self.entries[index.0];
             gateway.set_grid(grid);
             streams.resize_with(streams.len().max(grid.size()), || None);
             self.stir(index);
@@ -243,14 +244,14 @@ impl<T> Driver<T> {
     fn stir_due(&mut self, now: Moment) {
         while let Some(&Reverse((due, index))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
-            if self.seats[index.0].timer.take_if(|timer| *timer == due).is_some() {
+            if self.entries[index.0].timer.take_if(|timer| *timer == due).is_some() {
                 self.stir(index);
             }
         }
     }
 
     fn stir(&mut self, index: GatewayIndex) {
-        if !mem::replace(&mut self.seats[index.0].is_stirred, true) {
+        if !mem::replace(&mut self.entries[index.0].is_stirred, true) {
             self.stirred.push(index);
         }
     }
@@ -266,7 +267,7 @@ impl<T> Driver<T> {
     }
 }
 
-impl<T> Seat<T> {
+impl<T> GatewayEntry<T> {
     /// Does what the gateway asks for, and returns when to come back.
     fn advance(
         &mut self,

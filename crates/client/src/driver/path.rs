@@ -1,9 +1,9 @@
-//! A connection's shortcut, as the gateway sees it: the pilot, its keys, and a socket of its own.
+//! A connection's datagram transport, as the gateway sees it: the path monitor, its keys, and a socket of its own.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use datagram::{Pilot, Way};
+use datagram::{PathMonitor, Way};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use net::udp::Arrivals;
@@ -19,12 +19,12 @@ const DATAGRAMS_AT_ONCE: usize = 4;
 pub struct Buffers {
     pub stream: Vec<u8>,
     arrivals: Arrivals<DATAGRAMS_AT_ONCE>,
-    sealed: Vec<u8>,
+    encrypted: Vec<u8>,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { stream: vec![0; 2 * MAX_MESSAGE_BYTES], arrivals: Arrivals::default(), sealed: Vec::new() }
+        Self { stream: vec![0; 2 * MAX_MESSAGE_BYTES], arrivals: Arrivals::default(), encrypted: Vec::new() }
     }
 }
 
@@ -32,7 +32,7 @@ impl Default for Buffers {
 pub struct Path {
     socket: UdpSocket,
     keys: GatewayKeys,
-    pub pilot: Pilot,
+    pub path_monitor: PathMonitor,
 }
 
 impl Path {
@@ -48,7 +48,7 @@ impl Path {
         let mut socket = UdpSocket::bind(SocketAddr::new(anywhere, 0))?;
         socket.connect(node)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Self { socket, keys, pilot: Pilot::new(now) })
+        Ok(Self { socket, keys, path_monitor: PathMonitor::new(now) })
     }
 
     /// Passes on the answers in the datagrams that have arrived. Any that are not the node's are dropped.
@@ -60,10 +60,10 @@ impl Path {
         loop {
             let has_more = buffers.arrivals.receive(&self.socket);
             for (_, datagram) in buffers.arrivals.iter_mut() {
-                if let Ok(opened) = self.keys.open(datagram)
-                    && let Some(parcel) = self.pilot.handle_note(Way::Datagram, opened.note)?
+                if let Ok(opened) = self.keys.decrypt(datagram)
+                    && let Some(payload) = self.path_monitor.handle_note(Way::Datagram, opened.note)?
                 {
-                    received(parcel.whole());
+                    received(payload.whole());
                 }
             }
             if !has_more {
@@ -72,13 +72,13 @@ impl Path {
         }
     }
 
-    /// Sends whole `messages`, and whatever else the courier has to say. A failure to send is one more loss.
+    /// Sends whole `messages`, and whatever else the reliable channel has to say. A failure to send is one more loss.
     #[inline]
     pub fn send(&mut self, messages: &[u8], stream: &mut Outbox, buffers: &mut Buffers) {
-        self.pilot.courier().send(messages, stream, |pieces| {
-            buffers.sealed.clear();
-            if self.keys.seal(pieces, &mut buffers.sealed) {
-                _ = self.socket.send(&buffers.sealed);
+        self.path_monitor.channel().send(messages, stream, |pieces| {
+            buffers.encrypted.clear();
+            if self.keys.encrypt(pieces, &mut buffers.encrypted) {
+                _ = self.socket.send(&buffers.encrypted);
             }
         });
     }

@@ -1,4 +1,4 @@
-//! A gateway's sockets to one node: the TLS stream, and the shortcut beside it if the node offers one.
+//! A gateway's sockets to one node: the TLS stream, and the datagram transport beside it if the node offers one.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
@@ -43,7 +43,7 @@ struct Tls {
 }
 
 impl Stream {
-    /// The `tokens` are for the stream's socket and the shortcut's.
+    /// The `tokens` are for the stream's socket and the datagram transport's.
     pub fn connect(
         node: SocketAddr,
         session: Session,
@@ -126,7 +126,7 @@ impl Stream {
         buffers: &mut Buffers,
     ) -> Option<Moment> {
         let due = self.path.as_mut().and_then(|path| {
-            let due = path.pilot.advance(now, awaits_answers, period);
+            let due = path.path_monitor.advance(now, awaits_answers, period);
             path.send(&[], &mut self.outbox, buffers);
             due
         });
@@ -141,8 +141,8 @@ impl Stream {
             match (Streamed::sort(message)?, &mut self.path) {
                 (Streamed::Offer(number), _) => offered = Some(number),
                 (Streamed::Note(note), Some(path)) => {
-                    if let Some(parcel) = path.pilot.handle_note(Way::Stream, note)? {
-                        received(parcel.whole());
+                    if let Some(payload) = path.path_monitor.handle_note(Way::Stream, note)? {
+                        received(payload.whole());
                     }
                 }
                 _ => received(message.whole()),

@@ -9,7 +9,7 @@ use types::feed::{Block, Change, FeedPosition, Page, Stamp};
 use types::planted::Bug;
 use types::{ClusterId, Malformed, Point, Position, ShardId, Slot};
 
-/// How far one shard has been fetched, from whichever of its copies.
+/// How far one shard has been fetched, from whichever of its replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Cursor {
     after: Slot,

@@ -8,7 +8,7 @@
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let folder = Folder("/etc/clockwork/certificates".into());
-//! let credentials = Credentials::load(&folder, &folder.holder("settlement"))?.watch()?;
+//! let credentials = Credentials::load(&folder, &folder.holder("settlement"))?.watch__()?;
 //! let grid = Grid { replicas: 2, shards: 1 };
 //! let sources = Sources::new(credentials, grid, ["ledger-a:7403", "ledger-b:7403"])?;
 //!
@@ -24,8 +24,8 @@
 //! # }
 //! ```
 
-mod copies;
 mod merge;
+mod replicas;
 
 use std::fmt::{self, Display};
 use std::sync::{Arc, Mutex};
@@ -38,9 +38,9 @@ use types::feed::{Call, Reply};
 pub use types::feed::{Change, FeedPosition, Reach, Stamp};
 use types::{ClusterId, Grid, Malformed, NodeId, ShardId, Slot};
 
-use self::copies::Copies;
-pub use self::copies::Refusal;
 pub use self::merge::{Cursor, Merge, Stretch};
+pub use self::replicas::Refusal;
+use self::replicas::Replicas;
 use crate::Error;
 
 /// Pages of each shard that are fetched before they are wanted.
@@ -65,7 +65,7 @@ pub enum FeedError {
     Behind {
         /// The first shard of which this was found.
         shard: u8,
-        /// The first slot from which one of its copies has everything.
+        /// The first slot from which one of its replicas has everything.
         oldest: Slot,
     },
     /// The position is from after the backup, and comes from the old cluster or from another that was restored.
@@ -88,14 +88,14 @@ pub enum FeedError {
         "the feed is only for the role `settlement`; use such a certificate, at the nodes' admin addresses"
     )]
     WrongRole,
-    /// No copy of a shard has served for as long as the reader's patience.
+    /// No replica of a shard has served for as long as the reader's patience.
     #[error(
-        "no copy of shard {shard} serves the feed ({reasons}see `clockwork status`); start again where it stopped"
+        "no replica of shard {shard} serves the feed ({reasons}see `clockwork status`); start again where it stopped"
     )]
-    NoCopyServes {
+    NoReplicaServes {
         /// The shard.
         shard: u8,
-        /// What was wrong with each copy.
+        /// What was wrong with each replica.
         reasons: String,
     },
     /// A block that passed its checksum cannot be read.
@@ -140,7 +140,7 @@ impl Sources {
         Self::follow(credentials, move || (grid, addresses.clone()))
     }
 
-    /// The same, but asks `directory` for the grid and the addresses now, and again whenever no copy of a shard
+    /// The same, but asks `directory` for the grid and the addresses now, and again whenever no replica of a shard
     /// serves. So a running reader finds nodes that have moved, and replicas that were added.
     pub fn follow(
         credentials: Credentials,
@@ -160,7 +160,7 @@ impl Sources {
         (fits && addresses != self.addresses).then(|| Self { grid, addresses, ..self.clone() })
     }
 
-    /// Says how long a shard may have no copy that serves before that is an error. It is a minute unless told.
+    /// Says how long a shard may have no replica that serves before that is an error. It is a minute unless told.
     #[must_use]
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
@@ -169,7 +169,10 @@ impl Sources {
     /// How much of the feed each node has.
     pub fn reaches(&self) -> Vec<(NodeId, Result<Reach, Refusal>)> {
         let of_shard = |shard| {
-            self.grid.copies_of(shard).iter().zip(Copies::new(self, shard).ask_each(Call::Reach, open_reach))
+            self.grid
+                .replicas_of(shard)
+                .iter()
+                .zip(Replicas::new(self, shard).ask_each(Call::Reach, open_reach))
         };
         self.grid.shard_ids().flat_map(of_shard).collect()
     }
@@ -178,10 +181,10 @@ impl Sources {
     /// [`reaches`](Self::reaches), until it is repaired.
     pub fn scrub(&self, node: NodeId, bytes_per_s: u64) -> Result<(), Refusal> {
         let open = |reply| if let Reply::Scrubbed(scrubbed) = reply { Ok(scrubbed) } else { Err(UNFITTING) };
-        let (mut copies, mut next) = (Copies::new(self, self.grid.shard_of(node)), Some(Slot::NEVER));
+        let (mut replicas, mut next) = (Replicas::new(self, self.grid.shard_of(node)), Some(Slot::NEVER));
         while let Some(slot) = next {
             let began = Instant::now();
-            let scrubbed = copies.ask_replica(self.grid.replica_of(node), Call::Scrub(slot), open)?;
+            let scrubbed = replicas.ask_replica(self.grid.replica_set_of(node), Call::Scrub(slot), open)?;
             let due = Duration::from_secs_f64(scrubbed.bytes as f64 / bytes_per_s.max(1) as f64);
             thread::sleep(due.saturating_sub(began.elapsed()));
             next = scrubbed.next;
@@ -192,9 +195,9 @@ impl Sources {
     /// The earliest position from which the feed is whole.
     pub fn oldest(&self) -> Result<FeedPosition, FeedError> {
         let of_shard = |shard| {
-            let mut copies = Copies::new(self, shard);
-            let first = copies.ask(Call::Reach, open_reach)?.oldest;
-            let all = copies.ask_each(Call::Reach, open_reach).into_iter().flatten();
+            let mut replicas = Replicas::new(self, shard);
+            let first = replicas.ask(Call::Reach, open_reach)?.oldest;
+            let all = replicas.ask_each(Call::Reach, open_reach).into_iter().flatten();
             Ok(all.map(|reach| reach.oldest).fold(first, Slot::min))
         };
         self.latest(of_shard).map(FeedPosition::start_of)
@@ -215,13 +218,13 @@ impl Sources {
     /// have been evicted without knowing it.
     fn barrier(&self, shard: ShardId) -> Result<Slot, FeedError> {
         let open = |reply| if let Reply::Barrier(slot) = reply { Ok(slot) } else { Err(UNFITTING) };
-        Copies::new(self, shard).ask(Call::Barrier, open)
+        Replicas::new(self, shard).ask(Call::Barrier, open)
     }
 
     /// Refuses a position that lies beyond the end of the log, and so was never given by this cluster.
     fn expect_reached(&self, position: FeedPosition) -> Result<(), FeedError> {
         let lies_beyond = |end: Slot| position > FeedPosition::start_of(end.next());
-        // What any copy has applied is committed, which spares most readers the barrier.
+        // What any replica has applied is committed, which spares most readers the barrier.
         if lies_beyond(self.latest(|shard| Ok(self.reach_of(shard)?.frontier.applied))?)
             && let end = self.answered()?
             && lies_beyond(end)
@@ -232,7 +235,7 @@ impl Sources {
     }
 
     fn reach_of(&self, shard: ShardId) -> Result<Reach, FeedError> {
-        Copies::new(self, shard).ask(Call::Reach, open_reach)
+        Replicas::new(self, shard).ask(Call::Reach, open_reach)
     }
 
     fn latest<T: Ord + Default>(&self, of: impl Fn(ShardId) -> Result<T, FeedError>) -> Result<T, FeedError> {
@@ -260,10 +263,10 @@ impl FeedReader {
         sources.expect_reached(from)?;
         let (cluster, mut fetched) = (sources.credentials.identity().cluster(), Vec::new());
         for shard in sources.grid.shard_ids() {
-            let (copies, (sender, receiver)) = (Copies::new(sources, shard), bounded(PAGES_AHEAD));
+            let (replicas, (sender, receiver)) = (Replicas::new(sources, shard), bounded(PAGES_AHEAD));
             thread::Builder::new()
                 .name("feed".into())
-                .spawn(move || fetch(copies, cluster, from, &sender))?;
+                .spawn(move || fetch(replicas, cluster, from, &sender))?;
             fetched.push(receiver);
         }
         Ok(Self::new(Merge::new(sources.grid.shards, from), fetched))
@@ -313,7 +316,7 @@ impl FeedReader {
 
 /// Fetches one shard, until that fails or the reader is dropped.
 fn fetch(
-    mut copies: Copies,
+    mut replicas: Replicas,
     cluster: ClusterId,
     from: FeedPosition,
     sender: &Sender<Result<Stretch, FeedError>>,
@@ -321,7 +324,7 @@ fn fetch(
     let mut cursor = Cursor::new(from);
     loop {
         let mut bytes = 0;
-        let stretch = copies.ask(Call::Read(cursor.after()), |reply| {
+        let stretch = replicas.ask(Call::Read(cursor.after()), |reply| {
             let Reply::Page(page) = reply else { return Err(UNFITTING) };
             bytes = page.blocks.len();
             cursor.accept(page)
@@ -342,7 +345,7 @@ fn fetch(
 
 #[cfg(test)]
 mod tests {
-    use types::feed::{BlockWriter, Head, Page};
+    use types::feed::{BlockHeader, BlockWriter, Page};
     use types::{Epoch, Point, UnixTime};
 
     use super::*;
@@ -362,7 +365,7 @@ mod tests {
 
     fn barrier_stretch() -> Stretch {
         let (point, mut block) = (Point { slot: STAMP.slot, ..Point::default() }, Vec::new());
-        let head = Head { after: Point::default(), point, epoch: STAMP.epoch, time: UnixTime(0) };
+        let head = BlockHeader { after: Point::default(), point, epoch: STAMP.epoch, time: UnixTime(0) };
         BlockWriter::new(head, &mut block).finish();
         stretch_of(block)
     }
@@ -380,7 +383,7 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_that_was_idle_through_the_end_does_not_end_the_reading() {
+    fn a_replica_that_was_idle_through_the_end_does_not_end_the_reading() {
         let (mut reader, _fetcher) = reader_of([Ok(idle_stretch())]);
         assert!(reader.read(Duration::ZERO).unwrap().is_empty());
         assert!(!reader.has_passed(STAMP.slot), "a later epoch may have filled those slots");

@@ -1,6 +1,6 @@
 //! Telling a node that is slow to reach from a cluster that is slow to decide.
 //!
-//! Late answers alone say nothing: every request waits for every lane and for its shard's disks, and moving would
+//! Late answers alone say nothing: every request waits for every sequencer and for its shard's disks, and moving would
 //! only add to the work. A pong waits for none of that. So a late answer makes the gateway send a ping, and only
 //! the ping's delay is held against the node. While answers are prompt, this costs no packet.
 //!

@@ -58,13 +58,13 @@ struct Session {
     lag: Lag,
     strikes: u32,
     period: Duration,
-    first_turn: Moment,
+    first_send_window: Moment,
 }
 
 impl Session {
     fn new(patience: Duration) -> Self {
-        let (lag, period, first_turn) = (Lag::new(patience), Duration::ZERO, Moment::default());
-        Self { serving: false, unanswered: 0, lag, strikes: 0, period, first_turn }
+        let (lag, period, first_send_window) = (Lag::new(patience), Duration::ZERO, Moment::default());
+        Self { serving: false, unanswered: 0, lag, strikes: 0, period, first_send_window }
     }
 
     fn expects_news(&self) -> bool {
@@ -159,9 +159,9 @@ impl Link {
                 }
             }
             (ToGateway::Serving(serving), State::Ready(session)) => session.serving = serving,
-            (ToGateway::Turn { period, first_in }, State::Ready(session)) => {
+            (ToGateway::SendWindow { period, first_in }, State::Ready(session)) => {
                 session.period = period;
-                session.first_turn = now + first_in;
+                session.first_send_window = now + first_in;
             }
             _ => return Err(Malformed("a welcome must come first, and once").into()),
         }
@@ -242,11 +242,11 @@ impl Link {
     }
 
     /// The first moment from `now` on at which the node wants requests.
-    pub fn next_turn(&self, now: Moment) -> Moment {
+    pub fn next_send_window(&self, now: Moment) -> Moment {
         let Some(session) = self.session().filter(|session| !session.period.is_zero()) else { return now };
         let period = session.period.as_nanos() as u64;
-        let since_first = now.0.saturating_sub(session.first_turn.0);
-        Moment(session.first_turn.0 + since_first.next_multiple_of(period))
+        let since_first = now.0.saturating_sub(session.first_send_window.0);
+        Moment(session.first_send_window.0 + since_first.next_multiple_of(period))
     }
 
     pub fn period(&self) -> Duration {

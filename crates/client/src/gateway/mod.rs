@@ -136,7 +136,7 @@ impl<T> Gateway<T> {
 
     /// Whether requests are waiting for the gateway's turn. Another `submit` then needs no `advance` before
     /// that turn, unless its deadline comes sooner.
-    pub fn awaits_turn(&self) -> bool {
+    pub fn awaits_send_window(&self) -> bool {
         self.send_at.is_some()
     }
 
@@ -170,7 +170,7 @@ impl<T> Gateway<T> {
         self.watch_links(now);
         self.shun_laggards(now);
         self.choose_nodes(now);
-        self.send_in_turn(now);
+        self.send_in_window(now);
     }
 
     /// The next connection to open or drop.
@@ -324,10 +324,10 @@ impl<T> Gateway<T> {
         self.route.active().map_or(Moment::default(), |_| self.at_leisure_until)
     }
 
-    fn send_in_turn(&mut self, now: Moment) {
+    fn send_in_window(&mut self, now: Moment) {
         let Some(node) = self.route.active().filter(|_| self.requests.has_queued()) else { return };
         let link = &mut self.links[node.index()];
-        if now < *self.send_at.get_or_insert_with(|| link.next_turn(now)) {
+        if now < *self.send_at.get_or_insert_with(|| link.next_send_window(now)) {
             return;
         }
         while link.has_room() {

@@ -101,7 +101,7 @@ impl Route {
     fn would_help(&self, node: NodeId) -> bool {
         self.active.is_none_or(|active| match self.grid.replicas {
             1 => node != active,
-            _ => self.grid.replica_of(node) != self.grid.replica_of(active),
+            _ => self.grid.replica_set_of(node) != self.grid.replica_set_of(active),
         })
     }
 }
@@ -110,15 +110,16 @@ impl Route {
 ///
 /// Neighbours in the order are of different replicas, as a replica may fail as a whole. Gateways that share a home
 /// move to one node of each other replica. Scattered over all, they would give a survivor no less to do when a
-/// replica is lost, and many more machines to talk to. That node is not their home's sibling, which will be busy
+/// replica is lost, and many more machines to talk to. That node is not their home's peer, which will be busy
 /// with bringing it back.
 fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
     let (replicas, shards) = (u32::from(grid.replicas), u32::from(grid.shards));
     let (home_replica, home_shard) = (number % replicas, number / replicas % shards);
     let round = number / (replicas * shards);
     let others = replicas - 1;
-    let node =
-        |replica: u32, shard: u32| grid.node((replica % replicas) as u8, ShardId((shard % shards) as u8));
+    let node = |replica_set: u32, shard: u32| {
+        grid.node((replica_set % replicas) as u8, ShardId((shard % shards) as u8))
+    };
 
     let mut order = Vec::with_capacity(grid.size());
     for step in 0..shards {
@@ -154,7 +155,7 @@ mod tests {
         let mut pairs = BTreeMap::new();
         for number in 0..12 * 8 * 5 {
             let order = ranking(grid, number);
-            assert_ne!(grid.replica_of(order[0]), grid.replica_of(order[1]));
+            assert_ne!(grid.replica_set_of(order[0]), grid.replica_set_of(order[1]));
             assert_ne!(grid.shard_of(order[0]), grid.shard_of(order[1]));
             *pairs.entry((order[0], order[1])).or_insert(0) += 1;
         }

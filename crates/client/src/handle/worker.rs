@@ -27,18 +27,18 @@ pub struct Job {
 #[derive(Debug)]
 pub struct Worker {
     jobs: Sender<Job>,
-    bell: Bell,
+    wakeup: Wakeup,
     is_served: Arc<AtomicBool>,
 }
 
 /// Wakes the thread once for any number of jobs, and when dropped.
 #[derive(Debug)]
-struct Bell {
+struct Wakeup {
     waker: Waker,
     has_rung: Arc<AtomicBool>,
 }
 
-impl Drop for Bell {
+impl Drop for Wakeup {
     fn drop(&mut self) {
         self.waker.wake();
     }
@@ -50,9 +50,9 @@ impl Worker {
         let index = driver.add_gateway(options);
         let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
         let has_rung = Arc::<AtomicBool>::default();
-        let bell = Bell { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
+        let wakeup = Wakeup { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
         let is_served = Arc::new(AtomicBool::new(true));
-        let worker = Self { jobs, bell, is_served: Arc::clone(&is_served) };
+        let worker = Self { jobs, wakeup, is_served: Arc::clone(&is_served) };
         let (tell, connected) = crossbeam_channel::bounded(1);
         thread::Builder::new().name("gateway".into()).spawn(move || {
             // The first handshake must be this thread's. AWS-LC aborts a process in which a thread asks for its
@@ -74,8 +74,8 @@ impl Worker {
 
     pub fn hand_over(&self, job: Job) {
         match self.jobs.try_send(job) {
-            Ok(()) if self.bell.has_rung.swap(true, Ordering::AcqRel) => {}
-            Ok(()) => self.bell.waker.wake(),
+            Ok(()) if self.wakeup.has_rung.swap(true, Ordering::AcqRel) => {}
+            Ok(()) => self.wakeup.waker.wake(),
             Err(error) => {
                 assert!(error.is_full(), "the gateway's thread has panicked");
                 (error.into_inner().done)(Reply::Refused(Outcome::OVERLOADED));

@@ -185,9 +185,9 @@ fn a_grid_that_is_not_serving_yet_is_not_dialled_all_at_once() {
 }
 
 #[test]
-fn a_busy_lane_gets_requests_together_in_the_gateways_turn() {
+fn a_busy_sequencer_gets_requests_together_in_the_gateways_turn() {
     let mut world = World::new(2, 1);
-    world.say(0, &ToGateway::Turn { period: millis(4), first_in: millis(3) });
+    world.say(0, &ToGateway::SendWindow { period: millis(4), first_in: millis(3) });
     for id in 0..6 {
         world.submit(id, millis(100));
         world.run(millis(2));
@@ -195,7 +195,7 @@ fn a_busy_lane_gets_requests_together_in_the_gateways_turn() {
     let arrivals: Vec<_> = world.nodes[0].attempts.iter().map(|attempt| attempt.at - Moment(0)).collect();
     assert_eq!((arrivals, world.nodes[0].messages), ([3, 3, 7, 7, 11, 11].map(millis).to_vec(), 3));
 
-    world.say(0, &ToGateway::Turn { period: millis(0), first_in: millis(0) });
+    world.say(0, &ToGateway::SendWindow { period: millis(0), first_in: millis(0) });
     world.submit(6, millis(100));
     assert_eq!(world.nodes[0].messages, 4);
 }

@@ -54,7 +54,7 @@ impl Run {
             69..71 => world.set_serving(node, false),
             71..73 => {
                 let period = millis(random.random_range(0..5));
-                world.say(node, &ToGateway::Turn { period, first_in: period / 2 });
+                world.say(node, &ToGateway::SendWindow { period, first_in: period / 2 });
             }
             73..82 => self.heal(node),
             _ => world.run(Duration::from_micros(random.random_range(0..30_000))),

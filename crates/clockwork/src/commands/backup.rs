@@ -63,7 +63,8 @@ pub fn report(manifest: &Manifest, rebuilt: &[Rebuilt], conclusion: &str, as_jso
     say!("The backup has cluster {cluster} up to slot {slot}, at {time}, in {}.", size(bytes));
     if !rebuilt.is_empty() {
         let row = |Rebuilt { shard, stats }: &Rebuilt| {
-            [shard.0.into(), stats.accounts, stats.profiles, stats.holds, stats.remembered].map(count)
+            [shard.0.into(), stats.accounts, stats.profiles, stats.holds, stats.idempotency_entries]
+                .map(count)
         };
         say!(
             "\n{}\n",

@@ -1,4 +1,4 @@
-//! `clockwork demo`: the whole system in one short story, on real processes.
+//! `clockwork demo`: the whole system in one short scenario, on real processes.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -18,7 +18,7 @@ use crate::stop::Stop;
 const GRID: Grid = Grid { replicas: 2, shards: 1 };
 const VICTIM: NodeId = NodeId(0);
 const SURVIVOR: NodeId = NodeId(1);
-/// The card that the story follows. The load keeps to other accounts.
+/// The card that the scenario follows. The load keeps to other accounts.
 const CARD: AccountId = AccountId(4242_4242_4242_4242);
 const ACCOUNTS: Accounts = Accounts { count: 20_000, opening_balance: 100_000, limit: 0, profile_bytes: 0 };
 const GATEWAYS: u32 = 16;

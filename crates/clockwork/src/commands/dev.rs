@@ -9,7 +9,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, EtcdUrl, Override};
 use edge::http::Key;
-use harness::{Keeper, Layout, LocalCluster, LocalEdge, Process};
+use harness::{ArbiterKind, Layout, LocalCluster, LocalEdge, Process};
 use types::{RequestId, ShardId};
 
 use crate::output::{say, say_budgets, table};
@@ -22,7 +22,7 @@ pub struct Args {
     /// The folder for the cluster file, the data and the logs. A cluster that is there is resumed
     #[arg(long)]
     dir: PathBuf,
-    /// Full copies of the ledger [default: 2]
+    /// Full replicas of the ledger [default: 2]
     #[arg(long, value_name = "R")]
     replicas: Option<u8>,
     /// Nodes in each replica [default: one for each 16 cores, up to 4]
@@ -31,7 +31,7 @@ pub struct Args {
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
-    /// Keep the record in the running etcd with these members, in place of the built-in arbiter
+    /// Keep the configuration in the running etcd with these members, in place of the built-in arbiter
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<EtcdUrl>,
     /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
@@ -93,8 +93,9 @@ impl Args {
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::filling(grid, net::host::usable_memory(), &self.dir)?;
         let layout = layout.with_feed().with(&self.overrides());
-        let keeper = if self.etcd.is_empty() { Keeper::BuiltIn } else { Keeper::Etcd(self.etcd.clone()) };
-        Ok(LocalCluster::create(binary, &self.dir, &layout.kept_by(keeper))?)
+        let arbiter_kind =
+            if self.etcd.is_empty() { ArbiterKind::BuiltIn } else { ArbiterKind::Etcd(self.etcd.clone()) };
+        Ok(LocalCluster::create(binary, &self.dir, &layout.with_arbiter(arbiter_kind))?)
     }
 
     fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
@@ -139,7 +140,7 @@ fn suggest(binary: &Path, file: &Path) {
 /// Every node serves the same page. One of each replica is named, as the first may be what gets killed.
 fn suggest_page(cluster: &Cluster) {
     let url = |node| format!("http://{}/", cluster.node(node).metrics);
-    let urls: Vec<_> = cluster.grid.copies_of(ShardId(0)).iter().map(url).collect();
+    let urls: Vec<_> = cluster.grid.replicas_of(ShardId(0)).iter().map(url).collect();
     say!("The status page is at {}\n", urls.join(" and at "));
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use client::{Client, Credentials, Endpoints, Options, Role};
 use config::Cluster;
-use edge::{Door, Edge, Port};
+use edge::{Edge, ListenerKind, Port};
 
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
@@ -18,15 +18,15 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "SIGTERM or Ctrl-C ends it once the requests in flight are answered, within 15 s.")]
-#[command(group = clap::ArgGroup::new("doors").required(true).multiple(true))]
+#[command(group = clap::ArgGroup::new("listeners").required(true).multiple(true))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// Serve HTTP here, such as 127.0.0.1:8080. Port 0 is any free one
-    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "doors")]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "listeners")]
     http: Option<SocketAddr>,
     /// Serve ISO 8583 here, such as 127.0.0.1:8583
-    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "doors")]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address, group = "listeners")]
     iso8583: Option<SocketAddr>,
     /// Serve /metrics, /healthz and /readyz here, as plain HTTP for anybody, such as 0.0.0.0:7405
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
@@ -53,9 +53,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
     net::host::raise_descriptor_limit();
-    let bind = |(door, address): (_, Option<_>)| Some(Port::bind(door, address?, args.tls));
-    let doors = [(Door::Http, args.http), (Door::Iso8583, args.iso8583)];
-    let ports = doors.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
+    let bind = |(listener_kind, address): (_, Option<_>)| Some(Port::bind(listener_kind, address?, args.tls));
+    let listeners = [(ListenerKind::Http, args.http), (ListenerKind::Iso8583, args.iso8583)];
+    let ports = listeners.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
     let mut edge = Edge::new(credentials.clone())?;
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

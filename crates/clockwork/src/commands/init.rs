@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, Override};
 use tls::{Authority, DEFAULT_LIFETIME, Role};
-use types::{Epoch, HashKey, Record};
+use types::{Configuration, Epoch, HashKey};
 
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -23,16 +23,16 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// A host for each node: all of replica 0, then all of replica 1, and so on. A host may repeat
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "keeper")]
-    #[arg(required_unless_present_any = ["record", "accounts"])]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter_kind")]
+    #[arg(required_unless_present_any = ["configuration", "accounts"])]
     hosts: Vec<String>,
     /// The arbiter's host. Give it a machine of its own
-    #[arg(long, value_name = "HOST", requires = "hosts", group = "keeper")]
+    #[arg(long, value_name = "HOST", requires = "hosts", group = "arbiter_kind")]
     arbiter: Option<String>,
-    /// Keep the record in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
-    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "keeper")]
+    /// Keep the configuration in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "arbiter_kind")]
     etcd: Vec<EtcdUrl>,
-    /// Full copies of the ledger. The number of hosts, divided by this, is the number of shards
+    /// Full replicas of the ledger. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
     /// The first port on each host. A node takes five
@@ -44,15 +44,15 @@ pub struct Args {
     /// Set any key of the cluster file, such as `disk_budget=20GiB`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
-    /// Only write the file, so that it can be edited before the record fixes its settings, or for a restore
+    /// Only write the file, so that it can be edited before the configuration fixes its settings, or for a restore
     #[arg(long)]
-    no_record: bool,
+    no_configuration: bool,
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
-    #[arg(long, conflicts_with = "record")]
+    #[arg(long, conflicts_with = "configuration")]
     own_authority: bool,
-    /// Only create the record, for an existing file, on its running arbiter
-    #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_record", "accounts"])]
-    record: bool,
+    /// Only create the configuration, for an existing file, on its running arbiter
+    #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_configuration", "accounts"])]
+    configuration: bool,
     #[command(flatten)]
     demand: Option<Demand>,
 }
@@ -61,7 +61,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     match &args.demand {
         _ if !args.hosts.is_empty() => write_file(args)?,
         Some(demand) => count_machines(args, demand)?,
-        None => create_record(&args.cluster.load()?)?,
+        None => create_configuration(&args.cluster.load()?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -90,7 +90,8 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     );
     let (draft, warnings) = args.fit(args.draft()?.with(&args.overrides))?;
     let cluster = draft.check(path)?;
-    let has_record = !args.no_record && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
+    let has_configuration =
+        !args.no_configuration && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
     if !args.own_authority {
         let authority = Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         if let Some(etcd) = cluster.own_etcd() {
@@ -98,20 +99,22 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
         }
     }
     draft.write(path)?;
-    if has_record {
+    if has_configuration {
         arbiter::initialize(&cluster, HashKey::new(rand::random()))
-            .with_context(|| format!("wrote {}, but no record", path.display()))?;
+            .with_context(|| format!("wrote {}, but no configuration", path.display()))?;
     }
 
     say!("Wrote {} for cluster {}.", path.display(), cluster.id);
     say_budgets(&cluster);
-    if has_record {
-        say!("Created the arbiter's record in {}.", cluster.arbiter.data_dir.display());
+    if has_configuration {
+        say!("Created the arbiter's configuration in {}.", cluster.arbiter.data_dir.display());
     }
     say_who_needs_which_files(&cluster, args.own_authority);
-    say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_record)));
-    if args.no_record {
-        say!("\nTo start from a backup, leave out `init --record` and follow `clockwork restore --help`.");
+    say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_configuration)));
+    if args.no_configuration {
+        say!(
+            "\nTo start from a backup, leave out `init --configuration` and follow `clockwork restore --help`."
+        );
     }
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
@@ -133,7 +136,7 @@ fn say_who_needs_which_files(cluster: &Cluster, has_own_authority: bool) {
 }
 
 /// Each with the host to run it on.
-fn first_commands(cluster: &Cluster, path: &Path, has_record: bool) -> Vec<[String; 2]> {
+fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Vec<[String; 2]> {
     let command =
         |host: &str, words: &str| [host.into(), format!("clockwork {words} --cluster {}", path.display())];
     let mut steps =
@@ -142,7 +145,7 @@ fn first_commands(cluster: &Cluster, path: &Path, has_record: bool) -> Vec<[Stri
     steps.extend(
         members.map(|(index, it)| command(it.url.address().host(), &format!("arbiter --member {index}"))),
     );
-    steps.extend((!has_record).then(|| command("any, once", "init --record")));
+    steps.extend((!has_configuration).then(|| command("any, once", "init --configuration")));
     steps.extend(
         cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
     );
@@ -210,26 +213,31 @@ fn is_on_this_machine(address: &Address) -> bool {
     address.resolve().is_ok_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
 }
 
-/// A new cluster's record, given to one that has run before, would let empty nodes start a second ledger.
-fn create_record(cluster: &Cluster) -> anyhow::Result<()> {
+/// A new cluster's configuration, given to one that has run before, would let empty nodes start a second ledger.
+fn create_configuration(cluster: &Cluster) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    if let Some(record) = arbiter.report()?.record {
-        say!("The arbiter already has a record, of epoch {}. Nothing was changed.", record.epoch);
+    if let Some(configuration) = arbiter.report()?.configuration {
+        say!(
+            "The arbiter already has a configuration, of epoch {}. Nothing was changed.",
+            configuration.epoch
+        );
         return Ok(());
     }
     ensure_no_node_is_past(cluster, Epoch(0))?;
-    arbiter.create(&Record::genesis(cluster.id, cluster.settings, HashKey::new(rand::random())))?;
-    say!("Created the record of cluster {}. Its nodes can now serve.", cluster.id);
+    arbiter.create(&Configuration::genesis(cluster.id, cluster.settings, HashKey::new(rand::random())))?;
+    say!("Created the configuration of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }
 
 /// Fails if a node that answers has seen a later epoch than the `first`.
 pub fn ensure_no_node_is_past(cluster: &Cluster, first: Epoch) -> anyhow::Result<()> {
-    for (node, record) in survey(cluster.grid.nodes(), |node| server::admin::record(cluster, node)) {
-        if let Ok(Some(Record { epoch, .. })) = record {
+    for (node, configuration) in
+        survey(cluster.grid.nodes(), |node| server::admin::configuration(cluster, node))
+    {
+        if let Ok(Some(Configuration { epoch, .. })) = configuration {
             ensure!(
                 epoch <= first,
-                "this cluster is not new, as {} has seen epoch {epoch}; run `clockwork recover rebuild-record`",
+                "this cluster is not new, as {} has seen epoch {epoch}; run `clockwork recover rebuild-configuration`",
                 cluster.grid.name(node)
             );
         }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
-use types::{Digest, Entry, Grid, Point, Position, Record, Request, Requests, ShardId, Slot};
+use types::{Configuration, Digest, Entry, Grid, Point, Position, Request, Requests, ShardId, Slot};
 
 use crate::output::{count, say, size};
 
@@ -22,7 +22,7 @@ pub struct Args {
     /// Print the summary as one JSON object
     #[arg(long)]
     json: bool,
-    /// List the commands since the checkpoint instead, in order, to compare two copies with `diff`
+    /// List the commands since the checkpoint instead, in order, to compare two replicas with `diff`
     #[arg(long, group = "listing", conflicts_with_all = ["verify", "json"])]
     commands: bool,
     /// Replay the log and list the accounts instead, for the same purpose. It takes as much memory as the node
@@ -68,7 +68,7 @@ fn summarize(Report { checkpoint, log, damage, .. }: &Report) {
         Some(checkpoint) => {
             summarize_checkpoint(checkpoint);
             summarize_log(log);
-            say!("{:<12}{}", "epochs", describe_epoch(&checkpoint.record));
+            say!("{:<12}{}", "epochs", describe_epoch(&checkpoint.configuration));
             log.events.iter().for_each(|event| say!("{:<12}{}", "", describe_event(event)));
         }
         None if damage.is_empty() => say!("It is blank: its node will copy the shard from another replica."),
@@ -101,16 +101,21 @@ fn describe_point(point: Point) -> String {
     format!("slot {} (log digest {})", point.slot, point.digest)
 }
 
-fn describe_epoch(record: &Record) -> String {
+fn describe_epoch(configuration: &Configuration) -> String {
     // A name depends only on the number of shards.
-    let grid = Grid { replicas: 1, shards: record.settings.shards.max(1) };
-    let members: Vec<_> = record.members.keys().map(|&node| grid.name(node)).collect();
-    format!("epoch {} began at slot {} with [{}]", record.epoch, record.first_slot, members.join(", "))
+    let grid = Grid { replicas: 1, shards: configuration.settings.shards.max(1) };
+    let members: Vec<_> = configuration.members.keys().map(|&node| grid.name(node)).collect();
+    format!(
+        "epoch {} began at slot {} with [{}]",
+        configuration.epoch,
+        configuration.first_slot,
+        members.join(", ")
+    )
 }
 
 fn describe_event(event: &Event) -> String {
     match event {
-        Event::Record(record) => describe_epoch(record),
+        Event::Configuration(configuration) => describe_epoch(configuration),
         Event::Seal(epoch) => format!("epoch {epoch} was sealed here"),
         Event::Trim(point) => format!("the log was trimmed back to {}", describe_point(*point)),
     }
@@ -174,9 +179,9 @@ fn finish_listing(written: io::Result<()>) -> anyhow::Result<()> {
 }
 
 fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Result<()> {
-    for (lane, commands) in entry.frames() {
+    for (sequencer, commands) in entry.frames() {
         for (index, Request { kind, id, account, amount, payload }) in (0..).zip(Requests::new(commands)) {
-            let Position { slot, place } = Position::new(entry.point.slot, lane, shard, index);
+            let Position { slot, place } = Position::new(entry.point.slot, sequencer, shard, index);
             write!(
                 out,
                 "{slot} {place} {} {} {} {:032x} {amount}",

@@ -5,14 +5,14 @@ use std::process::{Command, ExitCode};
 use std::{env, io};
 
 use anyhow::Context;
-use server::admin::Afterward;
+use server::admin::AfterDrain;
 
 use crate::cluster_file::ClusterFile;
 use crate::stop::Stop;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "SIGTERM drains the node, and it exits once the others have gone on without it. The last copy of \
+    after_help = "SIGTERM drains the node, and it exits once the others have gone on without it. The last replica of \
     a shard stays until there is another. A second SIGTERM, or any other signal, ends it at once, and loses nothing."
 )]
 pub struct Args {
@@ -29,8 +29,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (program, scheduling) = (env::current_exe()?, net::host::Scheduling::current());
     let cluster = args.cluster.load()?;
     match server::run(&cluster, cluster.find(&args.name)?, || stop.is_asked())? {
-        Afterward::Exit => Ok(ExitCode::SUCCESS),
-        Afterward::Restart => {
+        AfterDrain::Exit => Ok(ExitCode::SUCCESS),
+        AfterDrain::Restart => {
             scheduling.restore();
             let error: io::Error = Command::new(&program).args(env::args_os().skip(1)).exec();
             Err(error)

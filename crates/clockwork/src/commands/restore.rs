@@ -8,7 +8,7 @@ use admin::backup::{Backup, Place, Rebuilt};
 use anyhow::{Context, bail, ensure};
 use arbiter::ArbiterError;
 use config::{Cluster, Override};
-use harness::{Keeper, Layout, LocalCluster};
+use harness::{ArbiterKind, Layout, LocalCluster};
 use tls::Role;
 use types::Epoch;
 
@@ -20,9 +20,9 @@ On one machine:
   clockwork restore --from PLACE --dir D [--shards P]
   clockwork dev --dir D
 On several:
-  clockwork init --no-record --hosts ... --arbiter HOST
+  clockwork init --no-configuration --hosts ... --arbiter HOST
   clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
-  clockwork restore --from PLACE --record       once, when the arbiter runs
+  clockwork restore --from PLACE --configuration       once, when the arbiter runs
 
 Whatever the old cluster did after the backup is not in the new one. Stop the old one first.";
 
@@ -35,21 +35,21 @@ pub struct Args {
     /// Make a whole new cluster on this machine, in this new folder, for `clockwork dev` to run
     #[arg(long, group = "task")]
     dir: Option<PathBuf>,
-    /// With --dir: full copies of the ledger
-    #[arg(long, value_name = "R", default_value_t = 2, conflicts_with_all = ["name", "record"])]
+    /// With --dir: full replicas of the ledger
+    #[arg(long, value_name = "R", default_value_t = 2, conflicts_with_all = ["name", "configuration"])]
     replicas: u8,
     /// With --dir: nodes in each replica [default: as many as the backup has]
-    #[arg(long, value_name = "P", conflicts_with_all = ["name", "record"])]
+    #[arg(long, value_name = "P", conflicts_with_all = ["name", "configuration"])]
     shards: Option<u8>,
     /// With --dir: set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
-    #[arg(long = "set", value_name = "KEY=VALUE", conflicts_with_all = ["name", "record"])]
+    #[arg(long = "set", value_name = "KEY=VALUE", conflicts_with_all = ["name", "configuration"])]
     overrides: Vec<Override>,
     /// Fill the data folders of these nodes of the new cluster in --cluster. They are on this machine
     #[arg(long, value_name = "NODES", value_delimiter = ',', group = "task")]
     name: Vec<String>,
-    /// Create the record of the new cluster in --cluster, on its running arbiter
+    /// Create the configuration of the new cluster in --cluster, on its running arbiter
     #[arg(long, group = "task")]
-    record: bool,
+    configuration: bool,
     #[command(flatten)]
     cluster: ClusterFile,
     /// Print one JSON object
@@ -65,9 +65,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             rebuilt,
             format!("Restored it. To start the new cluster, run `clockwork dev --dir {}`.", folder.display()),
         )
-    } else if args.record {
-        create_record(&backup, &args.cluster.load()?)?;
-        (Vec::new(), "Created the record. The nodes will serve once each shard has a restored folder.".into())
+    } else if args.configuration {
+        create_configuration(&backup, &args.cluster.load()?)?;
+        (
+            Vec::new(),
+            "Created the configuration. The nodes will serve once each shard has a restored folder.".into(),
+        )
     } else {
         let cluster = args.cluster.load()?;
         let nodes = select(&cluster, args.name.iter().map(String::as_str))?;
@@ -95,23 +98,23 @@ impl Args {
             .with_feed()
             .set("retry_window_millis", old.retry_window_millis)
             .with(&self.overrides)
-            .kept_by(Keeper::BuiltInWithoutRecord);
+            .with_arbiter(ArbiterKind::BuiltInWithoutConfiguration);
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
-        arbiter::initialize_with(cluster, backup.manifest().record_for(cluster)?)?;
+        arbiter::initialize_with(cluster, backup.manifest().configuration_for(cluster)?)?;
         Ok(rebuilt)
     }
 }
 
-/// A first record, given to a cluster that has moved on, would let an epoch be decided twice.
-fn create_record(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
-    let record = backup.manifest().record_for(cluster)?;
-    super::init::ensure_no_node_is_past(cluster, record.epoch)?;
-    match arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).create(&record) {
+/// A first configuration, given to a cluster that has moved on, would let an epoch be decided twice.
+fn create_configuration(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
+    let configuration = backup.manifest().configuration_for(cluster)?;
+    super::init::ensure_no_node_is_past(cluster, configuration.epoch)?;
+    match arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).create(&configuration) {
         Err(ArbiterError::Exists(Epoch(0))) => {
             bail!(
-                "the arbiter has the record of an empty cluster; start again from `clockwork init --no-record`"
+                "the arbiter has the configuration of an empty cluster; start again from `clockwork init --no-configuration`"
             )
         }
         outcome => Ok(outcome?),

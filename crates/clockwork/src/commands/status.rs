@@ -70,18 +70,18 @@ impl<'a> Overview<'a> {
         self.cluster.grid.shard_ids().all(|shard| self.serves(shard))
     }
 
-    /// Whether a replica of the shard takes requests, with enough copies to decide them.
+    /// Whether a replica of the shard takes requests, with enough replicas to decide them.
     fn serves(&self, shard: ShardId) -> bool {
-        let replicas = self.cluster.grid.copies_of(shard);
+        let replicas = self.cluster.grid.replicas_of(shard);
         let mut reports = replicas.iter().filter_map(|node| self.nodes[node.index()].1.as_ref().ok());
         reports.any(|NodeReport { is_serving, status, .. }| {
-            let has_copies = (status.members & replicas).len() >= self.cluster.settings.min_copies.into();
-            *is_serving && has_copies && status.state != State::Diverged
+            let has_replicas = (status.members & replicas).len() >= self.cluster.settings.min_copies.into();
+            *is_serving && has_replicas && status.state != State::Diverged
         })
     }
 
     fn recorded_epoch(&self) -> Option<Epoch> {
-        Some(self.arbiter.as_ref().ok()?.record.as_ref()?.epoch)
+        Some(self.arbiter.as_ref().ok()?.configuration.as_ref()?.epoch)
     }
 
     /// The newest that anyone knows, as the arbiter may be down.
@@ -95,8 +95,8 @@ impl<'a> Overview<'a> {
 
     fn arbiter_state(&self) -> &'static str {
         match &self.arbiter {
-            Ok(Report { record: Some(_), .. }) => "serving",
-            Ok(Report { record: None, .. }) => "no record",
+            Ok(Report { configuration: Some(_), .. }) => "serving",
+            Ok(Report { configuration: None, .. }) => "no configuration",
             Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
             Err(_) => "down",
         }
@@ -158,7 +158,7 @@ impl<'a> Overview<'a> {
                 status.applied.slot.to_string(),
                 status.applied.digest.to_string(),
                 ledger.map(|ledger| count(ledger.accounts)).unwrap_or_default(),
-                ledger.map(|ledger| count(ledger.remembered)).unwrap_or_default(),
+                ledger.map(|ledger| count(ledger.idempotency_entries)).unwrap_or_default(),
                 format!("{:.0}%", status.log_fullness * 100.0),
                 version,
             ]
@@ -184,8 +184,8 @@ impl<'a> Overview<'a> {
             Err(error) => notes.push(error.to_string()),
             Ok(_) if self.recorded_epoch().is_some() => {}
             Ok(_) => notes.push(
-                "arbiter: for a new cluster run `clockwork init --record`, and for one that has run before \
-                 `clockwork recover rebuild-record`"
+                "arbiter: for a new cluster run `clockwork init --configuration`, and for one that has run before \
+                 `clockwork recover rebuild-configuration`"
                     .into(),
             ),
         }
@@ -203,12 +203,12 @@ impl<'a> Overview<'a> {
     }
 
     fn remarks(&self, node: NodeId, report: &NodeReport) -> Vec<String> {
-        let Status { state, progress, stuck, unfit, members, hears, applied, drain, replicas, .. } =
+        let Status { state, progress, stuck, unhealthy, members, hears, applied, drain, replicas, .. } =
             report.status;
         let unheard = members.without(node) - hears;
         // Nodes that cannot hear each other cannot see this for themselves.
-        let forked = self.cluster.grid.copies_of(self.cluster.grid.shard_of(node)).filter(|sibling| {
-            let theirs = self.nodes[sibling.index()].1.as_ref().map(|report| report.status.applied);
+        let forked = self.cluster.grid.replicas_of(self.cluster.grid.shard_of(node)).filter(|peer| {
+            let theirs = self.nodes[peer.index()].1.as_ref().map(|report| report.status.applied);
             theirs.is_ok_and(|theirs| theirs.slot == applied.slot && theirs != applied)
         });
         let remarks = [
@@ -217,11 +217,11 @@ impl<'a> Overview<'a> {
             drain.map(|stage| stage.to_string()),
             (replicas != self.cluster.grid.replicas)
                 .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
-            unfit.map(|unfit| unfit.to_string()),
+            unhealthy.map(|unhealthy| unhealthy.to_string()),
             (state == State::Stalled)
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
             (state == State::Diverged)
-                .then(|| "copies disagree; follow \"Copies disagree\" in docs/runbook.md".into()),
+                .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/runbook.md".into()),
             (!forked.is_empty()).then(|| {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")

@@ -6,16 +6,17 @@ use std::time::{Duration, UNIX_EPOCH};
 use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
 use harness::rig::Harness;
-use harness::{Keeper, Layout};
-use types::{ArbiterRequest, ClusterId, Ended, Epoch, Grid, HashKey, Point, Record, Slot, UnixTime};
+use harness::{ArbiterKind, Layout};
+use types::{ArbiterRequest, ClusterId, Configuration, Ended, Epoch, Grid, HashKey, Point, Slot, UnixTime};
 
 use crate::support::{CommandLine, PAIR, eventually};
 
 const HASH_KEY: HashKey = HashKey::new([1; 16]);
 
-/// A running arbiter with a new cluster's record, and no nodes.
-pub fn start(keeper: Keeper) -> Harness {
-    let mut harness = Harness::laid_out(&Layout::small(PAIR).kept_by(keeper).hashed_with(HASH_KEY));
+/// A running arbiter with a new cluster's configuration, and no nodes.
+pub fn start(arbiter_kind: ArbiterKind) -> Harness {
+    let mut harness =
+        Harness::laid_out(&Layout::small(PAIR).with_arbiter(arbiter_kind).hashed_with(HASH_KEY));
     start_again(&mut harness);
     harness
 }
@@ -30,29 +31,29 @@ pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
 }
 
 /// `mark` tells rival records of one epoch apart.
-pub fn record(cluster: &Cluster, epoch: u64, mark: u64) -> Record {
-    Record {
+pub fn configuration(cluster: &Cluster, epoch: u64, mark: u64) -> Configuration {
+    Configuration {
         epoch: Epoch(epoch),
         first_slot: Slot(mark),
-        ..Record::genesis(cluster.id, cluster.settings, HASH_KEY)
+        ..Configuration::genesis(cluster.id, cluster.settings, HASH_KEY)
     }
 }
 
 /// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
-pub fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Record> {
-    eventually("the arbiter's reply", || arbiter.ask(request).ok()).record
+pub fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Configuration> {
+    eventually("the arbiter's reply", || arbiter.ask(request).ok()).configuration
 }
 
-pub fn read(cluster: &Cluster) -> Option<Record> {
+pub fn read(cluster: &Cluster) -> Option<Configuration> {
     ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Read)
 }
 
-pub fn swap(cluster: &Cluster, next: Record) -> Option<Record> {
+pub fn swap(cluster: &Cluster, next: Configuration) -> Option<Configuration> {
     ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Swap(next))
 }
 
-fn create(cluster: &Cluster, record: &Record) -> Result<(), ArbiterError> {
-    eventually("the arbiter's reply", || match connect(cluster, "operator").create(record) {
+fn create(cluster: &Cluster, configuration: &Configuration) -> Result<(), ArbiterError> {
+    eventually("the arbiter's reply", || match connect(cluster, "operator").create(configuration) {
         Err(ArbiterError::Unreachable(..) | ArbiterError::EtcdUnreachable(_)) => None,
         outcome => Some(outcome),
     })
@@ -71,12 +72,12 @@ macro_rules! on_both_backends {
 
             #[test]
             fn built_in() {
-                test(&mut start(Keeper::BuiltIn));
+                test(&mut start(ArbiterKind::BuiltIn));
             }
 
             #[test]
             fn etcd() {
-                test(&mut start(Keeper::OwnEtcd));
+                test(&mut start(ArbiterKind::OwnEtcd));
             }
         }
     )+};
@@ -85,7 +86,7 @@ macro_rules! on_both_backends {
 on_both_backends! {
     fn of_many_proposals_for_one_epoch_all_learn_the_same_winner(_, cluster) {
         for epoch in 1..=20 {
-            let propose = |mark| swap(cluster, record(cluster, epoch, mark)).unwrap();
+            let propose = |mark| swap(cluster, configuration(cluster, epoch, mark)).unwrap();
             let winners = thread::scope(|scope| {
                 [1, 2, 3, 4].map(|mark| scope.spawn(move || propose(mark))).map(|rival| rival.join().unwrap())
             });
@@ -95,29 +96,29 @@ on_both_backends! {
     }
 
     fn only_the_very_next_epoch_of_the_same_cluster_is_stored(_, cluster) {
-        let [first, second] = [1, 2].map(|epoch| swap(cluster, record(cluster, epoch, 0)));
-        assert_eq!((first, &second), (Some(record(cluster, 1, 0)), &Some(record(cluster, 2, 0))));
-        let foreign = Record { cluster: ClusterId(!cluster.id.0), ..record(cluster, 3, 0) };
-        for wrong in [0, 1, 2, 4, 20, 30].map(|epoch| record(cluster, epoch, 9)).into_iter().chain([foreign]) {
+        let [first, second] = [1, 2].map(|epoch| swap(cluster, configuration(cluster, epoch, 0)));
+        assert_eq!((first, &second), (Some(configuration(cluster, 1, 0)), &Some(configuration(cluster, 2, 0))));
+        let foreign = Configuration { cluster: ClusterId(!cluster.id.0), ..configuration(cluster, 3, 0) };
+        for wrong in [0, 1, 2, 4, 20, 30].map(|epoch| configuration(cluster, epoch, 9)).into_iter().chain([foreign]) {
             assert_eq!(swap(cluster, wrong), second);
         }
     }
 
-    fn a_lost_record_comes_back_only_by_a_create_which_never_overwrites(harness, cluster) {
+    fn a_lost_configuration_comes_back_only_by_a_create_which_never_overwrites(harness, cluster) {
         harness.kill_everything();
         harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
         start_again(harness);
-        assert_eq!((read(cluster), swap(cluster, record(cluster, 1, 0))), (None, None));
-        create(cluster, &record(cluster, 7, 0)).unwrap();
-        create(cluster, &record(cluster, 7, 0)).unwrap();
-        assert!(matches!(create(cluster, &record(cluster, 8, 0)), Err(ArbiterError::Exists(Epoch(7)))));
-        assert_eq!(read(cluster), Some(record(cluster, 7, 0)));
+        assert_eq!((read(cluster), swap(cluster, configuration(cluster, 1, 0))), (None, None));
+        create(cluster, &configuration(cluster, 7, 0)).unwrap();
+        create(cluster, &configuration(cluster, 7, 0)).unwrap();
+        assert!(matches!(create(cluster, &configuration(cluster, 8, 0)), Err(ArbiterError::Exists(Epoch(7)))));
+        assert_eq!(read(cluster), Some(configuration(cluster, 7, 0)));
     }
 
-    fn the_largest_record_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
+    fn the_largest_configuration_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
         let cuts = vec![Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") }; Grid::MAX_NODES];
-        let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Record::ENDED_KEPT];
-        let (largest, mut caller) = (Record { ended, ..record(cluster, 1, 0) }, connect(cluster, "r0s0"));
+        let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Configuration::ENDED_KEPT];
+        let (largest, mut caller) = (Configuration { ended, ..configuration(cluster, 1, 0) }, connect(cluster, "r0s0"));
         ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
         harness.kill_everything();
         assert!(caller.report().is_err());
@@ -130,10 +131,10 @@ on_both_backends! {
         ask(&mut *caller, &ArbiterRequest::Read);
         harness.local().arbiters().for_each(|process| harness.freeze(process));
         harness.wait_until_paused();
-        assert!(caller.ask(&ArbiterRequest::Swap(record(cluster, 1, 1))).is_err());
+        assert!(caller.ask(&ArbiterRequest::Swap(configuration(cluster, 1, 1))).is_err());
         harness.local().arbiters().for_each(|process| harness.thaw(process));
-        let winner = swap(cluster, record(cluster, 1, 2));
-        assert!([1, 2].map(|mark| Some(record(cluster, 1, mark))).contains(&winner));
+        let winner = swap(cluster, configuration(cluster, 1, 2));
+        assert!([1, 2].map(|mark| Some(configuration(cluster, 1, mark))).contains(&winner));
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), winner);
     }
 

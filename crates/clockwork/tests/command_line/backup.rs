@@ -11,9 +11,9 @@ use check::{Class, HistoryFile, Record};
 use client::{Client, Decision, Endpoints, Options, Reply, Role};
 use config::Cluster;
 use harness::rig::Harness;
-use harness::{Keeper, Layout};
+use harness::{ArbiterKind, Layout};
 use net::Link;
-use protocol::LoanRequest;
+use protocol::BackupReadRequest;
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use types::{AccountId, Grid, Kind, NodeId, Request, RequestId, UnixTime};
 use zerocopy::IntoBytes;
@@ -192,7 +192,7 @@ fn a_manifest_that_is_whole_but_untrue_does_not_verify() {
 }
 
 #[test]
-fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
+fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_configuration() {
     let old = Harness::serving();
     old.run("backup --to first").exits(0);
     old.decide("credit --account 1 --amount 5").exits(0);
@@ -200,7 +200,8 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
     old.run("restore --from first --name r0s0").fails_with("this very cluster");
 
     for (chosen, other, balance) in [("first", "second", 1_000), ("second", "first", 1_005)] {
-        let mut new = Harness::laid_out(&Layout::small(PAIR).kept_by(Keeper::BuiltInWithoutRecord));
+        let mut new =
+            Harness::laid_out(&Layout::small(PAIR).with_arbiter(ArbiterKind::BuiltInWithoutConfiguration));
         let restore = |new: &Harness, backup: &str, task: &str| {
             new.run(&format!("restore --from {} {task}", old.path().join(backup).display()))
         };
@@ -208,7 +209,9 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
         restore(&new, other, "--name r0s0").fails_with("already holds a shard");
         restore(&new, other, "--name r1s0").exits(0);
         new.start_all().unwrap();
-        eventually("the record", || (restore(&new, chosen, "--record").code == Some(0)).then_some(()));
+        eventually("the configuration", || {
+            (restore(&new, chosen, "--configuration").code == Some(0)).then_some(())
+        });
         // A folder from an earlier backup is copied over. One from a later backup is kept for the operator.
         if other == "second" {
             eventually("the other backup's node to stop", || new.exit_status(R1S0));
@@ -218,7 +221,7 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_record() {
         new.wait_until_in_service(PAIR.nodes()).unwrap();
         new.kill(R0S0);
         assert_eq!(new.balance(), balance);
-        restore(&new, chosen, "--record").fails_with("this cluster is not new");
+        restore(&new, chosen, "--configuration").fails_with("this cluster is not new");
     }
 }
 
@@ -271,7 +274,7 @@ fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
     let restored = Harness::restored(&old.path().join("new"));
     assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
-    let record = arbiter::connect(restored.cluster(), credentials).report().unwrap().record.unwrap();
+    let record = arbiter::connect(restored.cluster(), credentials).report().unwrap().configuration.unwrap();
     assert!(record.first_time > time, "ledger time ran backward");
     decide(&old.path().join("new"), "authorize --account 1 --amount 1");
 }
@@ -306,7 +309,7 @@ fn only_a_backups_certificate_borrows_a_shard_and_it_changes_nothing() {
         let credentials = cluster.clone().speaking_as(Some(path)).credentials_for(Role::Backup).unwrap();
         let address = cluster.node(R0S0).transfer.clone();
         let mut link = Link::new(address, cluster.identity_of(R0S0), PEER_TERMS, credentials);
-        let reply = link.call::<PeerReply>(&PeerCall::Loan(LoanRequest::Checkpoint));
+        let reply = link.call::<PeerReply>(&PeerCall::BackupRead(BackupReadRequest::Checkpoint));
         assert_eq!(reply.is_ok(), holder == "backup", "{holder}");
         assert!(holder == "r1s0" || link.call::<PeerReply>(&PeerCall::FrameKeys).is_err(), "{holder}");
     }

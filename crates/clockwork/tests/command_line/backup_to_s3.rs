@@ -51,7 +51,7 @@ fn a_backup_goes_to_a_bucket_and_comes_back_only_with_the_right_keys() {
     assert_eq!(harness.run("backup --verify buckets/vault/monday --json").exits(0).json(), verified);
     let restore = "restore --from s3://vault/monday --dir new --set log_bytes=32MiB --json";
     let restored = run("secret", restore).exits(0).json();
-    for count in ["accounts", "profiles", "remembered"] {
+    for count in ["accounts", "profiles", "idempotency_entries"] {
         assert_eq!(restored["rebuilt"][0][count], verified["rebuilt"][0][count]);
     }
     assert_eq!(restored["rebuilt"][0]["accounts"], 3_000);

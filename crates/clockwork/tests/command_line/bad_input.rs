@@ -17,7 +17,7 @@ fn a_missing_or_malformed_cluster_file_is_explained_by_every_command() {
         "status",
         "balance --account 1",
         "fault clear",
-        "recover rebuild-record",
+        "recover rebuild-configuration",
     ];
     for line in lines {
         clockwork(folder.path(), line).fails_with("`clockwork init` or `clockwork dev` writes one");

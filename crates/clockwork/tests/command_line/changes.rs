@@ -1,4 +1,4 @@
-//! An edge through changes, and releases that cannot talk with each other. The chaos stories have the rest.
+//! An edge through changes, and releases that cannot talk with each other. The chaos scenarios have the rest.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -78,11 +78,11 @@ fn a_node_names_both_versions_to_a_gateway_of_another_release() {
     let mut session = Session::connect(&credentials, &cluster.identity_of(R0S0)).unwrap();
     let mut stream = TcpStream::connect(&cluster.node(R0S0).gateways).unwrap();
     assert!(session.shake_hands(&mut stream).unwrap());
-    let (mut hello, mut sealed, mut reply) = (Outbox::default(), Vec::new(), Vec::new());
+    let (mut hello, mut encrypted, mut reply) = (Outbox::default(), Vec::new(), Vec::new());
     ToNode::Hello { version: later, cluster: cluster.id }.encode(&mut hello);
     session.send(hello.unsent(), &mut stream).unwrap();
-    _ = stream.read_to_end(&mut sealed);
-    _ = session.receive(&sealed, |bytes| reply.extend_from_slice(bytes));
+    _ = stream.read_to_end(&mut encrypted);
+    _ = session.receive(&encrypted, |bytes| reply.extend_from_slice(bytes));
     let both = format!("to {} and the gateway {later}; upgrade the older one", gateway::VERSION);
     assert!(String::from_utf8_lossy(&reply).contains(&both), "{reply:?}");
 }

@@ -12,7 +12,7 @@ fn has_leftovers(folder: &Path) -> bool {
 }
 
 #[test]
-fn the_demo_tells_its_whole_story_and_cleans_up() {
+fn the_demo_tells_its_whole_scenario_and_cleans_up() {
     let folder = tempfile::tempdir().unwrap();
     let ran = clockwork(folder.path(), "demo").exits(0);
     ran.says("approved").says("declined: insufficient_funds").says("serving again").says("Done in");

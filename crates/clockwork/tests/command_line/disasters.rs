@@ -1,4 +1,4 @@
-//! The runbook's disasters, each mended by its steps. `operating.rs` has those that take `recover`.
+//! The runbook's disasters, each repaired by its steps. `operating.rs` has those that take `recover`.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -41,30 +41,30 @@ fn flip_a_bit(harness: &Harness, node: NodeId) {
     assert!(flips > 0, "the account was not found in the node's memory");
 }
 
-/// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's copies.
+/// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's replicas.
 fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
     let key = types::HashKey::new([1; 16]);
-    // A failover before the bit is noticed would leave only one copy, and nothing to compare it with.
+    // A failover before the bit is noticed would leave only one replica, and nothing to compare it with.
     let harness =
         Harness::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
     harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
     harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
-    let copies: Vec<_> = SQUARE
-        .copies_of(types::ShardMap::new(key, SQUARE.shards).shard_for(types::AccountId(CARD)))
+    let replicas: Vec<_> = SQUARE
+        .replicas_of(types::ShardMap::new(key, SQUARE.shards).shard_for(types::AccountId(CARD)))
         .iter()
         .collect();
-    flip_a_bit(&harness, copies[0]);
-    (harness, [copies[0], copies[1]])
+    flip_a_bit(&harness, replicas[0]);
+    (harness, [replicas[0], replicas[1]])
 }
 
-/// The runbook's comparison: the lines in which each copy's listing differs from the other's.
-fn differences(harness: &Harness, copies: [NodeId; 2]) -> [Vec<String>; 2] {
+/// The runbook's comparison: the lines in which each replica's listing differs from the other's.
+fn differences(harness: &Harness, replicas: [NodeId; 2]) -> [Vec<String>; 2] {
     status_when(harness.path(), "the alarm", |status| states(status) == ["diverged"; 4]);
     let inspect = |node, options: &str| harness.run(&format!("inspect {} {options}", SQUARE.name(node)));
     let listings = eventually("both folders to be at rest", || {
-        let ends = copies.map(|node| inspect(node, "--json").json()["log"]["end"]["slot"].as_u64());
+        let ends = replicas.map(|node| inspect(node, "--json").json()["log"]["end"]["slot"].as_u64());
         let slot = ends.into_iter().min()??;
-        let listings = copies.map(|node| inspect(node, &format!("--accounts --to {slot}")));
+        let listings = replicas.map(|node| inspect(node, &format!("--accounts --to {slot}")));
         listings.iter().all(|ran| ran.code == Some(0)).then_some(listings)
     });
     let [first, second] = listings.each_ref().map(|ran| ran.stdout.lines());
@@ -83,19 +83,19 @@ fn restart_and_read(harness: &mut Harness) -> Value {
 }
 
 #[test]
-fn copies_that_disagree_only_in_memory_are_mended_by_a_restart() {
-    let (mut harness, copies) = with_a_flipped_bit(Layout::small(SQUARE));
+fn replicas_that_disagree_only_in_memory_are_repaired_by_a_restart() {
+    let (mut harness, replicas) = with_a_flipped_bit(Layout::small(SQUARE));
     harness.run(&format!("balance --account {CARD}")).exits(5);
-    assert_eq!(differences(&harness, copies), [[""; 0]; 2]);
+    assert_eq!(differences(&harness, replicas), [[""; 0]; 2]);
     harness.kill_together(SQUARE.nodes().iter());
     assert_eq!(restart_and_read(&mut harness), BALANCE);
 }
 
 #[test]
 fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked_load() {
-    let (mut harness, copies) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
+    let (mut harness, replicas) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
     let load = harness.checked_load(10);
-    let [wrong, right] = differences(&harness, copies);
+    let [wrong, right] = differences(&harness, replicas);
     assert!(wrong.len() == 2 && wrong[1].starts_with(&format!("{CARD} {FLIPPED} ")), "{wrong:?}");
     assert!(right[1].starts_with(&format!("{CARD} {BALANCE} ")), "{right:?}");
 
@@ -105,13 +105,13 @@ fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked
     status_when(harness.path(), "the alarm again", |status| states(status) == ["diverged"; 4]);
 
     harness.kill_together(SQUARE.nodes().iter());
-    fs::rename(harness.local().data_dir(copies[0]), harness.path().join("diverged")).unwrap();
+    fs::rename(harness.local().data_dir(replicas[0]), harness.path().join("diverged")).unwrap();
     assert_eq!(restart_and_read(&mut harness), BALANCE);
     load.passes();
 }
 
 #[test]
-fn a_lost_copy_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_mended_under_checked_load() {
+fn a_lost_replica_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_repaired_under_checked_load() {
     let mut harness = Harness::started(&Layout::small(PAIR));
     let load = harness.checked_load(12);
     harness.wipe(R1S0).unwrap();
@@ -129,8 +129,8 @@ fn a_lost_copy_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_mended_u
 
     harness.wipe(Process::Arbiter).unwrap();
     harness.start(Process::Arbiter).unwrap();
-    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "no record");
-    harness.run("recover rebuild-record").exits(0);
+    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "no configuration");
+    harness.run("recover rebuild-configuration").exits(0);
 
     harness.kill_everything();
     harness.start_all().unwrap();

@@ -5,11 +5,11 @@ use std::process::{Child, Command};
 
 use config::{Backend, Cluster, Etcd};
 use harness::rig::Harness;
-use harness::{Keeper, Process};
+use harness::{ArbiterKind, Process};
 use serde_json::Value;
 use types::{ArbiterRequest, ClusterId};
 
-use crate::arbiters::{ask, connect, read, record, start, swap};
+use crate::arbiters::{ask, configuration, connect, read, start, swap};
 use crate::support::{Background, CommandLine, clockwork, decide, eventually, status_when};
 
 const SIZES: &str = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=16MiB";
@@ -28,12 +28,12 @@ fn urls(harness: &Harness) -> String {
 
 #[test]
 fn any_one_member_may_be_dead_or_silent() {
-    let mut harness = start(Keeper::OwnEtcd);
+    let mut harness = start(ArbiterKind::OwnEtcd);
     let cluster = &harness.cluster().clone();
     let (mut caller, mut epochs) = (connect(cluster, "r0s0"), 1..);
     caller.keep_warm().unwrap();
     let mut expect_a_swap = || {
-        let next = record(cluster, epochs.next().unwrap(), 0);
+        let next = configuration(cluster, epochs.next().unwrap(), 0);
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Swap(next.clone())).as_ref(), Some(&next));
         assert_eq!(read(cluster), Some(next));
     };
@@ -48,26 +48,26 @@ fn any_one_member_may_be_dead_or_silent() {
 }
 
 #[test]
-fn a_member_that_is_cut_off_from_the_others_shows_no_old_record() {
-    let mut harness = start(Keeper::OwnEtcd);
+fn a_member_that_is_cut_off_from_the_others_shows_no_old_configuration() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
     let cluster = &harness.cluster().clone();
     let through_etcd0 = &changed(cluster, |etcd| etcd.members.truncate(1));
-    assert_eq!(read(through_etcd0), Some(record(cluster, 0, 0)));
+    assert_eq!(read(through_etcd0), Some(configuration(cluster, 0, 0)));
 
     // It now trusts none of the others, and its clients as before.
     harness.kill(Process::Etcd(0));
     let command = "arbiter --member 0 -- --peer-trusted-ca-file certificates/authorities.pem";
     let _cut_off = Background::start(harness.path(), command);
-    assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
+    assert_eq!(swap(cluster, configuration(cluster, 1, 0)), Some(configuration(cluster, 1, 0)));
     for _ in 0..3 {
         assert!(connect(through_etcd0, "r0s0").report().is_err());
-        assert_eq!(read(cluster), Some(record(cluster, 1, 0)));
+        assert_eq!(read(cluster), Some(configuration(cluster, 1, 0)));
     }
 }
 
 #[test]
 fn status_shows_each_member_and_a_lone_one_answers_nothing() {
-    let mut harness = start(Keeper::OwnEtcd);
+    let mut harness = start(ArbiterKind::OwnEtcd);
     let members = |status: &Value| [0, 1, 2].map(|member| status["etcd"][member]["state"].clone());
     let is_whole = |status: &Value| members(status).iter().filter(|&state| state == "follower").count() == 2;
     status_when(harness.path(), "a whole etcd", |status| is_whole(status) && status["epoch"] == 0);
@@ -79,7 +79,7 @@ fn status_shows_each_member_and_a_lone_one_answers_nothing() {
 
 #[test]
 fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_does() {
-    let harness = start(Keeper::OwnEtcd);
+    let harness = start(ArbiterKind::OwnEtcd);
     let cluster = harness.cluster();
     harness.run("certificate etcd --days 30").exits(0);
     assert!(read(cluster).is_some());
@@ -94,9 +94,9 @@ fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_
 
 #[test]
 fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
-    let first = start(Keeper::OwnEtcd);
+    let first = start(ArbiterKind::OwnEtcd);
     let cluster = first.cluster();
-    assert_eq!(swap(cluster, record(cluster, 1, 0)), Some(record(cluster, 1, 0)));
+    assert_eq!(swap(cluster, configuration(cluster, 1, 0)), Some(configuration(cluster, 1, 0)));
     assert_eq!(read(&Cluster { id: ClusterId(!cluster.id.0), ..cluster.clone() }), None);
 
     let (folder, files) = (tempfile::tempdir().unwrap(), &cluster.arbiter.etcd().unwrap().files);
@@ -106,10 +106,12 @@ fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
     );
     clockwork(folder.path(), &format!("init --hosts a,b --etcd {} {files}", urls(&first)))
         .exits(0)
-        .says("init --record");
-    eventually("the record", || (clockwork(folder.path(), "init --record").code == Some(0)).then_some(()));
-    status_when(folder.path(), "its own record", |status| status["epoch"] == 0);
-    assert_eq!(read(cluster), Some(record(cluster, 1, 0)));
+        .says("init --configuration");
+    eventually("the configuration", || {
+        (clockwork(folder.path(), "init --configuration").code == Some(0)).then_some(())
+    });
+    status_when(folder.path(), "its own configuration", |status| status["epoch"] == 0);
+    assert_eq!(read(cluster), Some(configuration(cluster, 1, 0)));
 }
 
 #[test]
@@ -134,8 +136,8 @@ struct PlainEtcd {
 }
 
 impl PlainEtcd {
-    fn start(lender: &Harness, member: usize) -> Self {
-        let port = lender.cluster().arbiter.addresses()[member].port();
+    fn start(backup_source: &Harness, member: usize) -> Self {
+        let port = backup_source.cluster().arbiter.addresses()[member].port();
         let [url, peers] = [port, port + 1].map(|port| format!("http://127.0.0.1:{port}"));
         let mut etcd = Command::new(std::env::var_os(config::ETCD_VARIABLE).unwrap_or("etcd".into()));
         etcd.args([
@@ -146,11 +148,11 @@ impl PlainEtcd {
             "--listen-peer-urls",
             &peers,
         ]);
-        let data = lender.path().join(format!("plain{member}"));
+        let data = backup_source.path().join(format!("plain{member}"));
         etcd.args(["--initial-cluster-token", &url, "--data-dir"]).arg(&data);
         let child = etcd.stderr(fs::File::create(data.with_extension("log")).unwrap()).spawn().unwrap();
         let started = Self { child, url };
-        let alone = changed(lender.cluster(), |etcd| {
+        let alone = changed(backup_source.cluster(), |etcd| {
             etcd.members.truncate(1);
             etcd.members[0].url = started.url.parse().unwrap();
         });
@@ -168,9 +170,9 @@ impl Drop for PlainEtcd {
 
 #[test]
 fn dev_uses_a_plain_etcd_on_loopback_but_not_two_separate_ones() {
-    let mut lender = start(Keeper::OwnEtcd);
-    lender.kill_everything();
-    let [first, second] = [0, 1].map(|member| PlainEtcd::start(&lender, member));
+    let mut backup_source = start(ArbiterKind::OwnEtcd);
+    backup_source.kill_everything();
+    let [first, second] = [0, 1].map(|member| PlainEtcd::start(&backup_source, member));
     let folder = tempfile::tempdir().unwrap();
     let (folder, dev) = (folder.path(), format!("dev --dir . --shards 1 {SIZES} --etcd {}", first.url));
     clockwork(folder, &format!("{dev},{}", second.url)).fails_with("separate etcds");

@@ -91,7 +91,7 @@ fn follow_through(harness: &mut Harness, feed: &mut Vec<Line>, fault: impl FnOnc
 }
 
 fn replica(number: u8) -> NodeSet {
-    GRID.nodes().filter(|node| GRID.replica_of(node) == number)
+    GRID.nodes().filter(|node| GRID.replica_set_of(node) == number)
 }
 
 fn bring_back(harness: &mut Harness, nodes: NodeSet) {
@@ -217,7 +217,7 @@ fn a_running_reader_finds_nodes_that_have_all_moved() {
 fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     let mut harness = start(PAIR, "16MiB");
     load(harness.path(), "--rate 20000 --seconds 3");
-    // A new disk, and a feed too short to hold what the other copy has, as if it had yet to fetch that.
+    // A new disk, and a feed too short to hold what the other replica has, as if it had yet to fetch that.
     harness.kill(R0S0);
     harness.wipe(R0S0).unwrap();
     let file = fs::read_to_string(harness.local().file()).unwrap();
@@ -235,7 +235,7 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
             .then_some(())
     });
     for change in ["replica remove".to_owned(), format!("move {}", elsewhere(&harness, R1S0))] {
-        harness.run(&change).fails_with("r1s0 has the feed from slot 1, and no other copy");
+        harness.run(&change).fails_with("r1s0 has the feed from slot 1, and no other replica");
     }
     assert_eq!(fs::read_to_string(harness.local().file()).unwrap(), file);
     harness.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
@@ -302,7 +302,7 @@ fn holds_and_their_expiries_sum_to_both_balances_while_the_other_shard_is_idle()
 }
 
 #[test]
-fn rot_in_one_copys_feed_is_read_around_and_repaired() {
+fn corruption_in_one_copys_feed_is_read_around_and_repaired() {
     let mut harness = start(PAIR, "4MiB");
     load(harness.path(), "--rate 10000 --seconds 3");
     corrupt_feed(&harness, R0S0);
@@ -314,7 +314,7 @@ fn rot_in_one_copys_feed_is_read_around_and_repaired() {
     assert_eq!(read(&harness, "--from start"), feed);
 }
 
-/// Flips a bit in the oldest file of the node's feed. That file has the same blocks on every copy.
+/// Flips a bit in the oldest file of the node's feed. That file has the same blocks on every replica.
 fn corrupt_feed(harness: &Harness, node: NodeId) {
     let files = fs::read_dir(harness.local().data_dir(node).join("feed")).unwrap();
     let oldest = files.map(|file| file.unwrap().path()).min().unwrap();
@@ -330,7 +330,7 @@ fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced
     corrupt_feed(&harness, R1S0);
     eventually("the scrub to find it", || {
         let report = server::admin::status(harness.cluster(), R1S0).ok()?;
-        (report.status.counters.rot_found == 1 && !report.status.feed_has_gap).then_some(())
+        (report.status.counters.corruption_found == 1 && !report.status.feed_has_gap).then_some(())
     });
     harness.kill(R0S0);
     harness.wipe(R0S0).unwrap();
@@ -340,7 +340,7 @@ fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced
 }
 
 #[test]
-fn a_feed_that_is_damaged_on_every_copy_is_never_called_whole() {
+fn a_feed_that_is_damaged_on_every_replica_is_never_called_whole() {
     // So slow a scrub finds nothing in time: the commands must look for themselves.
     let layout = Layout::small(PAIR).set("feed_bytes", "4MiB").set("scrub_bytes_per_s", "1KiB");
     for command in ["wait --seconds 0", "feed --reach", "replica remove"] {
@@ -368,5 +368,5 @@ fn a_reader_is_told_that_the_feed_is_off_or_not_for_its_role_or_out_of_reach() {
     }
     harness.run("balance --account 1 --identity certificates/holders/settlement.pem").exits(4);
     harness.kill_together([NodeId(0), NodeId(1)]);
-    harness.run("feed --from start --patience-seconds 0").fails_with("no copy of shard 0 serves");
+    harness.run("feed --from start --patience-seconds 0").fails_with("no replica of shard 0 serves");
 }

@@ -60,7 +60,7 @@ fn the_metrics_follow_payments_and_a_failover() {
     assert_eq!(harness.balance(), 995);
 
     assert_eq!(metric(&harness, R1S0, "members"), 1.0);
-    assert_eq!(metric(&harness, R1S0, r#"shard_copies{shard="0"}"#), 1.0);
+    assert_eq!(metric(&harness, R1S0, r#"shard_replicas{shard="0"}"#), 1.0);
     assert_eq!(metric(&harness, R1S0, r#"peer_heard{peer="r0s0"}"#), 0.0);
     assert_eq!(metric(&harness, R1S0, "accounts"), 1.0);
     harness.decide("authorize --account 1 --amount 5000").exits(3);
@@ -68,7 +68,7 @@ fn the_metrics_follow_payments_and_a_failover() {
         r#"answers_total{class="decided",outcome="ok"}"#,
         r#"answers_total{class="decided",outcome="insufficient_funds"}"#,
         "answer_seconds_count",
-        "remembered_ids",
+        "idempotency_entries",
         "seals_total",
         "sync_seconds_count",
     ] {

@@ -19,7 +19,7 @@ fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
     let folder = tempfile::tempdir().unwrap();
     let init =
         "init --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --arbiter 192.0.2.4 --set disk_budget=20GiB";
-    clockwork(folder.path(), init).exits(0).says("clockwork init --record").says("node --name r1s1");
+    clockwork(folder.path(), init).exits(0).says("clockwork init --configuration").says("node --name r1s1");
     let cluster = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     let frames: Vec<_> = cluster.nodes.iter().map(|node| node.frames.to_string()).collect();
     assert_eq!(frames, ["192.0.2.1:7400", "192.0.2.1:7410", "192.0.2.2:7400", "192.0.2.3:7400"]);
@@ -85,7 +85,7 @@ fn init_warns_of_processes_that_would_fail_together() {
         clockwork(folder.path(), &format!("init --hosts {hosts} --arbiter {arbiter}")).exits(0).stderr
     };
     assert_eq!(warnings("192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.2", "192.0.2.9"), "");
-    assert!(warnings("localhost,127.0.0.1", "192.0.2.9").contains("r0s0 and r1s0 are copies of one shard"));
+    assert!(warnings("localhost,127.0.0.1", "192.0.2.9").contains("r0s0 and r1s0 are replicas of one shard"));
     assert!(warnings("192.0.2.1,192.0.2.2", "192.0.2.2").contains("the arbiter shares a machine with r1s0"));
 }
 
@@ -101,21 +101,21 @@ fn init_warns_of_a_member_of_etcd_that_would_vouch_for_its_own_machines_clock() 
 }
 
 #[test]
-fn init_creates_the_record_itself_when_the_arbiter_is_on_this_machine() {
+fn init_creates_the_configuration_itself_when_the_arbiter_is_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
     clockwork(folder.path(), "init --hosts localhost,localhost --arbiter localhost").exits(0);
     assert!(folder.path().join("arbiter/record").is_file());
 }
 
 #[test]
-fn a_new_cluster_waits_for_its_record() {
+fn a_new_cluster_waits_for_its_configuration() {
     let mut harness = Harness::laid_out(&Layout::small(PAIR));
     harness.wipe(Process::Arbiter).unwrap();
     harness.start_all().unwrap();
     let waits =
-        |status: &Value| states(status) == ["joining", "joining"] && has_note(status, "init --record");
+        |status: &Value| states(status) == ["joining", "joining"] && has_note(status, "init --configuration");
     status_when(harness.path(), "the nodes to wait", waits);
-    eventually("the record", || harness.run("init --record").code.filter(|&code| code == 0));
+    eventually("the configuration", || harness.run("init --configuration").code.filter(|&code| code == 0));
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
 }
 
@@ -141,7 +141,7 @@ fn faults_add_up_until_they_are_cleared() {
 }
 
 #[test]
-fn inspect_lists_the_same_commands_at_the_same_positions_for_both_copies() {
+fn inspect_lists_the_same_commands_at_the_same_positions_for_both_replicas() {
     let mut harness = Harness::serving();
     let paid = harness.decide("authorize --account 1 --amount 42").exits(0).json();
     let (slot, place, id) = (&paid["slot"], &paid["place"], paid["id"].as_str().unwrap());
@@ -159,12 +159,12 @@ fn inspect_lists_the_same_commands_at_the_same_positions_for_both_copies() {
         let listed = listed.says(&format!("\n{slot} {place} ")).says(&format!(" authorize 1 {id} 42\n"));
         assert!(!listed.stdout.contains(" open ") && !listed.stdout.contains(" read "), "{listed:?}");
     }
-    fs::write(harness.local().data_dir(R0S0).join("log"), "rot").unwrap();
+    fs::write(harness.local().data_dir(R0S0).join("log"), "corruption").unwrap();
     harness.run("inspect r0s0").exits(1).says("DAMAGED");
 }
 
 #[test]
-fn going_on_without_a_lost_copy_takes_a_stuck_shard_and_explicit_consent() {
+fn going_on_without_a_lost_replica_takes_a_stuck_shard_and_explicit_consent() {
     let mut harness = Harness::serving();
     let consent = "recover accept-loss --shard 0 --lose-acknowledged-answers";
     harness.run(consent).fails_with("is not waiting");
@@ -184,7 +184,7 @@ fn going_on_without_a_lost_copy_takes_a_stuck_shard_and_explicit_consent() {
 }
 
 #[test]
-fn a_copy_that_runs_is_not_given_up_because_another_cannot_hear_it() {
+fn a_replica_that_runs_is_not_given_up_because_another_cannot_hear_it() {
     let mut harness = Harness::serving();
     harness.run("fault partition r0s0,arbiter r1s0").exits(0);
     harness.decide("authorize --account 1 --amount 1").exits(0);
@@ -204,34 +204,37 @@ fn a_shard_with_no_disk_left_is_never_started_empty() {
     harness.wipe(R0S0).unwrap();
     harness.wipe(R1S0).unwrap();
     harness.start_all().unwrap();
-    status_when(harness.path(), "the cold start to wait", |status| has_note(status, "every copy of shard 0"));
+    status_when(harness.path(), "the cold start to wait", |status| {
+        has_note(status, "every replica of shard 0")
+    });
     harness
         .run("recover accept-loss --shard 0 --lose-acknowledged-answers")
         .fails_with("nothing to go on from");
 }
 
 #[test]
-fn a_lost_record_is_rebuilt_only_with_the_word_of_every_node() {
+fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     let mut harness = Harness::serving();
-    harness.run("recover rebuild-record").fails_with("the arbiter has a record");
+    harness.run("recover rebuild-configuration").fails_with("the arbiter has a configuration");
     harness.kill(R0S0);
     harness.decide("authorize --account 1 --amount 1").exits(0);
     harness.wipe(Process::Arbiter).unwrap();
     harness.kill_everything();
 
-    // The one node that is up has the older record.
+    // The one node that is up has the older configuration.
     harness.start(Process::Arbiter).unwrap();
     harness.start(R0S0).unwrap();
     let has_read_its_disk = |status: &Value, node: usize| {
-        status["arbiter_state"] == "no record" && status["nodes"][node]["progress"]["stage"] == "waiting"
+        status["arbiter_state"] == "no configuration"
+            && status["nodes"][node]["progress"]["stage"] == "waiting"
     };
     status_when(harness.path(), "r0s0", |status| has_read_its_disk(status, 0));
-    harness.run("init --record").fails_with("this cluster is not new");
-    harness.run("recover rebuild-record").fails_with("--risk-lost-answers-without r1s0");
+    harness.run("init --configuration").fails_with("this cluster is not new");
+    harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");
 
     harness.start(R1S0).unwrap();
     status_when(harness.path(), "r1s0", |status| has_read_its_disk(status, 1));
-    harness.run("recover rebuild-record").exits(0);
+    harness.run("recover rebuild-configuration").exits(0);
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     assert_eq!(harness.balance(), 999);
 }

@@ -92,7 +92,8 @@ fn init_puts_the_data_where_the_units_may_write() {
 #[test]
 fn members_of_etcd_keep_their_files_under_the_data_folder_too() {
     let folder = tempfile::tempdir().unwrap();
-    let init = "init --hosts 192.0.2.1,192.0.2.2 --etcd https://192.0.2.9:2379 --data-dir /srv --no-record";
+    let init =
+        "init --hosts 192.0.2.1,192.0.2.2 --etcd https://192.0.2.9:2379 --data-dir /srv --no-configuration";
     clockwork(folder.path(), init).exits(0);
     let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     assert_eq!(cluster.arbiter.data_dir, Path::new("/srv/arbiter"));

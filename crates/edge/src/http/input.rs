@@ -25,7 +25,7 @@ use crate::caller::Caller;
 
 const KEY_HEADER: &str = "Idempotency-Key";
 const MAX_BODY_BYTES: usize = 512 << 10;
-const BODY_PATIENCE: Duration = Duration::from_secs(10);
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Problem;
@@ -116,7 +116,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
                 "send Content-Type: application/json",
             ));
         }
-        match timeout(BODY_PATIENCE, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
+        match timeout(BODY_TIMEOUT, Limited::new(request.into_body(), MAX_BODY_BYTES).collect()).await {
             Ok(Ok(body)) => decode(&body.to_bytes()).map(Self),
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Problem::new(
                 StatusCode::PAYLOAD_TOO_LARGE,
@@ -124,7 +124,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
             )),
             Ok(Err(error)) => Err(Problem::malformed("body", error)),
             Err(_) => {
-                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_PATIENCE:?}")))
+                Err(Problem::new(StatusCode::REQUEST_TIMEOUT, format!("send the body in {BODY_TIMEOUT:?}")))
             }
         }
     }

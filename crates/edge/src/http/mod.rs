@@ -1,4 +1,4 @@
-//! The HTTP door.
+//! The HTTP listener.
 //!
 //! Each of the `routes` builds an `Operation` from its `input`, and a batch spells out many. Every `value` is
 //! checked as it is read, so a call with any mistake in it sends nothing. A reply becomes an `answer`, which is
@@ -40,7 +40,7 @@ use crate::caller::Caller;
 use crate::closing::Closing;
 
 /// How long a connection may be idle, and then take over its headers.
-const HEAD_PATIENCE: Duration = Duration::from_secs(120);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The bound on a request's line and headers, and on what is buffered for a connection.
 const BUFFER_BYTES: usize = 32 << 10;
 /// The statuses of a call from which no request could be made.
@@ -108,7 +108,7 @@ async fn carry_calls(
     closing: &Closing,
 ) {
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
     builder.max_buf_size(BUFFER_BYTES).half_close(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! {

@@ -18,9 +18,9 @@ use crate::{Order, Stream};
 /// With this many responses owed, the connection is not read until one has left.
 const MAX_IN_FLIGHT: usize = 1_024;
 /// How long the rest of a message may take after its length. A wrong length would otherwise wait for ever.
-const MESSAGE_PATIENCE: Duration = Duration::from_secs(10);
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller gets to take its last responses and hang up.
-const PARTING_PATIENCE: Duration = Duration::from_secs(1);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Serves a connection until it ends. What has been read by then is still answered.
 pub(crate) async fn converse(stream: Stream, caller: Caller, closing: &Closing) {
@@ -31,7 +31,7 @@ pub(crate) async fn converse(stream: Stream, caller: Caller, closing: &Closing) 
     _ = read_requests(&mut input, responses, &caller, closing).await;
     _ = writer.await;
     // Closing a socket with input unread resets it, which can destroy the responses that are still on their way.
-    _ = timeout(PARTING_PATIENCE, tokio::io::copy(&mut input, &mut tokio::io::sink())).await;
+    _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut input, &mut tokio::io::sink())).await;
 }
 
 async fn read_requests(
@@ -48,7 +48,7 @@ async fn read_requests(
             length = input.read_u16() => length?,
         };
         bytes.resize(length.into(), 0);
-        timeout(MESSAGE_PATIENCE, input.read_exact(&mut bytes)).await??;
+        timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await??;
         match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
             Step::Ask(order, draft) => {
                 ask(caller, &order, move |reply| _ = room.send(draft.complete(&reply)));

@@ -1,4 +1,4 @@
-//! The ISO 8583 door: the 1987 version in ASCII, each message after a two-byte big-endian length.
+//! The ISO 8583 listener: the 1987 version in ASCII, each message after a two-byte big-endian length.
 //!
 //! `message` reads the bytes, `allowed` declines what is not fully understood, `meaning` finds the request in the rest,
 //! `origin` gives it its ID, and `response` turns the reply into fields. None of them does I/O or reads a clock. That

@@ -84,7 +84,7 @@ fn a_payment_takes_under_48_bytes_of_the_budget() {
             (0..3_000).map(|_| Ask::new(Kind::AUTHORIZE, 79_000_000, shard.new_id(), 4_999)).collect();
         assert!(shard.apply_frames(&[&asks]).iter().all(|reply| reply.outcome == Outcome::OK));
     }
-    assert!(shard.ledger.stats().remembered > settings.id_memory / 48, "{:?}", shard.ledger.stats());
+    assert!(shard.ledger.stats().idempotency_entries > settings.id_memory / 48, "{:?}", shard.ledger.stats());
 }
 
 /// Sends 40 payments each millisecond for eight retry windows, to a shard with a tenth more memory than

@@ -1,4 +1,4 @@
-//! Holds, partial approvals and controls, in the stories that a card network tells.
+//! Holds, partial approvals and controls, in the scenarios that a card network tells.
 
 use types::Instruction::{self, *};
 use types::{Kind, Outcome, RequestId, Settings, Statement};

@@ -171,8 +171,8 @@ enum Step {
     Apply {
         wait_millis: u64,
         drafts: Vec<Draft>,
-        lanes: usize,
-        is_ahead: bool,
+        sequencers: usize,
+        is_speculative: bool,
     },
     /// The oldest entry that is applied ahead turns out to be committed.
     Keep,
@@ -183,7 +183,7 @@ enum Step {
         part_bytes: usize,
         polls: usize,
     },
-    Rot(Index),
+    Corruption(Index),
     Reload,
 }
 
@@ -254,11 +254,11 @@ fn step() -> impl Strategy<Value = Step> {
     let drafts = || prop_oneof![8 => prop::collection::vec(draft(), 1..8), 1 => prop::collection::vec(draft(), 30..70)];
     prop_oneof![
         12 => (prop_oneof![60 => 0..15u64, 2 => 0..1_000u64, 1 => Just(86_400_000)], drafts(), 1..4usize, any::<bool>())
-            .prop_map(|(wait_millis, drafts, lanes, is_ahead)| Step::Apply { wait_millis, drafts, lanes, is_ahead }),
+            .prop_map(|(wait_millis, drafts, sequencers, is_speculative)| Step::Apply { wait_millis, drafts, sequencers, is_speculative }),
         2 => Just(Step::Keep),
         2 => prop::collection::vec((0..60u64, drafts(), 0..10usize), 1..4).prop_map(Step::Detour),
         8 => (1..150usize, 0..30usize).prop_map(|(part_bytes, polls)| Step::Snapshot { part_bytes, polls }),
-        1 => any::<Index>().prop_map(Step::Rot),
+        1 => any::<Index>().prop_map(Step::Corruption),
         1 => Just(Step::Reload),
     ]
 }
@@ -269,13 +269,13 @@ struct World {
     troubled: Shard,
     sent: Vec<Ask>,
     /// The log's entries that the troubled copy has applied ahead.
-    ahead: VecDeque<Entry>,
+    speculative: VecDeque<Entry>,
     /// The digest of the state before each of them.
     digests_before: VecDeque<Digest>,
     /// The digest that the running snapshot must come to.
     running: Option<Digest>,
     /// Parts that are gone by the time that the next snapshot begins.
-    rotten: Vec<clockwork_ledger::PartKey>,
+    corrupt: Vec<clockwork_ledger::PartKey>,
 }
 
 impl World {
@@ -285,10 +285,10 @@ impl World {
             steady: Shard::new(settings),
             troubled: Shard::new(settings),
             sent: Vec::new(),
-            ahead: VecDeque::new(),
+            speculative: VecDeque::new(),
             digests_before: VecDeque::new(),
             running: None,
-            rotten: Vec::new(),
+            corrupt: Vec::new(),
         }
     }
 
@@ -336,17 +336,17 @@ impl World {
         Ask::instruct(account, id, instruction)
     }
 
-    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, lanes: usize, is_ahead: bool) {
+    fn apply(&mut self, wait_millis: u64, drafts: Vec<Draft>, sequencers: usize, is_speculative: bool) {
         self.steady.now_millis += wait_millis;
         self.troubled.now_millis += wait_millis;
         let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
-        let frames: Vec<&[Ask]> = asks.chunks(asks.len() / lanes + 1).collect();
+        let frames: Vec<&[Ask]> = asks.chunks(asks.len() / sequencers + 1).collect();
         let horizon_before = self.steady.ledger.stats().horizon_millis;
-        let troubled_replies = if is_ahead {
+        let troubled_replies = if is_speculative {
             let entry = self.steady.entry_after(self.steady.ledger.applied(), &frames);
             self.digests_before.push_back(self.steady.ledger.state_digest());
-            self.ahead.push_back(entry.clone());
-            self.troubled.apply_ahead(&entry)
+            self.speculative.push_back(entry.clone());
+            self.troubled.apply_speculatively(&entry)
         } else {
             self.keep(usize::MAX);
             self.troubled.apply_frames(&frames)
@@ -356,9 +356,9 @@ impl World {
 
         self.model.pass_time(self.steady.now_millis);
         let (slot, mut replies) = (self.steady.ledger.applied().slot, replies.into_iter());
-        for (lane, frame) in (0..).zip(frames) {
+        for (sequencer, frame) in (0..).zip(frames) {
             for ((index, ask), reply) in (0..).zip(frame).zip(&mut replies) {
-                let position = Position::new(slot, NodeId(lane), SHARD, index);
+                let position = Position::new(slot, NodeId(sequencer), SHARD, index);
                 assert_eq!(reply, self.model.answer(ask, position, reply.outcome, &self.steady), "{ask:?}");
             }
         }
@@ -367,11 +367,11 @@ impl World {
         assert!((horizon_before..=self.steady.now_millis - WINDOW_MILLIS).contains(&stats.horizon_millis));
         assert!(stats.id_bytes <= self.steady.settings.id_memory);
         let remembered = self.model.answered.keys().filter(|key| key.1.millis() >= stats.horizon_millis);
-        assert_eq!(stats.remembered, remembered.count() as u64);
+        assert_eq!(stats.idempotency_entries, remembered.count() as u64);
     }
 
     fn keep(&mut self, most: usize) {
-        for entry in self.ahead.drain(..most.min(self.ahead.len())) {
+        for entry in self.speculative.drain(..most.min(self.speculative.len())) {
             self.digests_before.pop_front();
             self.troubled.ledger.keep();
             assert_eq!(self.troubled.ledger.applied(), entry.point);
@@ -385,7 +385,7 @@ impl World {
             self.troubled.now_millis += wait_millis;
             let asks: Vec<Ask> = drafts.into_iter().filter_map(|draft| self.complete(draft)).collect();
             let entry = self.troubled.entry_after(last, &[&asks]);
-            self.troubled.apply_ahead(&entry);
+            self.troubled.apply_speculatively(&entry);
             last = entry.point;
             self.poll(polls);
         }
@@ -397,12 +397,12 @@ impl World {
 
     fn snapshot(&mut self, part_bytes: usize, polls: usize) {
         if self.running.is_none() {
-            self.troubled.parts.retain(|key, _| !self.rotten.contains(key));
-            self.rotten.clear();
+            self.troubled.parts.retain(|key, _| !self.corrupt.contains(key));
+            self.corrupt.clear();
             self.troubled.ledger.begin_snapshot(part_bytes);
             self.running =
                 Some(self.digests_before.front().copied().unwrap_or(self.steady.ledger.state_digest()));
-            self.ahead.iter().for_each(|entry| _ = self.troubled.apply_ahead(entry));
+            self.speculative.iter().for_each(|entry| _ = self.troubled.apply_speculatively(entry));
         }
         self.poll(polls);
     }
@@ -416,17 +416,17 @@ impl World {
 
     fn take(&mut self, step: Step) {
         match step {
-            Step::Apply { wait_millis, drafts, lanes, is_ahead } => {
-                self.apply(wait_millis, drafts, lanes, is_ahead)
+            Step::Apply { wait_millis, drafts, sequencers, is_speculative } => {
+                self.apply(wait_millis, drafts, sequencers, is_speculative)
             }
             Step::Keep => self.keep(1),
             Step::Detour(entries) => self.detour(entries),
             Step::Snapshot { part_bytes, polls } => self.snapshot(part_bytes, polls),
-            Step::Rot(_) if self.troubled.image.parts.is_empty() => {}
-            Step::Rot(part) => {
+            Step::Corruption(_) if self.troubled.image.parts.is_empty() => {}
+            Step::Corruption(part) => {
                 let key = *part.get(&self.troubled.image.parts);
                 self.troubled.ledger.rewrite_part(key);
-                self.rotten.push(key);
+                self.corrupt.push(key);
             }
             Step::Reload => {
                 self.keep(usize::MAX);
@@ -440,7 +440,7 @@ impl World {
 
 proptest! {
     #[test]
-    fn copies_agree_with_the_model_whatever_they_snapshot_and_undo(
+    fn replicas_agree_with_the_model_whatever_they_snapshot_and_undo(
         id_memory in select(vec![4_096, 6_000, 12_000]),
         account_memory in prop_oneof![1_000..5_000u64, 5_000..30_000u64],
         steps in prop::collection::vec(step(), 1..400),

@@ -24,7 +24,7 @@ fn a_balance_goes_down_to_its_limit_and_no_further() {
 fn a_read_ignores_its_id_and_amount_and_is_not_remembered() {
     let mut shard = shard();
     assert_eq!(shard.send(Kind::READ, 1, RequestId(u128::MAX), u64::MAX), (Outcome::OK, 100));
-    assert_eq!(shard.ledger.stats().remembered, 1);
+    assert_eq!(shard.ledger.stats().idempotency_entries, 1);
 }
 
 #[test]

@@ -114,7 +114,7 @@ fn a_smaller_budget_forgets_only_what_has_left_the_retry_window() {
     );
     assert_eq!((retried[0].outcome, &retried[490..]), (Outcome::TOO_OLD, &firsts[490..]));
     let long_window = Settings { retry_window_millis: 10_000, ..tiny() };
-    assert_eq!(reshard(0, long_window, &mut old, |_| true).err(), Some(Misfit::Remembered));
+    assert_eq!(reshard(0, long_window, &mut old, |_| true).err(), Some(Misfit::IdempotencyTable));
 }
 
 #[test]

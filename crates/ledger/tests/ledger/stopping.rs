@@ -51,13 +51,13 @@ fn with_no_time_at_all_each_call_applies_a_few_commands_and_the_entry_still_ends
     let [mut steady, mut stopping] = twins();
     let entry = next_entry(&mut steady);
     let replies = stopping.replies_to(&entry, |ledger, results| {
-        let mut before = ledger.stats().remembered;
+        let mut before = ledger.stats().idempotency_entries;
         while !ledger.apply_while(&entry, || false, &mut *results) {
             assert!(!ledger.can_begin_snapshot());
-            assert!(ledger.stats().remembered - before <= 64);
-            before = ledger.stats().remembered;
+            assert!(ledger.stats().idempotency_entries - before <= 64);
+            before = ledger.stats().idempotency_entries;
         }
-        assert!(ledger.stats().remembered - before <= 64);
+        assert!(ledger.stats().idempotency_entries - before <= 64);
     });
     assert_eq!(replies, steady.replies_to(&entry, |ledger, results| ledger.apply(&entry, results)));
     assert_same(&mut steady, &mut stopping);
@@ -68,14 +68,14 @@ fn an_entry_that_was_begun_ahead_is_finished_or_undone_wherever_it_stopped() {
     let [mut steady, mut stopping] = twins();
     for steps in 0..15 {
         let entry = next_entry(&mut steady);
-        stopping.ledger.apply_ahead_while(&entry, time_for(steps), |_, _| {});
+        stopping.ledger.apply_speculatively_while(&entry, time_for(steps), |_, _| {});
         assert_eq!(stopping.ledger.undo_after(entry.point.slot), 0);
         assert!(stopping.ledger.is_within_entry());
         assert_eq!(stopping.ledger.undo_after(steady.ledger.applied().slot), 1);
         assert_same(&mut steady, &mut stopping);
 
         let replies = stopping.replies_to(&entry, |ledger, results| {
-            ledger.apply_ahead_while(&entry, time_for(steps), &mut *results);
+            ledger.apply_speculatively_while(&entry, time_for(steps), &mut *results);
             ledger.apply(&entry, results);
         });
         assert_eq!(replies, steady.replies_to(&entry, |ledger, results| ledger.apply(&entry, results)));
@@ -88,9 +88,9 @@ fn a_snapshot_is_exact_although_it_begins_and_runs_within_entries() {
     let [mut steady, mut stopping] = twins();
     for steps in 0..15 {
         let (entry, digest) = (next_entry(&mut steady), steady.ledger.state_digest());
-        stopping.ledger.apply_ahead_while(&entry, time_for(steps), |_, _| {});
+        stopping.ledger.apply_speculatively_while(&entry, time_for(steps), |_, _| {});
         stopping.ledger.begin_snapshot(1_024);
-        stopping.ledger.apply_ahead_while(&entry, time_for(steps), |_, _| {});
+        stopping.ledger.apply_speculatively_while(&entry, time_for(steps), |_, _| {});
         let mut is_done = stopping.poll().is_some();
         while !stopping.ledger.apply_while(&entry, || false, |_, _| {}) {
             is_done = is_done || stopping.poll().is_some();

@@ -95,24 +95,24 @@ impl Shard {
         RequestId::new(self.now_millis, self.ids_made)
     }
 
-    /// Applies one slot with a frame from each of the first lanes.
+    /// Applies one slot with a frame from each of the first sequencers.
     pub fn apply_frames(&mut self, frames: &[&[Ask]]) -> Vec<Reply> {
         let entry = self.entry_after(self.ledger.applied(), frames);
         self.replies_to(&entry, |ledger, results| ledger.apply(&entry, results))
     }
 
-    pub fn apply_ahead(&mut self, entry: &Entry) -> Vec<Reply> {
-        self.replies_to(entry, |ledger, results| ledger.apply_ahead(entry, results))
+    pub fn apply_speculatively(&mut self, entry: &Entry) -> Vec<Reply> {
+        self.replies_to(entry, |ledger, results| ledger.apply_speculatively(entry, results))
     }
 
     pub fn entry_after(&self, last: Point, frames: &[&[Ask]]) -> Entry {
         let mut body = Vec::new();
-        for (lane, asks) in frames.iter().enumerate() {
+        for (sequencer, asks) in frames.iter().enumerate() {
             let mut commands = Vec::new();
             for &Ask { kind, account, id, amount, ref payload } in *asks {
                 Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut commands);
             }
-            Entry::push_frame(&mut body, NodeId(lane as u8), &commands);
+            Entry::push_frame(&mut body, NodeId(sequencer as u8), &commands);
         }
         Entry::new(
             last.digest,
@@ -129,8 +129,8 @@ impl Shard {
         apply: impl FnOnce(&mut Ledger, &mut dyn FnMut(NodeId, &[u8])),
     ) -> Vec<Reply> {
         let (mut frames, mut replies) = (entry.frames(), Vec::new());
-        apply(&mut self.ledger, &mut |lane, bytes| {
-            let mut results = Results::new(Position::new(entry.point.slot, lane, self.id, 0), bytes);
+        apply(&mut self.ledger, &mut |sequencer, bytes| {
+            let mut results = Results::new(Position::new(entry.point.slot, sequencer, self.id, 0), bytes);
             for request in Requests::new(frames.next().unwrap().1) {
                 let types::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 // Admission goes by these two, without asking a ledger.

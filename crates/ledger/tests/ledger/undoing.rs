@@ -32,7 +32,7 @@ fn growing_tables_and_moving_the_horizon_are_undone_without_a_trace() {
         for later in slot..slot + 3 {
             let asks = traffic(&mut undoing, later, 1_000_003);
             let entry = undoing.entry_after(last, &[&asks]);
-            undoing.apply_ahead(&entry);
+            undoing.apply_speculatively(&entry);
             last = entry.point;
         }
         horizons_undone +=

@@ -88,7 +88,7 @@ impl PeerClock {
         counted_at: Moment(0),
     };
 
-    /// Takes in the readings of a head. Returns whether they came with a round trip, and so can be compared.
+    /// Takes in the readings of a heartbeat. Returns whether they came with a round trip, and so can be compared.
     pub fn handle_reading(&mut self, cx: &Context, now: Now, theirs: &Clocks) -> bool {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));

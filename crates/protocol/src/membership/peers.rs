@@ -30,7 +30,7 @@ struct Peer {
     heard: Heard,
     heard_at: Moment,
     newest_datagram: u64,
-    newest_head: u64,
+    newest_heartbeat: u64,
     clock: PeerClock,
 }
 
@@ -83,12 +83,12 @@ impl Peers {
         nodes.filter(|node| self.report(node, epoch).is_some_and(&test))
     }
 
-    /// Notes a datagram. Returns whether it has the newest head so far.
+    /// Notes a datagram. Returns whether it has the newest heartbeat so far.
     pub fn handle_header(&mut self, cx: &mut Context, header: &Header) -> bool {
         let known = &mut self.peers[header.from.index()];
         if known.as_ref().is_none_or(|peer| peer.heard.incarnation != header.incarnation) {
             // Incarnations have no order, so a straggler from an old one must not displace one that is alive.
-            if self.alive.contains(header.from) || header.head.is_none() {
+            if self.alive.contains(header.from) || header.heartbeat.is_none() {
                 return false;
             }
             *known = None;
@@ -97,26 +97,27 @@ impl Peers {
             heard: Heard::default(),
             heard_at: cx.awake,
             newest_datagram: header.number,
-            newest_head: 0,
+            newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
         cx.counters.losses_beyond_bound += u64::from(lost > cx.config.tuning.loss_bound.into());
         peer.newest_datagram = peer.newest_datagram.max(header.number);
-        let head = header.head.as_ref().filter(|_| header.number > peer.newest_head);
-        if let Some(head) = head {
-            peer.newest_head = header.number;
-            peer.heard = Heard { incarnation: header.incarnation, epoch: header.epoch, report: head.report };
+        let heartbeat = header.heartbeat.as_ref().filter(|_| header.number > peer.newest_heartbeat);
+        if let Some(heartbeat) = heartbeat {
+            peer.newest_heartbeat = header.number;
+            peer.heard =
+                Heard { incarnation: header.incarnation, epoch: header.epoch, report: heartbeat.report };
         }
-        if head.is_some() || self.alive.contains(header.from) {
+        if heartbeat.is_some() || self.alive.contains(header.from) {
             peer.heard_at = cx.awake;
             self.alive = self.alive.with(header.from);
         }
-        head.is_some()
+        heartbeat.is_some()
     }
 
-    /// Takes in the clock readings of the newest head. `own` is what this node's slot clock shows.
+    /// Takes in the clock readings of the newest heartbeat. `own` is what this node's slot clock shows.
     pub fn handle_clocks(
         &mut self,
         cx: &Context,
@@ -132,9 +133,9 @@ impl Peers {
         }
     }
 
-    /// The number of the newest head that came from `node`.
-    pub fn newest_head_of(&self, node: NodeId) -> u64 {
-        self.peers[node.index()].as_ref().map_or(0, |peer| peer.newest_head)
+    /// The number of the newest heartbeat that came from `node`.
+    pub fn newest_heartbeat_of(&self, node: NodeId) -> u64 {
+        self.peers[node.index()].as_ref().map_or(0, |peer| peer.newest_heartbeat)
     }
 
     /// What to tell `node` about the frames that come from it.

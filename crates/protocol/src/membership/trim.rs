@@ -1,7 +1,7 @@
-//! Rule 9: how much of a log a record lets stand. It is a pure function, so that the model can check it.
+//! Rule 9: how much of a log a configuration lets stand. It is a pure function, so that the model can check it.
 
 use types::planted::Bug;
-use types::{Epoch, Point, Record, ShardId, Slot};
+use types::{Configuration, Epoch, Point, ShardId, Slot};
 
 use crate::Fatal;
 
@@ -24,31 +24,32 @@ pub struct Trimmed {
 }
 
 /// Whether an entry that a source once called committed still counts. Only an accepted loss makes that untrue.
-pub fn still_counts(record: &Record, shard: ShardId, entry: Mark) -> bool {
-    // The cut of an epoch that the record has forgotten is no later than the oldest that it lists.
-    let ended = record.ended.iter().find(|it| it.epoch >= entry.epoch);
+pub fn still_counts(configuration: &Configuration, shard: ShardId, entry: Mark) -> bool {
+    // The cut of an epoch that the configuration has forgotten is no later than the oldest that it lists.
+    let ended = configuration.ended.iter().find(|it| it.epoch >= entry.epoch);
     ended.is_none_or(|it| entry.point.slot <= it.cuts[shard.index()].slot)
         || Bug::FetchWhatWasGivenUp.is_planted()
 }
 
 /// Judges the `tail` that follows the last `applied` entry, and is known to be `committed` up to some slot.
 pub fn trim(
-    record: &Record,
+    configuration: &Configuration,
     shard: ShardId,
     applied: Mark,
     mut committed: Slot,
     tail: impl Iterator<Item = Mark> + Clone,
 ) -> Result<Trimmed, Fatal> {
-    let cut_of = |epoch| record.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cuts[shard.index()]);
-    // A digest vouches for all that comes before it, even for entries whose own cuts the record has forgotten.
-    let last_cut = record.last_cut(shard);
+    let cut_of =
+        |epoch| configuration.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cuts[shard.index()]);
+    // A digest vouches for all that comes before it, even for entries whose own cuts the configuration has forgotten.
+    let last_cut = configuration.last_cut(shard);
     if tail.clone().any(|entry| entry.point == last_cut) && !Bug::TrimPastForgottenCut.is_planted() {
         committed = committed.max(last_cut.slot);
     }
     let mut last = applied;
     for entry in tail {
-        if entry.point.slot > committed && entry.epoch != record.epoch {
-            // If its epoch is too old for the record to list, the entry is simply fetched again.
+        if entry.point.slot > committed && entry.epoch != configuration.epoch {
+            // If its epoch is too old for the configuration to list, the entry is simply fetched again.
             if cut_of(entry.epoch).is_none_or(|cut| entry.point.slot > cut.slot) {
                 break;
             }

@@ -1,6 +1,7 @@
-//! Rule 4: noticing that copies disagree, and stopping their shard.
+//! Rule 4: noticing that replicas disagree, and stopping their shard.
 //!
-//! Logs and results are compared on the path of every request, in `open` and `lane`. Whole states are compared here.
+//! Logs and results are compared on the path of every request, in `open` and `sequencer`. Whole states are compared
+//! here.
 
 use types::planted::Bug;
 use types::{NodeId, Point};
@@ -12,7 +13,7 @@ use crate::{Disagreement, Event};
 
 impl Node {
     /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
-    pub(super) fn heed_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
+    pub(super) fn handle_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
         if !(report.standing.is_member() && self.report.standing.is_member()) {
             return;
         }
@@ -24,9 +25,9 @@ impl Node {
         }
     }
 
-    /// Copies take their checkpoints at the same slots, so they can compare their whole states now and then.
+    /// Replicas take their checkpoints at the same slots, so they can compare their whole states now and then.
     pub(super) fn compare_checkpoint_with(&mut self, node: NodeId) {
-        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.siblings().contains(node));
+        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.shard_peers().contains(node));
         let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
         match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
             Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
@@ -40,7 +41,7 @@ impl Node {
         if !self.diverged.contains(shard) && !Bug::IgnoreDigests.is_planted() {
             self.diverged = self.diverged.with(shard);
             self.served_shards = self.served_shards.without(shard);
-            self.lane.give_up(shard);
+            self.sequencer.give_up(shard);
             self.cx.tell(Event::Diverged { shard, about });
         }
     }

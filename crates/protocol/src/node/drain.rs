@@ -1,14 +1,15 @@
 //! Leaving on purpose: send the gateways elsewhere, seal, and be left out of the next epoch.
 //!
 //! It is an ordinary change of epoch, so no promise rests on anything here. The node says in its reports that it
-//! drains, and [`plan`](crate::membership::plan) leaves it out if its shard can do without it. That is judged from the sealed
-//! reports and settled by one swap, so copies that drain at once cannot all go. This file only chooses the moment.
+//! drains, and [`plan`](crate::membership::plan) leaves it out if its shard can do without it. That is judged from
+//! the sealed reports and settled by one swap, so replicas that drain at once cannot all go. This file only chooses
+//! the moment.
 
 use types::{NodeId, NodeSet};
 
 use super::Node;
 use crate::transport::datagram::{Report, Standing};
-use crate::{Drain, Event, Heard, Hindrance};
+use crate::{Drain, DrainBlocker, Event, Heard};
 
 /// Gateways get this many slots to repeat elsewhere what they had sent here, before the seal stalls everyone.
 const HANDOVER_SLOTS: u32 = 10;
@@ -26,26 +27,26 @@ impl Node {
     }
 
     /// Why a drain that began now would not end without a person or another node, if it would not.
-    pub fn need_to_stay(&self) -> Option<Hindrance> {
+    pub fn need_to_stay(&self) -> Option<DrainBlocker> {
         self.need_among(|_, report| !report.is_draining)
     }
 
     /// Once a slot.
-    pub(super) fn mind_drain(&mut self) {
+    pub(super) fn manage_drain(&mut self) {
         let Some((stage, _)) = self.drain else { return };
         let next = match self.report.standing {
-            Standing::Open => self.hindrance().map_or(Drain::Leaving, Drain::Staying),
+            Standing::Open => self.drain_blocker().map_or(Drain::Leaving, Drain::Staying),
             standing if !standing.is_member() => Drain::Out,
             _ if stage == Drain::Leaving || !self.is_stalled() => stage,
-            _ => Drain::Staying(Hindrance::Sealed),
+            _ => Drain::Staying(DrainBlocker::Sealed),
         };
         if next != stage {
             self.drain = Some((next, self.cx.awake));
             self.cx.tell(Event::Draining(next));
         }
-        if next == Drain::Staying(Hindrance::Arbiter) {
+        if next == Drain::Staying(DrainBlocker::Arbiter) {
             let gap = self.cx.limits.settle;
-            self.liaison.read(&mut self.cx, gap);
+            self.arbiter_client.read(&mut self.cx, gap);
         }
     }
 
@@ -57,30 +58,32 @@ impl Node {
     pub(super) fn has_handed_over(&self) -> bool {
         let Some((Drain::Leaving, since)) = self.drain else { return false };
         let (waited, limits) = (self.cx.since(since), self.cx.limits);
-        waited >= if self.lane.is_idle() { limits.slot * HANDOVER_SLOTS } else { limits.settle }
+        waited >= if self.sequencer.is_idle() { limits.slot * HANDOVER_SLOTS } else { limits.settle }
     }
 
-    fn hindrance(&self) -> Option<Hindrance> {
-        // Of copies that drain at once, the last in the grid go first, here as in the plan.
+    fn drain_blocker(&self) -> Option<DrainBlocker> {
+        // Of replicas that drain at once, the last in the grid go first, here as in the plan.
         let need = self.need_among(|node, report| !report.is_draining || node < self.cx.me());
         let is_fresh = self.cx.since(self.last_admission) < self.cx.config.tuning.redial();
-        need.or((!self.liaison.is_in_touch()).then_some(Hindrance::Arbiter))
-            .or(is_fresh.then_some(Hindrance::Gateways))
+        need.or((!self.arbiter_client.is_in_touch()).then_some(DrainBlocker::Arbiter))
+            .or(is_fresh.then_some(DrainBlocker::Gateways))
     }
 
-    /// Why a member cannot be spared, if only the fit copies that `will_stay` count.
-    fn need_among(&self, will_stay: impl Fn(NodeId, &Report) -> bool) -> Option<Hindrance> {
-        let record = self.record.as_ref().filter(|_| self.report.standing.is_member())?;
-        let others: NodeSet = self.cx.siblings().filter(|node| {
+    /// Why a member cannot be spared, if only the healthy replicas that `will_stay` count.
+    fn need_among(&self, will_stay: impl Fn(NodeId, &Report) -> bool) -> Option<DrainBlocker> {
+        let configuration = self.configuration.as_ref().filter(|_| self.report.standing.is_member())?;
+        let others: NodeSet = self.cx.shard_peers().filter(|node| {
             self.peers.heard(node).is_some_and(|Heard { incarnation, report, .. }| {
-                record.names(node, *incarnation) && report.unfit.is_none() && will_stay(node, report)
+                configuration.names(node, *incarnation)
+                    && report.unhealthy.is_none()
+                    && will_stay(node, report)
             })
         });
-        let (shard, min_copies) = (self.cx.shard(), record.settings.min_copies);
+        let (shard, min_copies) = (self.cx.shard(), configuration.settings.min_copies);
         match others.len() {
-            _ if !self.diverged.is_empty() => Some(Hindrance::Diverged),
-            0 => Some(Hindrance::LastCopy { shard }),
-            copies => (copies < min_copies.into()).then_some(Hindrance::MinCopies { shard }),
+            _ if !self.diverged.is_empty() => Some(DrainBlocker::Diverged),
+            0 => Some(DrainBlocker::LastReplica { shard }),
+            replicas => (replicas < min_copies.into()).then_some(DrainBlocker::MinCopies { shard }),
         }
     }
 }

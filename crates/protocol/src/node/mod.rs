@@ -4,9 +4,9 @@ mod alarms;
 mod drain;
 mod frames;
 mod membership;
+mod reconfiguration;
 mod replicas;
 mod report;
-mod succession;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -16,35 +16,35 @@ use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
 use types::{
-    Answer, Entry, Epoch, Kind, Moment, NodeId, Outcome, Record, Request, RequestId, ShardId, ShardMap,
-    ShardSet, Ticket,
+    Answer, Configuration, Entry, Epoch, Kind, Moment, NodeId, Outcome, Request, RequestId, ShardId,
+    ShardMap, ShardSet, Ticket,
 };
 
 use crate::clock::{SlotClock, WallClocks};
 use crate::context::Context;
-use crate::membership::liaison::Liaison;
+use crate::membership::arbiter_client::ArbiterClient;
+use crate::membership::failure_detector::FailureDetector;
 use crate::membership::peers::Peers;
-use crate::membership::watch::Watch;
-use crate::ordering::copy::ShardCopy;
-use crate::ordering::lane::Lane;
 use crate::ordering::open::{Divergence, OpenEpoch};
+use crate::ordering::replica::Replica;
+use crate::ordering::sequencer::Sequencer;
+use crate::recovery::backup_source::BackupSource;
 use crate::recovery::checkpoints::SCRUB_READER;
-use crate::recovery::join::{CatchUp, Rebuild, Setback, Source};
-use crate::recovery::lender::Lender;
+use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Source};
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
 use crate::{Action, CallId, Config, Drain, Event, Now};
-use succession::Succession;
+use reconfiguration::Reconfiguration;
 use time::Machine;
 
 /// What a node has of its shard.
-enum Holding {
+enum ShardState {
     /// It is reading its disk for the first time.
     Recovering,
     /// Nothing that can be used.
-    Bare(Rebuild),
-    /// A copy, trimmed by the newest record, and the node's part in that record's epoch.
-    Copy(Box<ShardCopy>, Role),
+    Empty(Rebuild),
+    /// A replica, trimmed by the newest configuration, and the node's part in that configuration's epoch.
+    Replica(Box<Replica>, Role),
 }
 
 enum Role {
@@ -61,26 +61,26 @@ enum Role {
 /// then drains the three `poll_*` methods.
 pub struct Node {
     cx: Context,
-    /// The newest record that it has seen.
-    record: Option<Record>,
-    holding: Holding,
-    lane: Lane,
+    /// The newest configuration that it has seen.
+    configuration: Option<Configuration>,
+    shard_state: ShardState,
+    sequencer: Sequencer,
     peers: Peers,
     paths: Paths,
     clock: SlotClock,
     wall_clocks: WallClocks<Machine>,
     /// Since when its own wall clock has said that ledger time is far behind.
     time_doubted_at: Option<Moment>,
-    watch: Watch,
-    liaison: Liaison,
-    succession: Succession,
+    failure_detector: FailureDetector,
+    arbiter_client: ArbiterClient,
+    reconfiguration: Reconfiguration,
     source: Source,
-    lender: Lender,
+    backup_source: BackupSource,
     /// What it tells the others, as of the last `advance`.
     report: Report,
-    /// The shards whose requests the lane takes.
+    /// The shards whose requests the sequencer takes.
     served_shards: ShardSet,
-    /// The shards whose copies disagree. Only a restart clears it.
+    /// The shards whose replicas disagree. Only a restart clears it.
     diverged: ShardSet,
     /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
     whole_at: Moment,
@@ -101,23 +101,23 @@ impl Node {
         let nodes = config.grid.size();
         let is_usable = |&bytes: &usize| bytes >= Config::MIN_DATAGRAM_BYTES;
         assert_eq!(config.datagram_bytes.len(), nodes, "every node has a datagram size");
-        assert!(config.datagram_bytes.iter().all(is_usable), "a head must fit a datagram");
+        assert!(config.datagram_bytes.iter().all(is_usable), "a heartbeat must fit a datagram");
         let mut cx = Context::new(config, now);
         cx.run(Job::Recover);
         Self {
-            record: None,
-            holding: Holding::Recovering,
-            lane: Lane::new(&cx),
+            configuration: None,
+            shard_state: ShardState::Recovering,
+            sequencer: Sequencer::new(&cx),
             peers: Peers::new(),
             paths: Paths::new(),
             clock: SlotClock::default(),
             wall_clocks: WallClocks::new(),
             time_doubted_at: None,
-            watch: Watch::new(),
-            liaison: Liaison::default(),
-            succession: Succession::default(),
+            failure_detector: FailureDetector::new(),
+            arbiter_client: ArbiterClient::default(),
+            reconfiguration: Reconfiguration::default(),
             source: Source::default(),
-            lender: Lender::default(),
+            backup_source: BackupSource::default(),
             report: Report::default(),
             served_shards: ShardSet::EMPTY,
             diverged: ShardSet::EMPTY,
@@ -133,7 +133,7 @@ impl Node {
 
     /// Changes [`Config::datagram_bytes`] for one peer, whose route has been found or has changed.
     pub fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
-        assert!(bytes >= Config::MIN_DATAGRAM_BYTES, "a head must fit a datagram");
+        assert!(bytes >= Config::MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
         self.cx.config.datagram_bytes[peer.index()] = bytes;
     }
 
@@ -141,15 +141,17 @@ impl Node {
     #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
         match self.shard_map().map(|map| map.shard_for(request.account)) {
-            Some(shard) if self.served_shards.contains(shard) => self.lane.accept(shard, ticket, request),
-            _ => self.lane.refuse(ticket, Outcome::UNAVAILABLE),
+            Some(shard) if self.served_shards.contains(shard) => {
+                self.sequencer.accept(shard, ticket, request)
+            }
+            _ => self.sequencer.refuse(ticket, Outcome::UNAVAILABLE),
         }
     }
 
-    /// Which shard has each account, once the node has a record.
+    /// Which shard has each account, once the node has a configuration.
     #[inline]
     pub fn shard_map(&self) -> Option<ShardMap> {
-        self.record.as_ref().map(Record::shard_map)
+        self.configuration.as_ref().map(Configuration::shard_map)
     }
 
     /// Puts a read through the log of this node's own shard, as a barrier for a reader of the feed.
@@ -160,7 +162,7 @@ impl Node {
         // The account need not exist: `unknown_account` has a position too.
         let Some(account) = self.shard_map().and_then(|map| map.accounts_of(self.cx.shard(), 0).next())
         else {
-            return self.lane.refuse(ticket, Outcome::UNAVAILABLE);
+            return self.sequencer.refuse(ticket, Outcome::UNAVAILABLE);
         };
         let read = Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] };
         self.handle_request(ticket, read);
@@ -171,24 +173,24 @@ impl Node {
         self.observe(now);
         let cx = &mut self.cx;
         cx.jobs_in_flight -= 1;
-        match (done, &mut self.holding) {
+        match (done, &mut self.shard_state) {
             (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
-            (Done::LogRead { reader, entries }, _) if self.lender.awaits(CallId(reader)) => {
-                self.lender.handle_log_read(cx, CallId(reader), entries);
+            (Done::LogRead { reader, entries }, _) if self.backup_source.awaits(CallId(reader)) => {
+                self.backup_source.handle_log_read(cx, CallId(reader), entries);
             }
-            (Done::LogRead { reader, entries }, holding) => {
-                self.source.handle_log_read(cx, holding.copy_mut(), CallId(reader), entries);
+            (Done::LogRead { reader, entries }, shard_state) => {
+                self.source.handle_log_read(cx, shard_state.replica_mut(), CallId(reader), entries);
             }
-            (Done::PartRead { reader, id, bytes }, holding) if reader != SCRUB_READER => {
-                if let Some(copy) = holding.copy_mut().filter(|_| bytes.is_none()) {
-                    copy.checkpoints.handle_rotten_part(cx, &mut copy.ledger, id);
+            (Done::PartRead { reader, id, bytes }, shard_state) if reader != SCRUB_READER => {
+                if let Some(replica) = shard_state.replica_mut().filter(|_| bytes.is_none()) {
+                    replica.checkpoints.handle_corrupt_part(cx, &mut replica.ledger, id);
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
             (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),
-            (done, Holding::Copy(copy, _)) => copy.handle_disk(cx, done),
-            (done, Holding::Bare(rebuild)) => rebuild.handle_disk(cx, done),
-            (done, Holding::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
+            (done, ShardState::Replica(replica, _)) => replica.handle_disk(cx, done),
+            (done, ShardState::Empty(rebuild)) => rebuild.handle_disk(cx, done),
+            (done, ShardState::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
         }
     }
 
@@ -196,20 +198,21 @@ impl Node {
         let source = self.report.source;
         let on_disk = match recovery {
             Recovery::Blank => {
-                self.holding = Holding::Bare(Rebuild::new(&self.cx, source));
+                self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, source));
                 None
             }
-            Recovery::Damaged { reason, record } => {
+            Recovery::Damaged { reason, configuration } => {
                 self.cx.tell(Event::Damaged { reason });
-                self.holding = Holding::Bare(Rebuild::new(&self.cx, source));
-                record
+                self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, source));
+                configuration
             }
             Recovery::Intact(recovered) => {
-                let (applied, record) = (recovered.ledger.applied().slot, recovered.record.clone());
+                let (applied, configuration) =
+                    (recovered.ledger.applied().slot, recovered.configuration.clone());
                 self.cx.tell(Event::Recovered { applied, undecided: recovered.tail.len() });
-                let copy = Box::new(ShardCopy::new(&self.cx, *recovered));
-                self.holding = Holding::Copy(copy, Role::Joiner(CatchUp::new(&self.cx, source)));
-                Some(record)
+                let replica = Box::new(Replica::new(&self.cx, *recovered));
+                self.shard_state = ShardState::Replica(replica, Role::Joiner(CatchUp::new(&self.cx, source)));
+                Some(configuration)
             }
         };
         self.resume(now, on_disk);
@@ -230,14 +233,14 @@ impl Node {
         }
         self.refresh_report();
         if is_tick {
-            self.mind_drain();
-            self.mind_replicas();
+            self.manage_drain();
+            self.manage_replicas();
         }
-        self.mind_membership(now, is_tick);
+        self.manage_membership(now, is_tick);
         self.refresh_report();
-        let Some(copy) = self.holding.copy_mut() else { return self.next_tick };
-        copy.write(&mut self.cx, self.source.pinned_position());
-        self.hurry_news();
+        let Some(replica) = self.shard_state.replica_mut() else { return self.next_tick };
+        replica.write(&mut self.cx, self.source.pinned_position());
+        self.send_urgent();
 
         // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
         // own. That is put off for one call only, or a steady stream of news would starve it.
@@ -249,26 +252,29 @@ impl Node {
 
     /// Does one short stretch of applying, or else of a checkpoint. Returns whether more may be waiting.
     fn work(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
-        let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else {
+        let (ShardState::Replica(replica, role), Some(configuration)) =
+            (&mut self.shard_state, &self.configuration)
+        else {
             return false;
         };
-        let (cx, has_entries) = (&mut self.cx, copy.has_more_to_apply());
+        let (cx, has_entries) = (&mut self.cx, replica.has_more_to_apply());
         let mut has_time = || has_time() || Bug::ApplyWholeEntries.is_planted();
         let is_open = matches!(role, Role::Open(_));
-        // The lanes of an earlier epoch have sent their commands again, and want no results for them.
-        let mut return_results = |entry: &Entry, lane, results: &[u8]| match role {
-            Role::Open(open) if entry.epoch == record.epoch => {
-                open.return_results(lane, entry.point, results)
+        // The sequencers of an earlier epoch have sent their commands again, and want no results for them.
+        let mut return_results = |entry: &Entry, sequencer, results: &[u8]| match role {
+            Role::Open(open) if entry.epoch == configuration.epoch => {
+                open.return_results(sequencer, entry.point, results)
             }
             _ => {}
         };
-        copy.apply(cx, &mut has_time, &mut return_results);
-        let went_ahead =
-            is_open && !copy.has_more_to_apply() && copy.apply_ahead(cx, has_time, return_results);
+        replica.apply(cx, &mut has_time, &mut return_results);
+        let did_speculate = is_open
+            && !replica.has_more_to_apply()
+            && replica.apply_speculatively(cx, has_time, return_results);
         // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
-        let has_applied = has_entries || went_ahead;
-        let may_checkpoint = !has_applied || copy.checkpoints.is_hurried();
-        let has_stepped = may_checkpoint && copy.step_checkpoint(cx, record);
+        let has_applied = has_entries || did_speculate;
+        let may_checkpoint = !has_applied || replica.checkpoints.is_hurried();
+        let has_stepped = may_checkpoint && replica.step_checkpoint(cx, configuration);
         has_applied || has_stepped
     }
 
@@ -285,30 +291,31 @@ impl Node {
     /// Takes entries as far along as they can go: from the links or a source, into the log, to their commit.
     /// Returns whether time ran out before all were in the log.
     fn move_entries(&mut self, has_time: impl FnMut() -> bool) -> bool {
-        let Some(record) = &self.record else { return false };
-        let (sources, allowed) = (self.sources(), self.last_allowed_slot(record));
+        let Some(configuration) = &self.configuration else { return false };
+        let (sources, allowed) = (self.sources(), self.last_allowed_slot(configuration));
         let cx = &mut self.cx;
         let mut found: Vec<Divergence> = Vec::new();
         let mut is_cut_short = false;
-        match &mut self.holding {
-            Holding::Recovering | Holding::Copy(_, Role::Sealed) => {}
+        match &mut self.shard_state {
+            ShardState::Recovering | ShardState::Replica(_, Role::Sealed) => {}
             // A damaged disk's record may be old. A folder born under it would claim to have been there since.
-            Holding::Bare(_) if !self.liaison.has_seen_record() && !Bug::RebuildBeforeRecord.is_planted() => {
-            }
-            Holding::Bare(rebuild) => rebuild.advance(cx, record, sources),
-            Holding::Copy(copy, Role::Joiner(catch_up)) => {
-                match catch_up.advance(cx, copy, record, sources) {
+            ShardState::Empty(_)
+                if !self.arbiter_client.has_seen_configuration()
+                    && !Bug::RebuildBeforeConfiguration.is_planted() => {}
+            ShardState::Empty(rebuild) => rebuild.advance(cx, configuration, sources),
+            ShardState::Replica(replica, Role::Joiner(catch_up)) => {
+                match catch_up.advance(cx, replica, configuration, sources) {
                     Ok(()) => {}
-                    Err(Setback::Fatal(why)) => cx.stop(why),
-                    Err(Setback::TooFarBehind(source)) => self.give_up_copy(source),
+                    Err(CatchUpFailure::Fatal(why)) => cx.stop(why),
+                    Err(CatchUpFailure::TooFarBehind(source)) => self.give_up_replica(source),
                 }
             }
-            Holding::Copy(copy, Role::Open(open)) => {
-                found = open.deliver(cx, &mut self.lane);
+            ShardState::Replica(replica, Role::Open(open)) => {
+                found = open.deliver(cx, &mut self.sequencer);
                 if found.is_empty() && !self.diverged.contains(cx.shard()) {
-                    is_cut_short = open.hold(cx, record, copy, allowed, has_time);
-                    found.extend(open.deliver(cx, &mut self.lane));
-                    found.extend(open.commit(copy).err().map(|about| (cx.shard(), about)));
+                    is_cut_short = open.confirm_durable(cx, configuration, replica, allowed, has_time);
+                    found.extend(open.deliver(cx, &mut self.sequencer));
+                    found.extend(open.commit(replica).err().map(|about| (cx.shard(), about)));
                 }
             }
         }
@@ -318,30 +325,41 @@ impl Node {
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        self.peers.tick(&self.cx, now, self.clock_reading(now), self.watch.silence_limit(&self.cx));
+        self.peers.tick(
+            &self.cx,
+            now,
+            self.clock_reading(now),
+            self.failure_detector.silence_limit(&self.cx),
+        );
         self.paths.due = self.cx.others();
         let time = self.keep_time(now);
-        self.tend_feed();
+        self.maintain_feed();
         let may_close = self.report.standing == Standing::Open && self.may_close_by(now, time);
 
-        let (Holding::Copy(copy, role), Some(record)) = (&mut self.holding, &self.record) else { return };
+        let (ShardState::Replica(replica, role), Some(configuration)) =
+            (&mut self.shard_state, &self.configuration)
+        else {
+            return;
+        };
         if may_close && let Role::Open(open) = role {
             let (grid, own_shard) = (self.cx.grid(), self.cx.shard());
             let throttle = |shard: ShardId| {
-                let theirs =
-                    grid.copies_of(shard).iter().filter_map(|node| self.peers.report(node, record.epoch));
+                let theirs = grid
+                    .replicas_of(shard)
+                    .iter()
+                    .filter_map(|node| self.peers.report(node, configuration.epoch));
                 let own = (shard == own_shard).then_some(&self.report);
                 theirs.chain(own).map(|report| report.throttle).max().unwrap_or(0)
             };
-            open.close_slots(&mut self.cx, &mut self.lane, record.slot_at(time), throttle);
+            open.close_slots(&mut self.cx, &mut self.sequencer, configuration.slot_at(time), throttle);
         }
-        self.source.tick(&mut self.cx, copy, &self.peers);
-        self.lender.tick(copy);
-        copy.checkpoints.tick(
+        self.source.tick(&mut self.cx, replica, &self.peers);
+        self.backup_source.tick(replica);
+        replica.checkpoints.tick(
             &mut self.cx,
-            &mut copy.ledger,
-            &mut copy.log,
-            self.source.pinned_checkpoints().chain(self.lender.lent()),
+            &mut replica.ledger,
+            &mut replica.log,
+            self.source.pinned_checkpoints().chain(self.backup_source.served()),
         );
     }
 
@@ -352,34 +370,34 @@ impl Node {
 
     /// Hands over every answer that is ready.
     pub fn poll_answers(&mut self, sink: impl FnMut(Ticket, Answer<'_>)) {
-        self.lane.poll_answers(&mut self.cx, sink);
+        self.sequencer.poll_answers(&mut self.cx, sink);
     }
 
-    /// The newest record that the node has seen, on its disk or at the arbiter.
-    pub fn record(&self) -> Option<&Record> {
-        self.record.as_ref()
+    /// The newest configuration that the node has seen, on its disk or at the arbiter.
+    pub fn configuration(&self) -> Option<&Configuration> {
+        self.configuration.as_ref()
     }
 
     /// Its shard's state, if it has any.
     pub fn ledger(&self) -> Option<&Ledger> {
-        self.holding.copy().map(|copy| &copy.ledger)
+        self.shard_state.replica().map(|replica| &replica.ledger)
     }
 
     fn epoch(&self) -> Epoch {
-        self.record.as_ref().map_or(Epoch(0), |record| record.epoch)
+        self.configuration.as_ref().map_or(Epoch(0), |configuration| configuration.epoch)
     }
 }
 
-impl Holding {
-    fn copy(&self) -> Option<&ShardCopy> {
-        if let Self::Copy(copy, _) = self { Some(copy) } else { None }
+impl ShardState {
+    fn replica(&self) -> Option<&Replica> {
+        if let Self::Replica(replica, _) = self { Some(replica) } else { None }
     }
 
-    fn copy_mut(&mut self) -> Option<&mut ShardCopy> {
-        if let Self::Copy(copy, _) = self { Some(copy) } else { None }
+    fn replica_mut(&mut self) -> Option<&mut Replica> {
+        if let Self::Replica(replica, _) = self { Some(replica) } else { None }
     }
 
     fn open_mut(&mut self) -> Option<&mut OpenEpoch> {
-        if let Self::Copy(_, Role::Open(open)) = self { Some(open) } else { None }
+        if let Self::Replica(_, Role::Open(open)) = self { Some(open) } else { None }
     }
 }

@@ -1,9 +1,9 @@
 //! Gaining and losing a replica while running.
 //!
-//! The record does not say how many replicas there are, and the nodes need not agree on it. To a node, one outside
-//! its grid is simply one that it does not hear. Members must all hear each other, so a new replica is admitted only
-//! once every member knows of it, and a removed one never again once any member has forgotten it. Rule 10 waits for
-//! the copies that the record names, known or not.
+//! The configuration does not say how many replicas there are, and the nodes need not agree on it. To a node, one
+//! outside its grid is simply one that it does not hear. Members must all hear each other, so a new replica is
+//! admitted only once every member knows of it, and a removed one never again once any member has forgotten it. Rule
+//! 10 waits for the replicas that the configuration names, known or not.
 
 use types::Grid;
 
@@ -15,19 +15,19 @@ impl Node {
     /// Takes up another number of replicas. A node that is not in one of them drains.
     pub fn set_replicas(&mut self, replicas: u8) {
         self.wanted_replicas = replicas;
-        if self.cx.grid().replica_of(self.cx.me()) >= replicas {
+        if self.cx.grid().replica_set_of(self.cx.me()) >= replicas {
             self.drain();
         }
-        self.mind_replicas();
+        self.manage_replicas();
     }
 
     /// Only an open member forgets nodes, and only those that are no members. It has then made no report from which
     /// anyone could plan an epoch that has both it and them.
-    pub(super) fn mind_replicas(&mut self) {
+    pub(super) fn manage_replicas(&mut self) {
         let grid = Grid { replicas: self.wanted_replicas, ..self.cx.grid() };
         let can_forget = || {
-            let members = self.record.as_ref().filter(|_| self.report.standing == Standing::Open);
-            members.is_some_and(|record| (record.member_set() - grid.nodes()).is_empty())
+            let members = self.configuration.as_ref().filter(|_| self.report.standing == Standing::Open);
+            members.is_some_and(|configuration| (configuration.member_set() - grid.nodes()).is_empty())
         };
         if grid.replicas > self.cx.grid().replicas || (grid != self.cx.grid() && can_forget()) {
             self.cx.set_grid(grid);

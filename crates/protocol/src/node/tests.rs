@@ -2,7 +2,8 @@
 
 use storage::{Done, Recovery};
 use types::{
-    ArbiterReply, ClusterId, Grid, HashKey, Moment, NodeId, Point, Record, Settings, Slot, Tuning, UnixTime,
+    ArbiterReply, ClusterId, Configuration, Grid, HashKey, Moment, NodeId, Point, Settings, Slot, Tuning,
+    UnixTime,
 };
 
 use super::Node;
@@ -12,7 +13,7 @@ use crate::{Action, Config, Fatal, Now};
 const CLUSTER: ClusterId = ClusterId(7);
 const NOW: Now = Now { monotonic: Moment(0), wall: UnixTime(1 << 60), slot_clock_error: 0 };
 
-/// One of two nodes, which has found its disk empty and has asked the arbiter for the record.
+/// One of two nodes, which has found its disk empty and has asked the arbiter for the configuration.
 fn started(me: NodeId) -> Node {
     let config = Config {
         cluster: CLUSTER,
@@ -31,13 +32,13 @@ fn started(me: NodeId) -> Node {
 }
 
 #[test]
-fn a_record_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_message() {
+fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_message() {
     let mut node = started(NodeId(0));
-    let genesis = Record::genesis(CLUSTER, Settings::default(), HashKey::new([7; 16]));
-    let record = Record { first_slot: Slot(u64::MAX - 1), ..genesis };
-    node.handle_arbiter(NOW, ArbiterReply::Current { record, clock: NOW.wall });
+    let genesis = Configuration::genesis(CLUSTER, Settings::default(), HashKey::new([7; 16]));
+    let configuration = Configuration { first_slot: Slot(u64::MAX - 1), ..genesis };
+    node.handle_arbiter(NOW, ArbiterReply::Current { configuration, clock: NOW.wall });
     let mut actions = std::iter::from_fn(|| node.poll_action());
-    assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleRecord { .. }))));
+    assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleConfiguration { .. }))));
 }
 
 #[test]
@@ -46,8 +47,8 @@ fn a_report_of_a_slot_that_no_cluster_reaches_is_malformed() {
     started(NodeId(1)).poll_datagram(NOW, &mut datagram).expect("a heartbeat is due");
     let (mut header, _) = Header::decode(&datagram).unwrap();
     for (slot, is_accepted) in [(Slot(1), true), (Slot(u64::MAX), false)] {
-        let held = Point { slot, ..Point::default() };
-        header.head.as_mut().unwrap().report.standing = Standing::Sealed { held };
+        let durable = Point { slot, ..Point::default() };
+        header.heartbeat.as_mut().unwrap().report.standing = Standing::Sealed { durable };
         header.encode([&[], &[]], &mut datagram);
         assert_eq!(receiver.handle_datagram(NOW, NodeId(1), &datagram).is_ok(), is_accepted);
     }

@@ -12,9 +12,9 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Moment, NodeId, Record, Slot, UnixTime};
+use types::{Configuration, Moment, NodeId, Slot, UnixTime};
 
-use super::{Holding, Node, Role};
+use super::{Node, Role, ShardState};
 use crate::Now;
 use crate::clock::{Estimate, Reading, TOLERANCE, difference, shifted};
 
@@ -40,39 +40,42 @@ impl Node {
     /// Brings the evidence up to date with what has been heard, before anything is decided by it.
     pub(super) fn hear_wall_clocks(&mut self, now: Now) {
         let mut heard = 0_u64;
-        for replica in 0..self.cx.grid().replicas {
-            if let Some(reading) = self.wall_of(replica, now) {
-                self.wall_clocks.hear(Machine::Replica(replica), reading);
-                heard |= 1 << replica;
+        for replica_set in 0..self.cx.grid().replicas {
+            if let Some(reading) = self.wall_of(replica_set, now) {
+                self.wall_clocks.hear(Machine::Replica(replica_set), reading);
+                heard |= 1 << replica_set;
             }
         }
-        let arbiters = self.liaison.wall_within(&self.cx, RECENT_FOR);
+        let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
         arbiters.into_iter().for_each(|reading| self.wall_clocks.hear(Machine::Arbiter, reading));
         self.wall_clocks.forget_silent(|machine| match machine {
-            Machine::Replica(replica) => heard & (1 << replica) == 0,
+            Machine::Replica(replica_set) => heard & (1 << replica_set) == 0,
             Machine::Arbiter => arbiters.is_none(),
         });
         // With no member to follow, the slot clock is about to begin an epoch, and must not do so on its own word.
-        if (0..self.cx.grid().replicas).all(|replica| self.slot_clock_of(replica, now).is_none()) {
+        if (0..self.cx.grid().replicas).all(|replica_set| self.slot_clock_of(replica_set, now).is_none()) {
             self.clock.set(now.monotonic, self.walls(now).earliest);
         }
     }
 
-    fn wall_of(&self, replica: u8, now: Now) -> Option<Reading> {
+    fn wall_of(&self, replica_set: u8, now: Now) -> Option<Reading> {
         let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
-        self.first_of(replica, |node| if node == self.cx.me() { Some(own) } else { self.peers.wall_of(node) })
+        self.first_of(
+            replica_set,
+            |node| if node == self.cx.me() { Some(own) } else { self.peers.wall_of(node) },
+        )
     }
 
-    fn slot_clock_of(&self, replica: u8, now: Now) -> Option<Estimate> {
+    fn slot_clock_of(&self, replica_set: u8, now: Now) -> Option<Estimate> {
         let time = self.clock.time(now.monotonic);
         let own = self.report.standing.is_member().then_some(Estimate { earliest: time, latest: time });
         let of_peer = |node| Some(self.peers.slot_clock_of(node, self.epoch())?.estimate(now.monotonic));
-        self.first_of(replica, |node| if node == self.cx.me() { own } else { of_peer(node) })
+        self.first_of(replica_set, |node| if node == self.cx.me() { own } else { of_peer(node) })
     }
 
-    fn first_of<T>(&self, replica: u8, reading_of: impl Fn(NodeId) -> Option<T>) -> Option<T> {
+    fn first_of<T>(&self, replica_set: u8, reading_of: impl Fn(NodeId) -> Option<T>) -> Option<T> {
         let grid = self.cx.grid();
-        grid.shard_ids().find_map(|shard| reading_of(grid.node(replica, shard)))
+        grid.shard_ids().find_map(|shard| reading_of(grid.node(replica_set, shard)))
     }
 
     fn walls(&self, now: Now) -> Estimate {
@@ -84,13 +87,13 @@ impl Node {
         self.wall_clocks.limit().is_some_and(|limit| time <= limit)
     }
 
-    /// The last slot of `record`'s epoch that may be confirmed.
-    pub(super) fn last_allowed_slot(&self, record: &Record) -> Slot {
+    /// The last slot of `configuration`'s epoch that may be confirmed.
+    pub(super) fn last_allowed_slot(&self, configuration: &Configuration) -> Slot {
         if Bug::ConfirmBeyondLimit.is_planted() {
             return Slot::NEVER;
         }
-        let limit = self.wall_clocks.limit().filter(|&limit| limit >= record.first_time);
-        limit.map_or(Slot(0), |limit| record.slot_at(limit))
+        let limit = self.wall_clocks.limit().filter(|&limit| limit >= configuration.first_time);
+        limit.map_or(Slot(0), |limit| configuration.slot_at(limit))
     }
 
     /// The time to propose for the next epoch's first slot.
@@ -119,7 +122,10 @@ impl Node {
         let after = self.schedule_time(now);
         // A small step back must not put off the slot for whose end the node has just woken.
         let time = if before - after < slot / 2 { before.max(after) } else { after };
-        let phase = time.0.wrapping_sub(self.record.as_ref().map_or(0, |record| record.first_time.0)) as i64;
+        let phase = time
+            .0
+            .wrapping_sub(self.configuration.as_ref().map_or(0, |configuration| configuration.first_time.0))
+            as i64;
         let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
         self.next_tick = now.monotonic + (rest + (time - after)).max(slot / 16);
         time
@@ -127,7 +133,8 @@ impl Node {
 
     fn steer_clock(&mut self, now: Now) {
         let (replicas, walls) = (0..self.cx.grid().replicas, self.walls(now));
-        let members: Vec<_> = replicas.filter_map(|replica| self.slot_clock_of(replica, now)).collect();
+        let members: Vec<_> =
+            replicas.filter_map(|replica_set| self.slot_clock_of(replica_set, now)).collect();
         if self.report.standing.is_member() && Bug::BeginAtRecordsTime.is_planted() {
             return;
         }
@@ -147,15 +154,15 @@ impl Node {
         self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
         let is_allowed = self.is_within_limit(time);
         let needs_arbiter = is_doubted || !is_allowed || !self.replicas_agree_on_time(now);
-        if needs_arbiter && !self.liaison.has_told_time_within(now, ASK_EVERY) {
-            self.liaison.read(&mut self.cx, Duration::ZERO);
+        if needs_arbiter && !self.arbiter_client.has_told_time_within(now, ASK_EVERY) {
+            self.arbiter_client.read(&mut self.cx, Duration::ZERO);
         }
         is_allowed && self.time_doubted_at.is_none_or(|since| self.is_overruled(now, since))
     }
 
     /// Whether at least two replicas are heard, and all their wall clocks agree with the slot clock.
     fn replicas_agree_on_time(&self, now: Now) -> bool {
-        let mut walls = (0..self.cx.grid().replicas).filter_map(|replica| self.wall_of(replica, now));
+        let mut walls = (0..self.cx.grid().replicas).filter_map(|replica_set| self.wall_of(replica_set, now));
         let time = self.clock.time(now.monotonic);
         walls.clone().count() >= 2 && walls.all(|wall| wall.estimate(now.monotonic).agrees_with(time))
     }
@@ -167,42 +174,49 @@ impl Node {
     /// Whether the other clocks have had their say on a doubt that arose at `since`. A recent reading of the arbiter's
     /// can dismiss it at once. Otherwise it stands until each peer has either spoken again or been given up.
     fn is_overruled(&self, now: Now, since: Moment) -> bool {
-        let peers_have_spoken = self.cx.since(since) > self.watch.silence_limit(&self.cx) * 2;
-        let arbiters = self.liaison.wall_within(&self.cx, RECENT_FOR);
-        match arbiters.filter(|_| self.liaison.has_told_time_within(now, RECENT_FOR)) {
+        let peers_have_spoken = self.cx.since(since) > self.failure_detector.silence_limit(&self.cx) * 2;
+        let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
+        match arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR)) {
             Some(wall) => {
                 peers_have_spoken || !self.is_far_behind(now, wall.estimate(now.monotonic).earliest)
             }
-            None => peers_have_spoken && !self.liaison.is_in_touch(),
+            None => peers_have_spoken && !self.arbiter_client.is_in_touch(),
         }
     }
 
     /// The last slot that this node has closed, if its epoch is open and it has closed any.
     pub fn last_closed_slot(&self) -> Option<Slot> {
-        let (Holding::Copy(_, Role::Open(open)), Some(record)) = (&self.holding, &self.record) else {
+        let (ShardState::Replica(_, Role::Open(open)), Some(configuration)) =
+            (&self.shard_state, &self.configuration)
+        else {
             return None;
         };
-        Some(open.closed()).filter(|&slot| slot >= record.first_slot)
+        Some(open.closed()).filter(|&slot| slot >= configuration.first_slot)
     }
 
     /// The same for the entries that it has confirmed.
     pub fn last_confirmed_slot(&self) -> Option<Slot> {
-        if let Holding::Copy(_, Role::Open(open)) = &self.holding { open.last_confirmed() } else { None }
+        if let ShardState::Replica(_, Role::Open(open)) = &self.shard_state {
+            open.last_confirmed()
+        } else {
+            None
+        }
     }
 
     /// Whether the slot clock has been set back so far, behind slots already closed, that a change of epoch is quicker
     /// than waiting. That change gives up the slots past the cuts.
     pub(super) fn has_closed_ahead(&self, now: Now) -> bool {
-        let (limits, closed) = (self.cx.limits, self.record.as_ref().zip(self.last_closed_slot()));
-        let wait = closed.map(|(record, slot)| record.time_of(slot) - self.schedule_time(now));
+        let (limits, closed) = (self.cx.limits, self.configuration.as_ref().zip(self.last_closed_slot()));
+        let wait = closed.map(|(configuration, slot)| configuration.time_of(slot) - self.schedule_time(now));
         wait.is_some_and(|wait| wait > limits.settle * 2 + limits.skew * 2)
             && !Bug::WaitForClosedSlots.is_planted()
     }
 
     /// How many nanoseconds ledger time is ahead of this node's own wall clock. It has come at least as far as the log.
     pub(super) fn lead_over_wall_clock(&self, now: Now) -> i64 {
-        let logged = self.record.as_ref().zip(self.holding.copy());
-        let logged = logged.map_or(UnixTime(0), |(record, copy)| record.time_of(copy.end().slot));
+        let logged = self.configuration.as_ref().zip(self.shard_state.replica());
+        let logged =
+            logged.map_or(UnixTime(0), |(configuration, replica)| configuration.time_of(replica.end().slot));
         difference(self.clock.time(now.monotonic).max(logged).0, now.wall.0)
     }
 }

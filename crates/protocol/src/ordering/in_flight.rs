@@ -31,7 +31,7 @@ pub fn admission_limit(settings: &Settings, tuning: &Tuning) -> usize {
 
 /// The sequencer refuses a shard's requests while it has this much unanswered.
 pub(crate) fn sequencer_limit(settings: &Settings, tuning: &Tuning) -> usize {
-    let in_memory = Request::cost_within(tuning.lane_bytes as usize / usize::from(settings.shards));
+    let in_memory = Request::cost_within(tuning.sequencer_bytes as usize / usize::from(settings.shards));
     let in_time = frames_in(LONGEST_QUEUE, settings).max(1) * frame_cost(settings);
     if Bug::QueueBeyondASecond.is_planted() { in_memory } else { in_time.min(in_memory) }.max(LEAST_LIMIT)
 }
@@ -57,10 +57,10 @@ mod tests {
             shards in 1..=64_u8,
             slot_micros in 100..1_000_000_u32,
             frame_bits in 6..24_u32,
-            lane_bits in 16..34_u64,
+            sequencer_bits in 16..34_u64,
         ) {
             let settings = Settings { shards, slot_micros, frame_bytes: 1 << frame_bits, ..Settings::default() };
-            let tuning = Tuning { lane_bytes: 1 << lane_bits, ..Tuning::default() };
+            let tuning = Tuning { sequencer_bytes: 1 << sequencer_bits, ..Tuning::default() };
             let admitted = admission_limit(&settings, &tuning);
             prop_assert!((LEAST_LIMIT..=sequencer_limit(&settings, &tuning)).contains(&admitted));
         }

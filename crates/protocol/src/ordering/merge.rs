@@ -1,5 +1,5 @@
-//! The order itself: a copy merges the lanes' frames by slot, then by lane. Nobody proposes it and nobody
-//! votes on it, so every copy that gets the frames builds the same log.
+//! The order itself: a replica merges the sequencers' frames by slot, then by sequencer. Nobody proposes it and nobody
+//! votes on it, so every replica that gets the frames builds the same log.
 
 use std::collections::VecDeque;
 
@@ -9,41 +9,51 @@ use types::{Entry, NodeId, NodeSet, Slot};
 
 use crate::Disagreement;
 
-/// What has come from one lane. The lane's own room bounds it.
+/// What has come from one sequencer. The sequencer's own room bounds it.
 struct Intake {
-    lane: NodeId,
+    sequencer: NodeId,
     closed: Slot,
     frames: VecDeque<(Slot, Vec<u8>)>,
 }
 
 pub struct Merge {
-    /// Lowest lane first.
+    /// Lowest sequencer first.
     intakes: Vec<Intake>,
 }
 
 impl Merge {
     /// For an epoch in which every slot up to `closed` counts as closed and empty.
-    pub fn new(lanes: NodeSet, closed: Slot) -> Self {
-        Self { intakes: lanes.iter().map(|lane| Intake { lane, closed, frames: VecDeque::new() }).collect() }
+    pub fn new(sequencers: NodeSet, closed: Slot) -> Self {
+        Self {
+            intakes: sequencers
+                .iter()
+                .map(|sequencer| Intake { sequencer, closed, frames: VecDeque::new() })
+                .collect(),
+        }
     }
 
-    fn intake(&mut self, lane: NodeId) -> &mut Intake {
-        let index = self.intakes.binary_search_by_key(&lane, |intake| intake.lane);
+    fn intake(&mut self, sequencer: NodeId) -> &mut Intake {
+        let index = self.intakes.binary_search_by_key(&sequencer, |intake| intake.sequencer);
         &mut self.intakes[index.expect("only members have links")]
     }
 
-    pub fn handle_commands(&mut self, lane: NodeId, slot: Slot, commands: &[u8]) -> Result<(), Disagreement> {
-        let intake = self.intake(lane);
+    pub fn handle_commands(
+        &mut self,
+        sequencer: NodeId,
+        slot: Slot,
+        commands: &[u8],
+    ) -> Result<(), Disagreement> {
+        let intake = self.intake(sequencer);
         if slot <= intake.closed {
-            return Err(Disagreement::Protocol("a lane sent commands for a slot that it had closed"));
+            return Err(Disagreement::Protocol("a sequencer sent commands for a slot that it had closed"));
         }
         intake.closed = slot;
         intake.frames.push_back((slot, commands.to_vec()));
         Ok(())
     }
 
-    pub fn handle_closed(&mut self, lane: NodeId, slot: Slot) {
-        let intake = self.intake(lane);
+    pub fn handle_closed(&mut self, sequencer: NodeId, slot: Slot) {
+        let intake = self.intake(sequencer);
         intake.closed = intake.closed.max(slot);
         if Bug::SilenceIsEmpty.is_planted() {
             let overdue = Slot(slot.0.saturating_sub(4));
@@ -51,7 +61,7 @@ impl Merge {
         }
     }
 
-    /// The next slot that has commands and the size of its entry's body, once *every* lane has closed it.
+    /// The next slot that has commands and the size of its entry's body, once *every* sequencer has closed it.
     pub fn next(&self) -> Option<(Slot, usize)> {
         let fronts = self.intakes.iter().filter_map(|intake| intake.frames.front());
         let slot = fronts.clone().map(|(slot, _)| *slot).min()?;
@@ -61,9 +71,9 @@ impl Merge {
 
     /// No entry is still to come out for any slot up to this.
     pub fn taken_through(&self) -> Slot {
-        let of_lane =
+        let of_sequencer =
             |intake: &Intake| intake.frames.front().map_or(intake.closed, |(slot, _)| Slot(slot.0 - 1));
-        self.intakes.iter().map(of_lane).min().expect("an epoch has lanes")
+        self.intakes.iter().map(of_sequencer).min().expect("an epoch has sequencers")
     }
 
     /// The body of the entry that `next` returned.
@@ -72,7 +82,7 @@ impl Merge {
         for intake in &mut self.intakes {
             assert!(intake.closed >= slot, "an entry is made only of a slot that all have closed (Rule 1)");
             if let Some((_, commands)) = intake.frames.pop_front_if(|frame| frame.0 == slot) {
-                Entry::push_frame(&mut body, intake.lane, &commands);
+                Entry::push_frame(&mut body, intake.sequencer, &commands);
             }
         }
         assert_eq!(body.len(), bytes, "an entry has the size for which the log made room");
@@ -84,25 +94,25 @@ impl Merge {
 mod tests {
     use super::*;
 
-    const LANES: [NodeId; 2] = [NodeId(0), NodeId(3)];
+    const SEQUENCERS: [NodeId; 2] = [NodeId(0), NodeId(3)];
 
     #[test]
-    fn a_silent_lane_holds_the_slot_open() {
-        let mut merge = Merge::new(LANES.into_iter().collect(), Slot(0));
-        merge.handle_commands(LANES[1], Slot(5), b"b").unwrap();
-        merge.handle_closed(LANES[1], Slot(900));
-        merge.handle_closed(LANES[0], Slot(4));
+    fn a_silent_sequencer_holds_the_slot_open() {
+        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
+        merge.handle_commands(SEQUENCERS[1], Slot(5), b"b").unwrap();
+        merge.handle_closed(SEQUENCERS[1], Slot(900));
+        merge.handle_closed(SEQUENCERS[0], Slot(4));
         assert_eq!(merge.next(), None);
 
-        merge.handle_commands(LANES[0], Slot(5), b"a").unwrap();
+        merge.handle_commands(SEQUENCERS[0], Slot(5), b"a").unwrap();
         let body = merge.take(merge.next().unwrap());
-        assert_eq!(&body[..], b"\x00\x01\0\0\0a\x03\x01\0\0\0b", "by lane, not by arrival");
+        assert_eq!(&body[..], b"\x00\x01\0\0\0a\x03\x01\0\0\0b", "by sequencer, not by arrival");
     }
 
     #[test]
     fn a_closed_slot_cannot_be_reopened() {
-        let mut merge = Merge::new(LANES.into_iter().collect(), Slot(0));
-        merge.handle_closed(LANES[0], Slot(5));
-        assert!(merge.handle_commands(LANES[0], Slot(5), b"late").is_err());
+        let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
+        merge.handle_closed(SEQUENCERS[0], Slot(5));
+        assert!(merge.handle_commands(SEQUENCERS[0], Slot(5), b"late").is_err());
     }
 }

@@ -6,10 +6,10 @@ use crate::{Config, Names, Node, Now};
 const GRID: Grid = Grid { replicas: 3, shards: 1 };
 const SHARD: ShardId = ShardId(0);
 
-fn record(epoch: u64) -> Record {
-    Record {
+fn configuration(epoch: u64) -> Configuration {
+    Configuration {
         epoch: Epoch(epoch),
-        ..Record::genesis(ClusterId(7), Settings::default(), types::HashKey::new([1; 16]))
+        ..Configuration::genesis(ClusterId(7), Settings::default(), types::HashKey::new([1; 16]))
     }
 }
 
@@ -18,12 +18,12 @@ fn set(nodes: &[u8]) -> NodeSet {
 }
 
 fn testimony(epoch: u64, standing: Standing) -> Testimony {
-    Testimony { record: Some(record(epoch)), has_read_arbiter: false, standing, stuck: None }
+    Testimony { configuration: Some(configuration(epoch)), has_read_arbiter: false, standing, stuck: None }
 }
 
 fn restarted(epoch: u64, slot: u64) -> Testimony {
-    let held = Point { slot: Slot(slot), ..Point::default() };
-    testimony(epoch, Standing::Joining { held, ready: false, believable: true })
+    let durable = Point { slot: Slot(slot), ..Point::default() };
+    testimony(epoch, Standing::Joining { durable, ready: false, trusted: true })
 }
 
 fn waiting_for(nodes: &[u8], testimony: Testimony) -> Testimony {
@@ -38,28 +38,33 @@ fn from_the_first_nodes<const N: usize>(testimonies: [Testimony; N]) -> Testimon
 }
 
 #[test]
-fn a_record_that_was_salvaged_from_a_damaged_folder_vouches_for_nothing() {
-    let salvaged = testimony(4, Standing::Bare);
+fn a_configuration_that_was_salvaged_from_a_damaged_folder_vouches_for_nothing() {
+    let salvaged = testimony(4, Standing::Empty);
     let heard = from_the_first_nodes([restarted(4, 9), salvaged.clone()]);
     let refusal = RebuildRefusal::Unheard { nodes: set(&[1]), newest: Epoch(4) };
-    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
-    assert_eq!(rebuild_record(set(&[0, 1]), set(&[1]), &heard), Ok(&record(4)));
-    assert!(Testimony { has_read_arbiter: true, ..salvaged }.vouched_record().is_ok());
+    assert_eq!(rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+    assert_eq!(rebuild_configuration(set(&[0, 1]), set(&[1]), &heard), Ok(&configuration(4)));
+    assert!(Testimony { has_read_arbiter: true, ..salvaged }.vouched_configuration().is_ok());
 }
 
 #[test]
 fn a_member_that_the_operator_does_not_know_of_must_vouch_too() {
-    let wider = Record { members: [(NodeId(2), Incarnation(1))].into(), ..record(5) };
-    let heard = from_the_first_nodes([restarted(4, 9), Testimony { record: Some(wider), ..restarted(5, 9) }]);
+    let wider = Configuration { members: [(NodeId(2), Incarnation(1))].into(), ..configuration(5) };
+    let heard =
+        from_the_first_nodes([restarted(4, 9), Testimony { configuration: Some(wider), ..restarted(5, 9) }]);
     let refusal = RebuildRefusal::Unheard { nodes: set(&[2]), newest: Epoch(5) };
-    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+    assert_eq!(rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
 }
 
 #[test]
-fn nobody_chooses_between_two_records_of_one_epoch() {
-    let other = Record { first_slot: Slot(3), ..record(4) };
-    let heard = from_the_first_nodes([restarted(4, 9), Testimony { record: Some(other), ..restarted(4, 9) }]);
-    assert_eq!(rebuild_record(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(RebuildRefusal::Forked(Epoch(4))));
+fn nobody_chooses_between_two_configurations_of_one_epoch() {
+    let other = Configuration { first_slot: Slot(3), ..configuration(4) };
+    let heard =
+        from_the_first_nodes([restarted(4, 9), Testimony { configuration: Some(other), ..restarted(4, 9) }]);
+    assert_eq!(
+        rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard),
+        Err(RebuildRefusal::Forked(Epoch(4)))
+    );
 }
 
 #[test]
@@ -95,14 +100,14 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         }
         now
     };
-    let reply = |epoch| ArbiterReply::Current { record: record(epoch), clock: UnixTime(0) };
+    let reply = |epoch| ArbiterReply::Current { configuration: configuration(epoch), clock: UnixTime(0) };
 
     let now = run_until_it_asks(&mut node);
-    assert_eq!(node.testify().record, None);
+    assert_eq!(node.testify().configuration, None);
     node.handle_arbiter(now, reply(5));
-    assert_eq!(node.record(), None, "that reply may be the old arbiter's");
+    assert_eq!(node.configuration(), None, "that reply may be the old arbiter's");
 
     let now = run_until_it_asks(&mut node);
     node.handle_arbiter(now, reply(4));
-    assert_eq!(node.record(), Some(&record(4)));
+    assert_eq!(node.configuration(), Some(&configuration(4)));
 }

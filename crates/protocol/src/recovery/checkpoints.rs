@@ -1,10 +1,10 @@
-//! Taking checkpoints while slots flow, clearing up behind them, and searching the files for rot.
+//! Taking checkpoints while slots flow, clearing up behind them, and searching the files for corruption.
 //!
 //! The ledger cuts its snapshot into parts a little at a time. Each is written to a file of its own, and the
 //! list of all parts is published last. Only then may the log behind the checkpoint be overwritten, and the
 //! parts that it no longer lists be removed.
 //!
-//! Rot is repaired from memory: a node that is running has its whole state there, so a new checkpoint that
+//! Corruption is repaired from memory: a node that is running has its whole state there, so a new checkpoint that
 //! does not rely on the bad file is all it takes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use ledger::{Image, Ledger, PartKey, SnapshotStep};
 use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
 use types::planted::Bug;
-use types::{Epoch, Point, Record, Slot};
+use types::{Configuration, Epoch, Point, Slot};
 
 use crate::context::{Context, Pace};
 use crate::{CheckpointStatus, Event};
@@ -55,7 +55,7 @@ pub struct Checkpoints {
     replay_from: LogPosition,
     born_in: Epoch,
     stage: Stage,
-    /// Rot was found, so the next checkpoint must not wait until it is due.
+    /// Corruption was found, so the next checkpoint must not wait until it is due.
     is_wanted: bool,
     /// One was to begin while the ledger was within an entry, and begins at that entry's end.
     is_put_off: bool,
@@ -195,7 +195,13 @@ impl Checkpoints {
     /// Takes one step of the checkpoint under way. Returns whether another could follow at once.
     ///
     /// It is published only once the feed's files are `fed` as far as it goes.
-    pub fn work(&mut self, cx: &mut Context, ledger: &mut Ledger, record: &Record, fed: Slot) -> bool {
+    pub fn work(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        configuration: &Configuration,
+        fed: Slot,
+    ) -> bool {
         let Stage::Writing(draft) = &mut self.stage else { return false };
         if self.is_removing || self.steps_left == 0 {
             return false;
@@ -209,9 +215,10 @@ impl Checkpoints {
             assert!(draft.replay_from >= self.replay_from, "a checkpoint needs no log that the last gave up");
             let (checkpoint, replaced) = self.published.followed_by(image, &draft.written);
             let checkpoint = Arc::new(checkpoint);
-            let (replay_from, record, born_in) = (draft.replay_from, record.clone(), self.born_in);
+            let (replay_from, configuration, born_in) =
+                (draft.replay_from, configuration.clone(), self.born_in);
             let written = draft.written.values().map(|id| id.bytes()).sum();
-            cx.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, record, born_in });
+            cx.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, configuration, born_in });
             self.stage = Stage::Publishing { checkpoint, replaced, replay_from, written };
             return false;
         }
@@ -262,12 +269,12 @@ impl Checkpoints {
             (Done::PartRead { id, bytes, .. }, _) => {
                 self.scrub.is_reading = false;
                 if bytes.is_none() {
-                    self.handle_rotten_part(cx, ledger, id);
+                    self.handle_corrupt_part(cx, ledger, id);
                 }
             }
             (Done::LogScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the log"),
             (Done::ManifestScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the manifest"),
-            (done, _) => unreachable!("no job of a copy ends in {done:?} at this stage"),
+            (done, _) => unreachable!("no job of a replica ends in {done:?} at this stage"),
         }
     }
 
@@ -291,24 +298,24 @@ impl Checkpoints {
     fn handle_scrubbed(&mut self, cx: &mut Context, intact: bool, what: &str) {
         self.scrub.is_reading = false;
         if !intact {
-            self.handle_rot(cx, what.to_owned());
+            self.handle_corruption(cx, what.to_owned());
         }
     }
 
     /// A part could not be read. That is no news if it has been replaced since.
-    pub fn handle_rotten_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
+    pub fn handle_corrupt_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
         let parts = self.published.image.parts.iter().zip(&self.published.parts);
         let keys: Vec<PartKey> = parts.filter(|(_, file)| **file == id).map(|(key, _)| *key).collect();
         if !keys.is_empty() {
             keys.into_iter().for_each(|key| ledger.rewrite_part(key));
-            self.handle_rot(cx, format!("part {id}"));
+            self.handle_corruption(cx, format!("part {id}"));
         }
     }
 
-    pub fn handle_rot(&mut self, cx: &mut Context, what: String) {
-        cx.counters.rot_found += 1;
+    pub fn handle_corruption(&mut self, cx: &mut Context, what: String) {
+        cx.counters.corruption_found += 1;
         if !std::mem::replace(&mut self.is_wanted, true) {
-            cx.tell(Event::Rot { what });
+            cx.tell(Event::Corruption { what });
         }
     }
 }

@@ -1,5 +1,5 @@
 //! Checkpoints, and the transfers that bring a node back or feed a backup.
 
+pub(crate) mod backup_source;
 pub(crate) mod checkpoints;
 pub(crate) mod join;
-pub(crate) mod lender;

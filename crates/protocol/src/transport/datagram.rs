@@ -1,7 +1,7 @@
 //! What nodes send each other in every slot.
 //!
 //! A frame is one or more datagrams. Each may carry a piece of the sender's [link](crate::transport::link) to the
-//! receiver, and the last carries a [`Head`]. A head states the sender's whole situation afresh, so nothing
+//! receiver, and the last carries a [`Heartbeat`]. A heartbeat states the sender's whole situation afresh, so nothing
 //! in it ever needs repair: the next one replaces it.
 //!
 //! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
@@ -12,14 +12,14 @@ use types::{
 };
 
 use crate::transport::link::LinkState;
-use crate::{Cause, Unfit};
+use crate::{Cause, Unhealthy};
 
 const VERSION: u8 = 4;
 
-/// The most that a datagram without a head needs besides its piece.
+/// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
-/// The most that a datagram with a head needs besides its piece.
-pub const HEAD_OVERHEAD: usize = 448;
+/// The most that a datagram with a heartbeat needs besides its piece.
+pub const HEARTBEAT_OVERHEAD: usize = 448;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,27 +30,27 @@ pub struct Header {
     pub from: NodeId,
     /// The sender's incarnation.
     pub incarnation: Incarnation,
-    /// The newest epoch that the sender knows. The piece and the head count in that epoch alone.
+    /// The newest epoch that the sender knows. The piece and the heartbeat count in that epoch alone.
     pub epoch: Epoch,
     /// Counts the datagrams to this receiver, from 1.
     pub number: u64,
     /// Where the piece belongs in the link's stream.
     pub offset: u64,
     /// Present in the last datagram of a frame.
-    pub head: Option<Head>,
+    pub heartbeat: Option<Heartbeat>,
 }
 
 /// The sender's situation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Head {
+pub struct Heartbeat {
     /// What it tells every node.
     pub report: Report,
     /// Its clocks.
     pub clocks: Clocks,
     /// Its end of the link, if both are members of an open epoch.
     pub link: Option<LinkState>,
-    /// The number of the newest head that it has from the receiver.
-    pub newest_head: u64,
+    /// The number of the newest heartbeat that it has from the receiver.
+    pub newest_heartbeat: u64,
     /// Whether the piece is mere padding, which tests the path.
     pub is_padded: bool,
 }
@@ -63,14 +63,14 @@ pub struct Report {
     /// The nodes whose frames reach it, itself included.
     pub hears: NodeSet,
     /// Why it should be left out.
-    pub unfit: Option<Unfit>,
+    pub unhealthy: Option<Unhealthy>,
     /// What made it seal the epoch, if it has.
     pub cause: Option<Cause>,
     /// Whether it has been asked to leave.
     pub is_draining: bool,
     /// The shards whose copies it knows to disagree.
     pub diverged: ShardSet,
-    /// How many times the lanes should halve their frames to its shard.
+    /// How many times the sequencers should halve their frames to its shard.
     pub throttle: u8,
     /// The node that should keep its checkpoint and log for this one.
     pub source: Option<NodeId>,
@@ -85,15 +85,15 @@ pub enum Standing {
     #[default]
     Recovering,
     /// No member, and its disk holds nothing that can be used.
-    Bare,
+    Empty,
     /// No member, but with a log that it has trimmed by every cut so far.
     Joining {
         /// The last entry on its disk.
-        held: Point,
+        durable: Point,
         /// Whether it keeps up with a source.
         ready: bool,
         /// Whether this is the disk that it had when the epoch began, as far as it can tell (Rule 10).
-        believable: bool,
+        trusted: bool,
     },
     /// A member that closes and confirms slots.
     Open,
@@ -102,7 +102,7 @@ pub enum Standing {
     /// A member that will confirm nothing more in this epoch.
     Sealed {
         /// The last entry on its disk.
-        held: Point,
+        durable: Point,
     },
 }
 
@@ -113,9 +113,9 @@ impl Standing {
     }
 
     /// The end of its log, if a proposal may rely on it.
-    pub fn held(self) -> Option<Point> {
+    pub fn durable(self) -> Option<Point> {
         match self {
-            Self::Sealed { held } | Self::Joining { held, .. } => Some(held),
+            Self::Sealed { durable } | Self::Joining { durable, .. } => Some(durable),
             _ => None,
         }
     }
@@ -179,10 +179,13 @@ mod tests {
         let (most, point) = (u64::MAX, Point { slot: Slot(u64::MAX), digest: Digest(u64::MAX) });
         let everybody = Names::all(Grid { replicas: 8, shards: 8 }, NodeSet(most));
         let report = Report {
-            standing: Standing::Joining { held: point, ready: true, believable: true },
+            standing: Standing::Joining { durable: point, ready: true, trusted: true },
             hears: NodeSet(most),
-            unfit: Some(Unfit::Arbiter),
-            cause: Some(Cause { seen_by: NodeId(63), reason: Reason::Unfit(everybody, Unfit::Arbiter) }),
+            unhealthy: Some(Unhealthy::Arbiter),
+            cause: Some(Cause {
+                seen_by: NodeId(63),
+                reason: Reason::Unhealthy(everybody, Unhealthy::Arbiter),
+            }),
             is_draining: true,
             diverged: ShardSet(most),
             throttle: u8::MAX,
@@ -198,11 +201,11 @@ mod tests {
             epoch: Epoch(most),
             number: most,
             offset: most,
-            head: Some(Head {
+            heartbeat: Some(Heartbeat {
                 report,
                 clocks,
                 link: Some(LinkState::largest()),
-                newest_head: most,
+                newest_heartbeat: most,
                 is_padded: true,
             }),
         }
@@ -212,8 +215,8 @@ mod tests {
     fn the_largest_headers_fit_their_allowances() {
         let mut out = Vec::new();
         largest().encode([&[], &[]], &mut out);
-        assert!(out.len() <= HEAD_OVERHEAD.min(Config::MIN_DATAGRAM_BYTES), "{} bytes", out.len());
-        Header { head: None, ..largest() }.encode([&[], &[]], &mut out);
+        assert!(out.len() <= HEARTBEAT_OVERHEAD.min(Config::MIN_DATAGRAM_BYTES), "{} bytes", out.len());
+        Header { heartbeat: None, ..largest() }.encode([&[], &[]], &mut out);
         assert!(out.len() <= PIECE_OVERHEAD, "{} bytes", out.len());
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Behind a wrong MTU, short datagrams pass and long ones vanish. The sender then looks alive while its commands
 //! never arrive, and the link alone cannot show which of its ends is at fault. So a node whose repairs keep being
-//! lost doubts all its paths: it pads every head to full size until the receiver says that it got one. A bad
+//! lost doubts all its paths: it pads every heartbeat to full size until the receiver says that it got one. A bad
 //! sender thus falls silent, a bad receiver becomes deaf, and both are cases that a change of epoch handles.
 
 use types::planted::Bug;
@@ -41,9 +41,9 @@ impl Paths {
         self.paths[node.index()].doubted_from.is_some()
     }
 
-    /// Takes `node`'s word on the newest head that reached it.
-    pub fn handle_receipt(&mut self, node: NodeId, newest_head: u64) {
+    /// Takes `node`'s word on the newest heartbeat that reached it.
+    pub fn handle_receipt(&mut self, node: NodeId, newest_heartbeat: u64) {
         let (path, may_lapse) = (&mut self.paths[node.index()], !Bug::PathVerdictNeverLapses.is_planted());
-        path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_head));
+        path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_heartbeat));
     }
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use clockwork_router::Limits;
-use net::LobbyLimits;
+use net::HandshakeQueueLimits;
 use types::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
 use types::{ClusterId, Kind, Outcome, Request};
 
@@ -86,8 +86,8 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
 
 #[test]
 fn a_caller_that_never_shakes_hands_is_closed_and_never_had_a_seat() {
-    let lobby = LobbyLimits { places: 8, patience: Duration::from_millis(50) };
-    let node = Node::start_with(0, 100, Limits { lobby, ..Limits::default() });
+    let handshake_queue = HandshakeQueueLimits { places: 8, patience: Duration::from_millis(50) };
+    let node = Node::start_with(0, 100, Limits { handshake_queue, ..Limits::default() });
     let mut idle = TcpStream::connect(node.address).unwrap();
     idle.set_read_timeout(Some(LONG)).unwrap();
     assert_eq!(idle.read(&mut [0]).unwrap(), 0);
@@ -132,9 +132,11 @@ fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
     let node =
         Node::start_with(0, 1_000, Limits { reading: Duration::from_millis(200), ..Limits::default() });
     let mut bystanders = [Raw::greet(&node), Raw::greet(&node)];
-    let mut deaf = Raw::greet(&node);
+    let mut non_reader = Raw::greet(&node);
     let flood =
-        std::thread::spawn(move || while deaf.send(1_000, request(Kind::READ_PROFILE, 4096)).is_ok() {});
+        std::thread::spawn(
+            move || while non_reader.send(1_000, request(Kind::READ_PROFILE, 4096)).is_ok() {},
+        );
     eventually(|| {
         bystanders.iter_mut().for_each(assert_is_served);
         flood.is_finished()

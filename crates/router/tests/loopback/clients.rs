@@ -1,4 +1,4 @@
-//! The client against two real doors.
+//! The client against two real routers.
 
 use std::collections::BTreeSet;
 use std::net::{TcpListener, UdpSocket};

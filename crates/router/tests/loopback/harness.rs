@@ -1,4 +1,4 @@
-//! A real door in front of a pretend core, and a gateway that speaks bytes.
+//! A real router in front of a pretend core, and a gateway that speaks bytes.
 
 use std::collections::VecDeque;
 use std::io::{Read, Write};
@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use client::Endpoints;
-use clockwork_router::{DoorConfig, DoorStats, Doors, Limits, Turns, open_with_limits};
+use clockwork_router::{Limits, RouterConfig, RouterHandle, RouterStats, SendWindows, open_with_limits};
 use rustls::ClientConnection;
 use tls::Credentials;
 pub use tls::fixture::{CLUSTER, GRID};
@@ -38,8 +38,8 @@ pub fn holder(name: &str) -> Credentials {
 
 /// Approves everything, with the amount as the balance. A profile that is read is as long as the amount.
 pub struct Core {
-    doors: Doors,
-    held: VecDeque<(Ticket, Kind, u64)>,
+    router: RouterHandle,
+    in_flight: VecDeque<(Ticket, Kind, u64)>,
     /// Each request that reached it, encoded.
     pub seen: Vec<u8>,
     pub is_serving: bool,
@@ -51,23 +51,23 @@ pub struct Core {
 }
 
 impl Core {
-    fn turn(&mut self) {
+    fn iteration(&mut self) {
         if self.is_frozen {
             return;
         }
-        self.doors.take_requests(|ticket, request| {
+        self.router.take_requests(|ticket, request| {
             request.encode(&mut self.seen);
             if self.stalled != Some(request.account) {
-                self.held.push_back((ticket, request.kind, request.amount));
+                self.in_flight.push_back((ticket, request.kind, request.amount));
             }
         });
-        while let Some((ticket, kind, amount)) = self.held.pop_front_if(|_| self.is_answering) {
+        while let Some((ticket, kind, amount)) = self.in_flight.pop_front_if(|_| self.is_answering) {
             let payload = &[0; 4096][..if kind == Kind::READ_PROFILE { amount as usize } else { 0 }];
             let position = Position { slot: Slot(1), place: amount };
-            self.doors
+            self.router
                 .answer(ticket, Answer { outcome: Outcome::OK, position, balance: amount as i64, payload });
         }
-        self.doors.flush(self.is_serving.then_some(self.shard_map));
+        self.router.flush(self.is_serving.then_some(self.shard_map));
     }
 }
 
@@ -88,36 +88,42 @@ impl Node {
         Self::start_with(me, 100_000, Limits::default())
     }
 
-    pub fn start_with(me: u8, room: usize, limits: Limits) -> Self {
-        Self::start_at(TcpListener::bind("127.0.0.1:0").unwrap(), me, room, limits)
+    pub fn start_with(me: u8, in_flight_limit: usize, limits: Limits) -> Self {
+        Self::start_at(TcpListener::bind("127.0.0.1:0").unwrap(), me, in_flight_limit, limits)
     }
 
-    pub fn start_at(listener: TcpListener, me: u8, room: usize, limits: Limits) -> Self {
-        Self::start_in(GRID, listener, me, room, limits)
+    pub fn start_at(listener: TcpListener, me: u8, in_flight_limit: usize, limits: Limits) -> Self {
+        Self::start_in(GRID, listener, me, in_flight_limit, limits)
     }
 
-    pub fn start_in(grid: Grid, listener: TcpListener, me: u8, room: usize, limits: Limits) -> Self {
+    pub fn start_in(
+        grid: Grid,
+        listener: TcpListener,
+        me: u8,
+        in_flight_limit: usize,
+        limits: Limits,
+    ) -> Self {
         let address = listener.local_addr().unwrap();
         let slot = Duration::from_millis(1);
-        let config = DoorConfig {
+        let config = RouterConfig {
             cluster: CLUSTER,
             grid,
             me: NodeId(me),
             threads: 2,
-            room,
+            in_flight_limit,
             slot,
-            turns: Turns::default(),
+            send_windows: SendWindows::default(),
         };
         let fixture = fixture();
         let credentials = fixture.credentials(&GRID.name(NodeId(me)));
-        let mut doors =
+        let mut router =
             open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
-        doors.flush(Some(shard_map(grid)));
-        let (held, seen) = Default::default();
+        router.flush(Some(shard_map(grid)));
+        let (in_flight, seen) = Default::default();
         let core = Core {
             shard_map: shard_map(grid),
-            doors,
-            held,
+            router,
+            in_flight,
             seen,
             is_serving: true,
             is_answering: true,
@@ -128,7 +134,7 @@ impl Node {
         let running = Arc::downgrade(&core);
         thread::spawn(move || {
             while let Some(core) = running.upgrade() {
-                core.lock().unwrap().turn();
+                core.lock().unwrap().iteration();
                 drop(core);
                 thread::sleep(slot);
             }
@@ -140,8 +146,8 @@ impl Node {
         self.core.lock().unwrap()
     }
 
-    pub fn stats(&self) -> DoorStats {
-        self.core().doors.stats()
+    pub fn stats(&self) -> RouterStats {
+        self.core().router.stats()
     }
 }
 
@@ -195,7 +201,7 @@ impl Raw {
         self.0.write_all(outbox.unsent()).unwrap();
     }
 
-    /// Sends `count` copies of `request`, tagged from 0.
+    /// Sends `count` replicas of `request`, tagged from 0.
     pub fn send(&mut self, count: u32, request: Request<'_>) -> std::io::Result<()> {
         let encrypted = self.encrypt(count, request);
         self.0.sock.write_all(&encrypted)
@@ -245,7 +251,7 @@ impl Raw {
             self.0.read_exact(&mut length).unwrap();
             let mut message = vec![0; u32::from_le_bytes(length) as usize];
             self.0.read_exact(&mut message).unwrap();
-            if !matches!(ToGateway::decode(&message), Ok(ToGateway::Turn { .. })) {
+            if !matches!(ToGateway::decode(&message), Ok(ToGateway::SendWindow { .. })) {
                 return message;
             }
         }

@@ -1,4 +1,4 @@
-//! The door and the client on real sockets.
+//! The router and the client on real sockets.
 
 mod bad_gateways;
 mod clients;

@@ -1,4 +1,4 @@
-//! What the door says about its node.
+//! What the router says about its node.
 
 use std::io::Read;
 use std::net::TcpListener;

@@ -10,12 +10,12 @@ use net::metrics::Histogram;
 use net::{Link, NetError, Service, Terms};
 use protocol::Status;
 use protocol::recover::{Consent, Testimony};
-use router::DoorStats;
+use router::RouterStats;
 use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use tls::{Role, TrustError};
 use types::fault_injection::Faults;
-use types::{NodeId, Record};
+use types::{Configuration, NodeId};
 
 pub use crate::datagrams::DatagramStats;
 
@@ -39,10 +39,10 @@ pub struct NodeReport {
     pub status: Status,
     /// Commands that it has replayed from its own log since it started.
     pub replayed_commands: u64,
-    /// How many answers its lane has given, by the number of their outcome.
+    /// How many answers its sequencer has given, by the number of their outcome.
     pub outcomes: Vec<u64>,
     /// Its gateways' traffic.
-    pub door: DoorStats,
+    pub router: RouterStats,
     /// Its peers' traffic.
     pub datagrams: DatagramStats,
     /// How well it keeps time.
@@ -61,12 +61,12 @@ pub struct Timings {
     /// How long after a deadline, such as the end of a slot, the core thread woke.
     pub lateness: Histogram,
     /// One turn of the core thread.
-    pub turn: Histogram,
+    pub iteration: Histogram,
 }
 
 /// What a process does once its node has drained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Afterward {
+pub enum AfterDrain {
     /// It ends.
     Exit,
     /// It executes its program again.
@@ -110,18 +110,18 @@ pub enum AdminError {
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
     Status,
-    Record,
+    Configuration,
     SetFaults(Faults),
     SetDiskFault(DiskFault),
     AcceptLoss(Consent),
-    Drain(Afterward),
+    Drain(AfterDrain),
     Testify,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Reply {
     Status(Box<NodeReport>),
-    Record(Option<Record>),
+    Configuration(Option<Configuration>),
     Done,
     Refused(String),
     Testimony(Testimony),
@@ -132,10 +132,10 @@ pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError>
     Line::to(cluster, node)?.status()
 }
 
-/// The newest record that the node has seen.
-pub fn record(cluster: &Cluster, node: NodeId) -> Result<Option<Record>, AdminError> {
-    Line::to(cluster, node)?.call(&Request::Record, |reply| match reply {
-        Reply::Record(record) => Some(record),
+/// The newest configuration that the node has seen.
+pub fn configuration(cluster: &Cluster, node: NodeId) -> Result<Option<Configuration>, AdminError> {
+    Line::to(cluster, node)?.call(&Request::Configuration, |reply| match reply {
+        Reply::Configuration(configuration) => Some(configuration),
         _ => None,
     })
 }
@@ -158,13 +158,13 @@ pub fn set_disk_fault(cluster: &Cluster, node: NodeId, fault: DiskFault) -> Resu
     order(cluster, node, &Request::SetDiskFault(fault))
 }
 
-/// Lets an epoch end without the missing copies of a shard (Rule 10). Tell every node that can be reached.
+/// Lets an epoch end without the missing replicas of a shard (Rule 10). Tell every node that can be reached.
 pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<(), AdminError> {
     order(cluster, node, &Request::AcceptLoss(consent))
 }
 
 /// Has the node begin to drain, unless its shard needs it.
-pub fn drain(cluster: &Cluster, node: NodeId, afterward: Afterward) -> Result<(), AdminError> {
+pub fn drain(cluster: &Cluster, node: NodeId, afterward: AfterDrain) -> Result<(), AdminError> {
     order(cluster, node, &Request::Drain(afterward))
 }
 

@@ -11,13 +11,13 @@ use protocol::recover::Consent;
 use storage::{DiskFaults, FileDisk, Store};
 use tls::{Credentials, Identity};
 
-use super::{Afterward, CALL_TIMEOUT, Reply, Request, TERMS};
+use super::{AfterDrain, CALL_TIMEOUT, Reply, Request, TERMS};
 use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
-const SEATS: usize = 32;
+const MAX_CONNECTIONS: usize = 32;
 
-struct Desk {
+struct AdminService {
     cluster: Cluster,
     me: Identity,
     disk_faults: DiskFaults,
@@ -33,15 +33,15 @@ pub(crate) fn serve(
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     let me = credentials.identity().clone();
-    let server = Server::new(listener, TERMS, credentials, SEATS).map_err(NodeError::Resources)?;
+    let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
     let server = feed::add_to(server, store, inbox.clone());
-    let desk = Desk { cluster: cluster.clone(), me, disk_faults, inbox };
+    let admin_service = AdminService { cluster: cluster.clone(), me, disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
-        server.run(move |session, request| desk.answer(session.peer().identity(), request))
+        server.run(move |session, request| admin_service.answer(session.peer().identity(), request))
     })
 }
 
-impl Desk {
+impl AdminService {
     /// `None` if the core thread does not answer.
     fn answer(&self, operator: &Identity, request: Request) -> Option<Reply> {
         if let Err(reason) = self.check(&request) {
@@ -49,7 +49,7 @@ impl Desk {
         }
         match request {
             Request::Status => self.ask(Order::Report).map(|report| Reply::Status(Box::new(report))),
-            Request::Record => self.ask(Order::Record).map(Reply::Record),
+            Request::Configuration => self.ask(Order::Configuration).map(Reply::Configuration),
             Request::Testify => self.ask(Order::Testify).map(Reply::Testimony),
             Request::SetFaults(faults) => {
                 tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
@@ -62,15 +62,15 @@ impl Desk {
             }
             Request::Drain(afterward) => {
                 let then = match afterward {
-                    Afterward::Exit => "exit",
-                    Afterward::Restart => "restart",
+                    AfterDrain::Exit => "exit",
+                    AfterDrain::Restart => "restart",
                 };
                 tracing::info!("{operator} asks this node to drain and {then}");
                 let need = self.ask(|done| Order::Drain(afterward, done))?;
                 Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
             }
             Request::AcceptLoss(consent @ Consent { shard, .. }) => {
-                tracing::warn!("{operator} accepts the loss of the missing copies of shard {}", shard.0);
+                tracing::warn!("{operator} accepts the loss of the missing replicas of shard {}", shard.0);
                 self.ask(|done| Order::AcceptLoss(consent, done)).map(|()| Reply::Done)
             }
         }
@@ -82,7 +82,7 @@ impl Desk {
                 Err("faults are off; set allow_faults = true in its cluster file and start it again".into())
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
-            Request::Drain(Afterward::Restart) => {
+            Request::Drain(AfterDrain::Restart) => {
                 self.check_files().map_err(|error| format!("it would not start again: {error}"))
             }
             Request::AcceptLoss(Consent { shard, .. }) if shard.0 >= self.cluster.grid.shards => Err(

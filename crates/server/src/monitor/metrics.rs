@@ -31,7 +31,7 @@ impl Subject<'_> {
         self.membership(&mut page);
         self.answers(&mut page);
         self.schedule(&mut page);
-        self.doors(&mut page);
+        self.router(&mut page);
         self.links(&mut page);
         self.memory(&mut page);
         self.disk(&mut page);
@@ -69,43 +69,49 @@ impl Subject<'_> {
         page.gauges("epoch_info", "Why that epoch began").sample(&[("reason", &status.reason)], 1);
         page.gauge("members", "Members of that epoch", status.members.len());
         page.gauge("replicas", "How many copies each shard should have", grid.replicas);
-        page.gauges("shard_copies", "The shard's copies that are members, and that this node hears");
-        // The record that a joiner knows may still list the very processes that have since restarted.
+        page.gauges("shard_replicas", "The shard's replicas that are members, and that this node hears");
+        // The configuration that a joiner knows may still list the very processes that have since restarted.
         let members = if status.state == State::Joining { NodeSet::EMPTY } else { status.members };
         for shard in grid.shard_ids() {
-            let copies = grid.copies_of(shard) & members & status.hears;
-            page.sample(&[("shard", &shard.0.to_string())], copies.len());
+            let replicas = grid.replicas_of(shard) & members & status.hears;
+            page.sample(&[("shard", &shard.0.to_string())], replicas.len());
         }
         page.gauges("peer_heard", "1 if the peer's frames arrive");
         for peer in grid.nodes().without(self.me).iter() {
             page.sample(&[("peer", &grid.name(peer))], u8::from(status.hears.contains(peer)));
         }
-        page.gauges("unfit", "1 if the others should do without this node")
-            .sample(&[("reason", status.unfit.map_or("", Into::into))], u8::from(status.unfit.is_some()));
+        page.gauges("unhealthy", "1 if the others should do without this node").sample(
+            &[("reason", status.unhealthy.map_or("", Into::into))],
+            u8::from(status.unhealthy.is_some()),
+        );
         page.flag("stuck", "1 if no next epoch can be proposed", status.stuck.is_some());
         page.counter("seals", "Epochs sealed", status.counters.seals);
         page.counter("evictions", "Times left out of the next epoch", status.counters.evictions);
         if let Some(is_up) = self.arbiter_is_up {
-            page.flag("arbiter_up", "1 if the arbiter had the record, just after the last scrape", is_up);
+            page.flag(
+                "arbiter_up",
+                "1 if the arbiter had the configuration, just after the last scrape",
+                is_up,
+            );
         }
     }
 
     fn answers(&self, page: &mut Exposition) {
-        let NodeReport { status, door, outcomes, timings, .. } = self.report;
-        page.counter("requests", "Requests received, the refused included", door.requests);
+        let NodeReport { status, router, outcomes, timings, .. } = self.report;
+        page.counter("requests", "Requests received, the refused included", router.requests);
         page.gauge(
             "requests_in_flight",
             "Requests that wait for their answers, each weighed by its cost",
-            door.in_flight,
+            router.in_flight,
         );
         page.counters("answers", "Answers given to gateways");
-        for (outcome, from_lane) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
+        for (outcome, from_sequencer) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
             let Some(name) = outcome.name() else { continue };
-            let from_door = match outcome {
-                Outcome::OVERLOADED => door.overloaded,
-                Outcome::UNAVAILABLE => door.unavailable,
-                Outcome::FORBIDDEN => door.forbidden,
-                Outcome::INVALID => door.invalid,
+            let from_router = match outcome {
+                Outcome::OVERLOADED => router.overloaded,
+                Outcome::UNAVAILABLE => router.unavailable,
+                Outcome::FORBIDDEN => router.forbidden,
+                Outcome::INVALID => router.invalid,
                 _ => 0,
             };
             let class = match outcome.class() {
@@ -113,19 +119,23 @@ impl Subject<'_> {
                 Class::Refused => "refused",
                 Class::Unknown => "unknown",
             };
-            page.sample(&[("class", class), ("outcome", name)], from_lane + from_door);
+            page.sample(&[("class", class), ("outcome", name)], from_sequencer + from_router);
         }
         let help = "From reading a request until its batch is answered";
         page.histogram("answer_seconds", help, &timings.answer, Resolution::Fine);
         page.counter("commands_resent", "Commands framed again in a new epoch", status.counters.resent);
-        page.gauge("throttle", "How many times the lanes are asked to halve their frames", status.throttle);
+        page.gauge(
+            "throttle",
+            "How many times the sequencers are asked to halve their frames",
+            status.throttle,
+        );
     }
 
     fn schedule(&self, page: &mut Exposition) {
         let NodeReport { status, timings, .. } = self.report;
         page.gauge("applied_slot", "The slot of the last entry applied", status.applied.slot);
-        page.gauge("held_slot", "The slot of the last entry on disk", status.held.slot);
-        page.counter("slots_closed", "Slots that the lane closed", status.counters.slots_closed);
+        page.gauge("durable_slot", "The slot of the last entry on disk", status.durable.slot);
+        page.counter("slots_closed", "Slots that the sequencer closed", status.counters.slots_closed);
         page.counter(
             "slots_late",
             "Slots closed only after the next had ended too",
@@ -133,7 +143,12 @@ impl Subject<'_> {
         );
         let help = "How long after a deadline the core thread woke";
         page.histogram("lateness_seconds", help, &timings.lateness, Resolution::Coarse);
-        page.histogram("turn_seconds", "One turn of the core thread", &timings.turn, Resolution::Coarse);
+        page.histogram(
+            "iteration_seconds",
+            "One iteration of the core thread",
+            &timings.iteration,
+            Resolution::Coarse,
+        );
         page.gauge("ledger_time_seconds", "The slot clock, as Unix time", status.ledger_time.0 as f64 / 1e9);
         let help = "How far ledger time is ahead of this node's wall clock";
         page.gauge("ledger_time_lead_seconds", help, status.lead_nanos as f64 / 1e9);
@@ -143,28 +158,32 @@ impl Subject<'_> {
         page.gauge("skew_bound_seconds", "How far two slot clocks may differ", bound);
     }
 
-    fn doors(&self, page: &mut Exposition) {
-        let door = &self.report.door;
-        page.gauge("gateway_connections", "Open connections of gateways", door.connections);
+    fn router(&self, page: &mut Exposition) {
+        let router = &self.report.router;
+        page.gauge("gateway_connections", "Open connections of gateways", router.connections);
         page.counter(
             "gateways_turned_away",
             "Connections closed for a fault, or as too many",
-            door.turned_away,
+            router.turned_away,
         );
-        page.counter("gateway_strangers", "Callers that failed their handshake", door.strangers);
+        page.counter("gateway_strangers", "Callers that failed their handshake", router.strangers);
         page.gauge(
-            "gateway_turn_seconds",
-            "The time between a gateway's turns",
-            door.period_micros as f64 / 1e6,
+            "gateway_send_window_seconds",
+            "The time between a gateway's send windows",
+            router.period_micros as f64 / 1e6,
         );
-        page.counter("gateway_messages", "Batches of requests received", door.messages);
-        page.counter("gateway_writes", "Writes to gateways' streams", door.writes);
+        page.counter("gateway_messages", "Batches of requests received", router.messages);
+        page.counter("gateway_writes", "Writes to gateways' streams", router.writes);
         page.counters("gateway_datagrams", "Datagrams from and to gateways")
-            .sample(&[("fate", "received")], door.datagrams_received)
-            .sample(&[("fate", "sent")], door.datagrams_sent)
-            .sample(&[("fate", "dropped")], door.datagrams_dropped);
-        page.counter("gateway_repairs", "Gateways' datagrams that were repeated on the stream", door.repairs);
-        page.counter("gateway_fallbacks", "Times that a gateway gave up on datagrams", door.fallbacks);
+            .sample(&[("fate", "received")], router.datagrams_received)
+            .sample(&[("fate", "sent")], router.datagrams_sent)
+            .sample(&[("fate", "dropped")], router.datagrams_dropped);
+        page.counter(
+            "gateway_retransmissions",
+            "Gateways' datagrams that were repeated on the stream",
+            router.retransmissions,
+        );
+        page.counter("gateway_fallbacks", "Times that a gateway gave up on datagrams", router.fallbacks);
     }
 
     fn links(&self, page: &mut Exposition) {
@@ -190,7 +209,11 @@ impl Subject<'_> {
             "Runs of more than loss_bound losses",
             counters.losses_beyond_bound,
         );
-        page.counter("repairs_sent", "Datagrams sent again because a member asked", counters.repairs_sent);
+        page.counter(
+            "retransmissions_sent",
+            "Datagrams sent again because a member asked",
+            counters.retransmissions_sent,
+        );
     }
 
     fn memory(&self, page: &mut Exposition) {
@@ -203,7 +226,11 @@ impl Subject<'_> {
         page.gauge("accounts", "Open accounts in this shard", ledger.accounts);
         page.gauge("holds", "Open holds in this shard", ledger.holds);
         page.gauge("account_memory_bytes", "How much of account_memory is taken", ledger.account_bytes);
-        page.gauge("remembered_ids", "Requests whose first answer is remembered", ledger.remembered);
+        page.gauge(
+            "idempotency_entries",
+            "Requests whose first answer is remembered",
+            ledger.idempotency_entries,
+        );
         page.gauge("id_memory_bytes", "How much of id_memory is taken", ledger.id_bytes);
         let retention = match ledger.horizon_millis {
             0 => "+Inf".to_owned(),
@@ -234,8 +261,8 @@ impl Subject<'_> {
         page.counter("checkpoints", "Checkpoints finished", counters.checkpoints);
         page.counter("checkpoint_written_bytes", "Parts written for checkpoints", counters.checkpoint_bytes);
         let compared = counters.checkpoints_compared;
-        page.counter("checkpoints_compared", "Checkpoints found equal to another copy's", compared);
-        page.counter("rot_found", "Files in which rot was found", counters.rot_found);
+        page.counter("checkpoints_compared", "Checkpoints found equal to another replica's", compared);
+        page.counter("corruption_found", "Files in which corruption was found", counters.corruption_found);
         let has_gap = u8::from(status.feed_has_gap);
         page.gauge("feed_has_gap", "1 if changes are missing from the middle of this node's feed", has_gap);
         if let Some(checkpoint) = status.checkpoint {

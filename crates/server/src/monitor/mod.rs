@@ -3,8 +3,8 @@
 //! The port is open to strangers, so nothing that comes in here reaches the core thread. All of it is answered
 //! from the report that the core thread last posted.
 
-mod bulletin;
-mod lookout;
+mod arbiter_probe;
+mod latest_report;
 mod metrics;
 mod page;
 
@@ -18,9 +18,9 @@ use storage::DiskFaults;
 use tls::Credentials;
 use types::NodeId;
 
-use self::bulletin::Bulletin;
-pub(crate) use self::bulletin::Poster;
-use self::lookout::Lookout;
+use self::arbiter_probe::ArbiterProbe;
+pub(crate) use self::latest_report::ReportPublisher;
+use self::latest_report::ReportReader;
 use self::metrics::Subject;
 use crate::admin::NodeReport;
 use crate::directory::Directory;
@@ -33,8 +33,8 @@ struct Monitor {
     me: NodeId,
     credentials: Credentials,
     disk_faults: DiskFaults,
-    bulletin: Bulletin,
-    lookout: Lookout,
+    report_reader: ReportReader,
+    arbiter_probe: ArbiterProbe,
 }
 
 /// Starts serving, and returns what the core thread posts its reports with.
@@ -45,25 +45,25 @@ pub(crate) fn serve(
     me: NodeId,
     credentials: &Credentials,
     disk_faults: DiskFaults,
-) -> Result<Poster, NodeError> {
-    let (bulletin, poster) = Bulletin::new();
-    let lookout = Lookout::start(cluster, credentials.clone())?;
+) -> Result<ReportPublisher, NodeError> {
+    let (report_reader, report_publisher) = ReportReader::new();
+    let arbiter_probe = ArbiterProbe::start(cluster, credentials.clone())?;
     let monitor = Monitor {
         cluster: cluster.clone(),
         directory,
         me,
         credentials: credentials.clone(),
         disk_faults,
-        bulletin,
-        lookout,
+        report_reader,
+        arbiter_probe,
     };
     threads::spawn("monitor", Priority::Normal, move || http::serve(&listener, |path| monitor.get(path)))?;
-    Ok(poster)
+    Ok(report_publisher)
 }
 
 impl Monitor {
     fn get(&self, path: &str) -> Response {
-        match (path, self.bulletin.read()) {
+        match (path, self.report_reader.read()) {
             ("/metrics", Some(report)) => self.metrics(&report),
             // It fails only if the core thread is stuck: a restart cures nothing else, and slows a joiner down.
             ("/healthz", Some(report)) => check(true, &report),
@@ -82,7 +82,7 @@ impl Monitor {
             report,
             disk_fault: self.disk_faults.get(),
             certificate_expires: self.credentials.certificate().expires,
-            arbiter_is_up: self.lookout.arbiter_is_up(report.status.epoch),
+            arbiter_is_up: self.arbiter_probe.arbiter_is_up(report.status.epoch),
         };
         Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: subject.render() }
     }

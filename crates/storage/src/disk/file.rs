@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-use super::right_of_way::RightOfWay;
+use super::io_priority::IoPriority;
 use super::{Access, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
 use crate::folder::{FEED, LOG, PARTS, SCRATCH};
@@ -21,7 +21,7 @@ pub struct FileDisk {
     /// Held for as long as the disk is. A read-only disk has none.
     lock: Option<File>,
     faults: DiskFaults,
-    right_of_way: Arc<RightOfWay>,
+    io_priority: Arc<IoPriority>,
 }
 
 impl FileDisk {
@@ -43,12 +43,7 @@ impl FileDisk {
 
     /// A view of the folder that takes no lock and opens files only for reading.
     pub(crate) fn read_only(root: &Path) -> Self {
-        Self {
-            root: root.to_owned(),
-            lock: None,
-            faults: DiskFaults::default(),
-            right_of_way: Arc::default(),
-        }
+        Self { root: root.to_owned(), lock: None, faults: DiskFaults::default(), io_priority: Arc::default() }
     }
 
     /// The handle by which a test makes this disk misbehave.
@@ -69,7 +64,7 @@ impl FileDisk {
             file,
             is_log: name == LOG,
             faults: self.faults(),
-            right_of_way: Arc::clone(&self.right_of_way),
+            io_priority: Arc::clone(&self.io_priority),
         })
     }
 }
@@ -139,7 +134,7 @@ pub struct OpenFile {
     file: File,
     is_log: bool,
     faults: DiskFaults,
-    right_of_way: Arc<RightOfWay>,
+    io_priority: Arc<IoPriority>,
 }
 
 impl DiskFile for OpenFile {
@@ -154,9 +149,9 @@ impl DiskFile for OpenFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.faults.before_write()?;
         if self.is_log {
-            self.right_of_way.note_log_write(bytes.len());
+            self.io_priority.note_log_write(bytes.len());
         } else {
-            self.right_of_way.give_way(bytes.len());
+            self.io_priority.give_way(bytes.len());
         }
         self.file.write_all_at(bytes, offset)
     }
@@ -164,7 +159,7 @@ impl DiskFile for OpenFile {
     fn sync(&self) -> io::Result<()> {
         let outcome = self.faults.before_sync().and_then(|()| self.file.sync_data());
         if self.is_log {
-            self.right_of_way.note_log_sync();
+            self.io_priority.note_log_sync();
         }
         outcome
     }

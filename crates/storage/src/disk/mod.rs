@@ -2,11 +2,11 @@
 
 mod fault;
 mod file;
+mod io_priority;
 #[cfg(feature = "simulated")]
 mod memory;
 #[cfg(feature = "simulated")]
 mod memory_file;
-mod right_of_way;
 
 use std::io;
 

@@ -3,13 +3,13 @@
 //! No answer waits for these files. The log can make their newest part again, so they must be durable only as far
 //! as a checkpoint goes, by the time that it is published. Recovery then adds whatever is missing as it replays.
 //!
-//! Blocks are the same on every copy and never change. So the files are kept when the rest of a folder is given
-//! up, and a gap, which a copied checkpoint or corruption leaves, is filled with another copy's segments.
+//! Blocks are the same on every replica and never change. So the files are kept when the rest of a folder is given
+//! up, and a gap, which a copied checkpoint or corruption leaves, is filled with another replica's segments.
 
 mod reading;
 mod repair;
 mod segment;
-mod shelf;
+mod segment_set;
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -18,14 +18,14 @@ use types::Slot;
 
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_window};
-use self::shelf::Shelf;
+use self::segment_set::SegmentSet;
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES};
 use crate::{Access, Disk, DiskFile, StoreError};
 
 /// The oldest segment goes as a whole, so there are at least this many.
 const LEAST_SEGMENTS: u64 = 16;
-/// A segment travels between copies as one message.
+/// A segment travels between replicas as one message.
 const MOST_SEGMENT_BYTES: u64 = 16 << 20;
 /// More than this is never left to one sync, which the log's syncs would have to wait for.
 const MOST_UNSYNCED_BYTES: u64 = REQUEST_BYTES as u64;
@@ -42,7 +42,7 @@ struct Tip<F> {
 pub(crate) struct Feed<D: Disk> {
     budget: u64,
     /// The only lock that readers take. Nobody holds it while reading or writing a file's contents.
-    shelf: Mutex<Shelf>,
+    segment_set: Mutex<SegmentSet>,
     /// Taken first by whoever needs both.
     tip: Mutex<Option<Tip<D::File>>>,
 }
@@ -50,20 +50,20 @@ pub(crate) struct Feed<D: Disk> {
 impl<D: Disk> Feed<D> {
     /// Finds the segments in `folder`, which may take `budget` bytes.
     pub fn open(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
-        let mut shelf = Shelf::default();
+        let mut segment_set = SegmentSet::default();
         for named in folder.list(FEED)?.iter().filter_map(|name| Segment::named(name)) {
             match survive(Self::examine(folder, named))? {
-                Ok(segment) => shelf.insert(segment),
+                Ok(segment) => segment_set.insert(segment),
                 Err(_) => folder.remove(&named.name())?,
             }
         }
-        let tip = match shelf.open().last() {
+        let tip = match segment_set.open().last() {
             Some(segment) => survive(folder.open(&segment.name(), Access::Buffered))?
                 .map(|file| Tip { file, segment, pending: Vec::new(), synced: 0 })
                 .ok(),
             None => None,
         };
-        Ok(Self { budget, shelf: Mutex::new(shelf), tip: Mutex::new(tip) })
+        Ok(Self { budget, segment_set: Mutex::new(segment_set), tip: Mutex::new(tip) })
     }
 
     fn examine(folder: &Folder<D>, named: Segment) -> Result<Segment, ReadError> {
@@ -77,8 +77,8 @@ impl<D: Disk> Feed<D> {
         Ok(Segment { through: end.slot, filled: end.offset, bytes, ..named })
     }
 
-    fn shelf(&self) -> MutexGuard<'_, Shelf> {
-        self.shelf.lock().unwrap()
+    fn segment_set(&self) -> MutexGuard<'_, SegmentSet> {
+        self.segment_set.lock().unwrap()
     }
 
     fn segment_bytes(&self) -> u64 {
@@ -118,7 +118,7 @@ impl<D: Disk> Feed<D> {
             }
         }
         tip.write()?;
-        self.shelf().insert(tip.segment);
+        self.segment_set().insert(tip.segment);
         *guard = Some(tip);
         Ok(())
     }
@@ -149,21 +149,21 @@ impl<D: Disk> Feed<D> {
         let file = folder.create(&segment.name(), bytes, Access::Buffered)?;
         // Recovery goes on from the newest segment, so a power cut must not keep that and lose one before it.
         folder.sync_directory(FEED)?;
-        self.shelf().insert(segment);
+        self.segment_set().insert(segment);
         Ok(Tip { file, segment, pending: Vec::new(), synced: 0 })
     }
 
     /// Names a segment as ending for good, or removes it if it is empty.
     fn close(&self, folder: &Folder<D>, old: Segment) -> Result<(), StoreError> {
-        let (mut shelf, closed) = (self.shelf(), Segment { is_open: false, ..old });
-        if !shelf.remove(&old) {
+        let (mut segment_set, closed) = (self.segment_set(), Segment { is_open: false, ..old });
+        if !segment_set.remove(&old) {
             return Ok(());
         }
         if old.is_empty() {
             return folder.remove(&old.name());
         }
         if folder.rename_if_present(&old.name(), &closed.name())? {
-            shelf.insert(closed);
+            segment_set.insert(closed);
         }
         Ok(())
     }
@@ -171,13 +171,14 @@ impl<D: Disk> Feed<D> {
     /// Removes the oldest segments until `bytes` more are within the budget. The one named `tip` stays.
     fn make_room(&self, folder: &Folder<D>, bytes: u64, tip: Option<String>) -> Result<(), StoreError> {
         loop {
-            let mut shelf = self.shelf();
-            let is_over = shelf.bytes() + bytes > self.budget;
-            let Some(oldest) = shelf.oldest().filter(|oldest| is_over && Some(oldest.name()) != tip) else {
+            let mut segment_set = self.segment_set();
+            let is_over = segment_set.bytes() + bytes > self.budget;
+            let Some(oldest) = segment_set.oldest().filter(|oldest| is_over && Some(oldest.name()) != tip)
+            else {
                 return Ok(());
             };
-            shelf.remove(&oldest);
-            drop(shelf);
+            segment_set.remove(&oldest);
+            drop(segment_set);
             folder.remove(&oldest.name())?;
         }
     }

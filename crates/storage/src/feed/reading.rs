@@ -1,4 +1,4 @@
-//! Serving the feed's files to readers, and to a copy that has a gap. Neither can hold up the writer.
+//! Serving the feed's files to readers, and to a replica that has a gap. Neither can hold up the writer.
 
 use bytes::Bytes;
 use types::Slot;
@@ -14,7 +14,7 @@ use crate::{Access, Disk, DiskFile, StoreError};
 const PAGE_BYTES: u64 = 1 << 20;
 
 impl<D: Disk> Feed<D> {
-    /// Answers a reader, for a copy that stood at `frontier` before this call.
+    /// Answers a reader, for a replica that stood at `frontier` before this call.
     pub fn answer(&self, folder: &Folder<D>, call: Call, frontier: Frontier) -> Result<Reply, StoreError> {
         Ok(match call {
             Call::Reach => Reply::Reach(self.reach(folder, frontier)?),
@@ -35,7 +35,7 @@ impl<D: Disk> Feed<D> {
 
     /// A reader can follow only the newest run to the present.
     fn whole_after(&self, frontier: Frontier) -> Slot {
-        self.shelf().whole_after().unwrap_or(frontier.applied)
+        self.segment_set().whole_after().unwrap_or(frontier.applied)
     }
 
     fn reach(&self, folder: &Folder<D>, frontier: Frontier) -> Result<Reach, StoreError> {
@@ -43,42 +43,43 @@ impl<D: Disk> Feed<D> {
             Found::Page(mut blocks, _) => Block::take(&mut blocks).ok().map(|block| block.head.time),
             Found::Gap | Found::Damage => None,
         };
-        let shelf = self.shelf();
+        let segment_set = self.segment_set();
         Ok(Reach {
-            oldest: shelf.whole_after().unwrap_or(frontier.applied).next(),
+            oldest: segment_set.whole_after().unwrap_or(frontier.applied).next(),
             since,
-            bytes: shelf.bytes(),
-            stranded_bytes: shelf.stranded_bytes(),
-            has_gap: shelf.has_gap(self.budget),
+            bytes: segment_set.bytes(),
+            stranded_bytes: segment_set.stranded_bytes(),
+            has_gap: segment_set.has_gap(self.budget),
             frontier,
         })
     }
 
     fn read(&self, folder: &Folder<D>, after: Slot) -> Result<Found, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
-        let shelf = self.shelf();
-        let Some(segment) = shelf.following(after) else {
-            let is_gap = shelf.runs().any(|begins| begins > after);
+        let segment_set = self.segment_set();
+        let Some(segment) = segment_set.following(after) else {
+            let is_gap = segment_set.runs().any(|begins| begins > after);
             return Ok(if is_gap { Found::Gap } else { Found::Page(Bytes::new(), after) });
         };
         let (file, mut mark) =
-            (folder.open(&segment.name(), Access::Buffered), shelf.mark_before(&segment, after));
-        drop(shelf);
+            (folder.open(&segment.name(), Access::Buffered), segment_set.mark_before(&segment, after));
+        drop(segment_set);
         Ok(match survive(file.and_then(|file| read_page(&file, &segment, &mut mark, after)))? {
             Ok(blocks) => {
-                self.shelf().bookmark(&segment, mark);
+                self.segment_set().bookmark(&segment, mark);
                 Found::Page(blocks, mark.slot)
             }
             Err(reason) => {
-                self.shelf().damage.insert(segment.after, reason);
+                self.segment_set().damage.insert(segment.after, reason);
                 Found::Damage
             }
         })
     }
 
-    /// A whole segment that has the entry of slot `gap`. The copy that asked takes only the sound blocks from it.
+    /// A whole segment that has the entry of slot `gap`. The replica that asked takes only the sound blocks from it.
     pub fn read_segment(&self, folder: &Folder<D>, gap: Slot) -> Result<Option<Bytes>, StoreError> {
-        let read = self.read_and_check(folder, |shelf| shelf.following(Slot(gap.0.saturating_sub(1))))?;
+        let read =
+            self.read_and_check(folder, |segment_set| segment_set.following(Slot(gap.0.saturating_sub(1))))?;
         Ok(read.map(|(_, contents)| contents))
     }
 }
@@ -87,7 +88,7 @@ impl<D: Disk> Feed<D> {
 enum Found {
     /// Blocks, of which there may be none yet, and the slot that they reach.
     Page(Bytes, Slot),
-    /// Entries that this copy lacks.
+    /// Entries that this replica lacks.
     Gap,
     /// A damaged file. Until its sound blocks are salvaged, nobody knows whether those entries are among them.
     Damage,

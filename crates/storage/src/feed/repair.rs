@@ -1,8 +1,8 @@
 //! Finding corruption in the feed's files, and filling the gaps that it or a copied checkpoint leaves.
 //!
-//! Whoever reads a file and finds it damaged only notes that, which takes the file out of the copy's reach at once.
-//! One job at a time then repairs it. That job keeps every sound block, so that two copies with different damage still
-//! have the whole feed between them, and what is left is an ordinary gap for another copy to fill.
+//! Whoever reads a file and finds it damaged only notes that, which takes the file out of the replica's reach at once.
+//! One job at a time then repairs it. That job keeps every sound block, so that two replicas with different damage
+//! still have the whole feed between them, and what is left is an ordinary gap for another replica to fill.
 
 use bytes::Bytes;
 use types::Slot;
@@ -10,7 +10,7 @@ use types::feed::Scrubbed;
 
 use super::Feed;
 use super::segment::{Segment, read_from_disk, sound_runs};
-use super::shelf::Shelf;
+use super::segment_set::SegmentSet;
 use crate::error::survive;
 use crate::folder::{FEED, Folder, SCRATCH};
 use crate::{Access, Disk, StoreError};
@@ -29,7 +29,7 @@ pub struct FeedRepair {
 impl<D: Disk> Feed<D> {
     /// Checks the newest segment that has entries up to `slot`. Going backward, a round ends however fast the feed grows.
     pub fn scrub(&self, folder: &Folder<D>, slot: Slot) -> Result<Scrubbed, StoreError> {
-        Ok(match self.read_and_check(folder, |shelf| shelf.newest_through(slot))? {
+        Ok(match self.read_and_check(folder, |segment_set| segment_set.newest_through(slot))? {
             Some((segment, contents)) => Scrubbed { bytes: contents.len() as u64, next: Some(segment.after) },
             None => Scrubbed { bytes: 0, next: None },
         })
@@ -39,31 +39,32 @@ impl<D: Disk> Feed<D> {
     pub(super) fn read_and_check(
         &self,
         folder: &Folder<D>,
-        choose: impl FnOnce(&Shelf) -> Option<Segment>,
+        choose: impl FnOnce(&SegmentSet) -> Option<Segment>,
     ) -> Result<Option<(Segment, Bytes)>, StoreError> {
         // The lock keeps the file from being renamed meanwhile. Once open, it outlives its name.
-        let shelf = self.shelf();
-        let Some(segment) = choose(&shelf) else { return Ok(None) };
+        let segment_set = self.segment_set();
+        let Some(segment) = choose(&segment_set) else { return Ok(None) };
         let file = survive(folder.open(&segment.name(), Access::Buffered))?;
-        drop(shelf);
+        drop(segment_set);
         let contents = file.as_ref().map_or(Ok(Bytes::new()), |file| read_from_disk(file, segment.filled))?;
         if !segment.is_whole_in(&contents) {
             let reason = file.map_or_else(|reason| reason, |file| format!("{} is corrupt", file.path));
-            self.shelf().damage.insert(segment.after, reason);
+            self.segment_set().damage.insert(segment.after, reason);
         }
         Ok(Some((segment, contents)))
     }
 
-    /// Replaces the damaged files, and stores what another copy's `blocks` have of the gap that ends with the entry of
-    /// slot `gap`.
-    pub fn mend(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
-        let noted: Vec<Slot> = self.shelf().damage.keys().copied().collect();
+    /// Replaces the damaged files, and stores what another replica's `blocks` have of the gap that ends with the
+    /// entry of slot `gap`.
+    pub fn repair(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
+        let noted: Vec<Slot> = self.segment_set().damage.keys().copied().collect();
         let mut damage = Vec::new();
         for after in noted {
             self.salvage(folder, after)?;
-            damage.extend(self.shelf().damage.remove(&after));
+            damage.extend(self.segment_set().damage.remove(&after));
         }
-        let before_gap = self.shelf().with_entries().map(|it| it.through).filter(|&end| end < gap).max();
+        let before_gap =
+            self.segment_set().with_entries().map(|it| it.through).filter(|&end| end < gap).max();
         let fetched = sound_runs(&blocks, before_gap.unwrap_or_default(), gap).pop();
         if let Some((segment, blocks)) = fetched.filter(|(segment, _)| segment.through == gap) {
             self.store(folder, segment, &blocks)?;
@@ -71,10 +72,11 @@ impl<D: Disk> Feed<D> {
             self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
         }
         // A gap ends where a run begins. What lies before the oldest run is wanted only while there is room for it.
-        let shelf = self.shelf();
-        let is_full = shelf.bytes() + self.segment_bytes() > self.budget;
-        let next_gap = shelf.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last();
-        Ok(FeedRepair { next_gap, damage, has_gap: shelf.has_gap(self.budget) })
+        let segment_set = self.segment_set();
+        let is_full = segment_set.bytes() + self.segment_bytes() > self.budget;
+        let next_gap =
+            segment_set.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last();
+        Ok(FeedRepair { next_gap, damage, has_gap: segment_set.has_gap(self.budget) })
     }
 
     /// Replaces each damaged segment that begins `after` this slot with files of its sound blocks.
@@ -84,7 +86,8 @@ impl<D: Disk> Feed<D> {
             let end = old.segment.through;
             *tip = Some(self.roll(folder, Some(old), end, 0)?);
         }
-        let suspects: Vec<Segment> = self.shelf().with_entries().filter(|it| it.after == after).collect();
+        let suspects: Vec<Segment> =
+            self.segment_set().with_entries().filter(|it| it.after == after).collect();
         drop(tip);
         for suspect in suspects {
             let read = self.read_and_check(folder, |_| Some(suspect))?;
@@ -94,7 +97,7 @@ impl<D: Disk> Feed<D> {
             for (segment, blocks) in sound_runs(&contents, after, suspect.through) {
                 self.store(folder, segment, &blocks)?;
             }
-            self.shelf().remove(&suspect);
+            self.segment_set().remove(&suspect);
             folder.remove(&suspect.name())?;
         }
         Ok(())
@@ -103,7 +106,8 @@ impl<D: Disk> Feed<D> {
     /// At the start, an open segment is taken to end at its first bad block, as a power cut may have torn it there. But
     /// nothing up to the `durable` slot can be torn, or be made again, so this keeps the sound blocks up to there.
     pub(super) fn salvage_open_segments(&self, folder: &Folder<D>, durable: Slot) -> Result<(), StoreError> {
-        let short: Vec<Segment> = self.shelf().open().filter(|segment| segment.through < durable).collect();
+        let short: Vec<Segment> =
+            self.segment_set().open().filter(|segment| segment.through < durable).collect();
         for open in short {
             let Ok(file) = survive(folder.open(&open.name(), Access::Buffered))? else { continue };
             for (segment, blocks) in sound_runs(&read_from_disk(&file, open.bytes)?, open.through, durable) {
@@ -119,10 +123,10 @@ impl<D: Disk> Feed<D> {
         folder.remove(&temporary)?;
         folder.create(&temporary, segment.bytes, Access::Buffered)?.write_whole(blocks)?;
         // This may replace a longer file of the same name, whose length a reader must not find on the shelf.
-        let mut shelf = self.shelf();
+        let mut segment_set = self.segment_set();
         folder.rename(&temporary, &segment.name())?;
-        shelf.insert(segment);
-        drop(shelf);
+        segment_set.insert(segment);
+        drop(segment_set);
         folder.sync_directory(FEED)
     }
 }

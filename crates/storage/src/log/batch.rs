@@ -1,13 +1,13 @@
 //! What one write to the log holds.
 //!
 //! A batch counts wholly or not at all, so the order of the calls that built it need not be kept. It holds
-//! at most one trim, one record and one seal, which bounds it however long it waits.
+//! at most one trim, one configuration and one seal, which bounds it however long it waits.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use types::{Digest, Entry, Epoch, Malformed, Point, Reader, Record, Slot, UnixTime};
+use types::{Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, Slot, UnixTime};
 
 use super::dense;
 use super::ring::{HEADER, PAYLOAD, Ring};
@@ -44,7 +44,7 @@ pub(crate) struct Contents {
 pub(crate) struct Notes {
     /// Voids the entries of earlier batches that lie after this point.
     pub trim: Option<Point>,
-    pub record: Option<Record>,
+    pub configuration: Option<Configuration>,
     pub seal: Option<Epoch>,
 }
 

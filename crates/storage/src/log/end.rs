@@ -7,7 +7,7 @@
 //! - Each of the batch's sectors is either current or stale, and at least one is stale.
 //! - No later batch has a sector anywhere, because a batch starts only once the one before is synced.
 //!
-//! A garbled sector outside that batch is rot in dead space, and harms nobody. If no sector says that there
+//! A garbled sector outside that batch is corruption in dead space, and harms nobody. If no sector says that there
 //! is such a batch, its first page decides, since every batch fills at least one.
 
 use std::ops::Range;
@@ -43,7 +43,7 @@ pub(crate) fn examine_end<F: DiskFile>(
     for probe in (near.end.0..free.end.0).step_by(stride as usize).map(LogPosition) {
         evidence.gather(log, probe..probe + PAGE as u64)?;
     }
-    evidence.judge().map_err(|(position, what)| log.damage(position, what))
+    evidence.evaluate().map_err(|(position, what)| log.damage(position, what))
 }
 
 struct Evidence {
@@ -86,16 +86,16 @@ impl Evidence {
             && self.torn.as_ref().is_none_or(|torn| torn == batch)
     }
 
-    fn judge(self) -> Result<Option<Range<LogPosition>>, (LogPosition, &'static str)> {
+    fn evaluate(self) -> Result<Option<Range<LogPosition>>, (LogPosition, &'static str)> {
         let end = self.free.start;
         let garbled_before = |limit| self.garbled.iter().filter(|position| **position < limit).count();
         match &self.torn {
-            Some(torn) if garbled_before(torn.end) > 0 => Err((self.garbled[0], "a rotten sector")),
+            Some(torn) if garbled_before(torn.end) > 0 => Err((self.garbled[0], "a corrupt sector")),
             Some(torn) if self.first_stale.is_none_or(|stale| stale >= torn.end) => {
                 Err((end, "a batch that reads differently each time"))
             }
             None if garbled_before(end + PAGE as u64) >= Self::SECTORS_IN_PAGE / 2 => {
-                Err((end, "a rotten page"))
+                Err((end, "a corrupt page"))
             }
             _ => Ok(self.torn),
         }

@@ -39,7 +39,7 @@ impl<F: DiskFile> LogFile<F> {
         let file = folder.open_sized(LOG, ring.bytes() + PAGE as u64)?;
         let mut found = Buffer::zeros(PAGE);
         file.read_at(ring.bytes(), &mut found)?;
-        // One intact sector is proof enough, and rot in the others loses nothing.
+        // One intact sector is proof enough, and corruption in the others loses nothing.
         if !found.chunks(SECTOR).zip(label(ring).chunks(SECTOR)).any(|(found, expected)| found == expected) {
             return Err(ReadError::Damage(format!("{} is not the log that the manifest names", file.path)));
         }
@@ -105,7 +105,7 @@ impl<F: DiskFile> LogFile<F> {
         let mut sectors = Sectors::new(self, scrub.0.clone());
         while let Some((position, found, _)) = sectors.next()? {
             if matches!(found, Found::Stale | Found::Garbled) {
-                return Err(self.damage(position, "a rotten sector"));
+                return Err(self.damage(position, "a corrupt sector"));
             }
         }
         Ok(())

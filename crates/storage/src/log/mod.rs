@@ -13,7 +13,7 @@ mod ring;
 
 use std::ops::Range;
 
-use types::{Entry, Epoch, Point, Record, Slot};
+use types::{Configuration, Entry, Epoch, Point, Slot};
 
 pub(crate) use batch::Contents;
 pub use batch::{Batch, Synced};
@@ -124,10 +124,16 @@ impl Log {
         }
     }
 
-    /// Adds a record. Of those in one batch, only the newest is written.
-    pub fn append_record(&mut self, record: &Record) {
-        if self.pending.notes.record.as_ref().is_none_or(|pending| pending.epoch <= record.epoch) {
-            self.pending.notes.record = Some(record.clone());
+    /// Adds a configuration. Of those in one batch, only the newest is written.
+    pub fn append_configuration(&mut self, configuration: &Configuration) {
+        if self
+            .pending
+            .notes
+            .configuration
+            .as_ref()
+            .is_none_or(|pending| pending.epoch <= configuration.epoch)
+        {
+            self.pending.notes.configuration = Some(configuration.clone());
         }
     }
 

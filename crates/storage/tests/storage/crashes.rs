@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use storage::{Checkpoint, Done, FileKind, Job, MemoryDisk, PartId, Recovery, StoreError};
 use types::Point;
 
-use crate::rig::{LOG_BYTES, PAGE, Rig, intact, open, record, recover, snapshot};
+use crate::rig::{LOG_BYTES, PAGE, Rig, configuration, intact, open, recover, snapshot};
 
 /// What recovery finds: a log's end, or `None` for a blank folder.
 type Outcome = Option<Point>;
@@ -63,7 +63,7 @@ fn copy_in(disk: &MemoryDisk, clears: bool) -> Result<Point, StoreError> {
     for part in parts {
         store.run(Job::StorePart { id: PartId::of(&part.bytes), bytes: part.bytes.into() })?;
     }
-    store.run(Job::Install { checkpoint, record: record(3) })?;
+    store.run(Job::Install { checkpoint, configuration: configuration(3) })?;
     Ok(source.state.log.end())
 }
 

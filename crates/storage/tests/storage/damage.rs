@@ -5,7 +5,7 @@ use storage::{Access, Disk, DiskFile, Done, FileKind, Job, MemoryDisk, PartId, R
 use types::planted::{Bug, plant};
 use types::{Point, Slot};
 
-use crate::rig::{LOG_BYTES, PAGE, Rig, SECTOR, entry_after, intact, record, recover};
+use crate::rig::{LOG_BYTES, PAGE, Rig, SECTOR, configuration, entry_after, intact, recover};
 
 /// So many commands make a batch of two pages.
 const TWO_PAGES: u64 = 120;
@@ -159,7 +159,9 @@ fn a_log_from_an_earlier_life_of_the_folder_is_damage() {
     rig.write(1);
     let (disk, rig) = Rig::new();
     rig.store.run(Job::Clear { keep: Vec::new() }).unwrap();
-    rig.store.run(Job::Install { checkpoint: rig.state.checkpoint, record: record(5) }).unwrap();
+    rig.store
+        .run(Job::Install { checkpoint: rig.state.checkpoint, configuration: configuration(5) })
+        .unwrap();
     copy_file(&earlier, &disk, "log");
     assert_damaged(&disk, "an old log");
 }
@@ -169,13 +171,13 @@ fn checkpointed(seed: u64) -> (MemoryDisk, Rig) {
     let mut rig = Rig::install(disk.clone(), LOG_BYTES);
     rig.write(TWO_PAGES);
     rig.checkpoint().unwrap();
-    rig.state.log.append_record(&record(4));
+    rig.state.log.append_configuration(&configuration(4));
     rig.write(1);
     (disk, rig)
 }
 
 #[test]
-fn any_file_that_is_rotten_or_missing_is_damage_that_a_scrub_and_inspection_find() {
+fn any_file_that_is_corrupt_or_missing_is_damage_that_a_scrub_and_inspection_find() {
     for kind in [FileKind::Log, FileKind::Part, FileKind::Manifest] {
         for seed in 0..50 {
             let (disk, mut rig) = checkpointed(seed);
@@ -191,11 +193,11 @@ fn any_file_that_is_rotten_or_missing_is_damage_that_a_scrub_and_inspection_find
             assert_eq!(!rig.scrub_log(), kind == FileKind::Log);
 
             assert_eq!(inspect::disk(disk.clone(), Verify::Everything, |_, _| {}).unwrap().damage.len(), 1);
-            let Recovery::Damaged { record: found, .. } = recover(&disk) else {
+            let Recovery::Damaged { configuration: found, .. } = recover(&disk) else {
                 panic!("{kind:?}, seed {seed}")
             };
             let newest = [(FileKind::Log, 1), (FileKind::Part, 4)].into_iter().find(|case| case.0 == kind);
-            assert_eq!(found, newest.map(|(_, epoch)| record(epoch)));
+            assert_eq!(found, newest.map(|(_, epoch)| configuration(epoch)));
         }
     }
 }
@@ -218,7 +220,12 @@ fn a_checkpoint_that_the_ledger_refuses_is_damage() {
     checkpoint.image.digest.0 ^= 1;
     let (replay_from, born_in) = (rig.state.replay_from, rig.state.born_in);
     rig.store
-        .run(Job::Publish { checkpoint: checkpoint.into(), replay_from, record: record(1), born_in })
+        .run(Job::Publish {
+            checkpoint: checkpoint.into(),
+            replay_from,
+            configuration: configuration(1),
+            born_in,
+        })
         .unwrap();
     assert_damaged(&disk, "a wrong digest");
 }

@@ -8,7 +8,7 @@ use storage::{Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreE
 use types::feed::{Block, Call, Frontier, Reach, Reply, Stamp};
 use types::{Slot, Tuning};
 
-use crate::rig::{IDENTITY, Rig, intact, record, recovery, settings};
+use crate::rig::{IDENTITY, Rig, configuration, intact, recovery, settings};
 
 const FEED_BYTES: u64 = 16 << 10;
 
@@ -57,8 +57,10 @@ fn read_whole(rig: &Rig) -> Slot {
 fn a_power_cut_at_any_step_leaves_the_feed_whole_and_its_budget_in_force() {
     for seed in 0..240 {
         let disk = MemoryDisk::new(seed);
-        let mut rig =
-            start(&disk, Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record: record(1) });
+        let mut rig = start(
+            &disk,
+            Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) },
+        );
         log_entries(&mut rig, 4);
         feed_and_checkpoint(&mut rig).unwrap();
         log_entries(&mut rig, 12);
@@ -75,10 +77,13 @@ fn a_power_cut_at_any_step_leaves_the_feed_whole_and_its_budget_in_force() {
     }
 }
 
-/// A copy whose feed has two closed files and an open one, each of several blocks, all behind its checkpoint.
+/// A replica whose feed has two closed files and an open one, each of several blocks, all behind its checkpoint.
 fn copy_with_feed(seed: u64) -> (MemoryDisk, Rig) {
     let disk = MemoryDisk::new(seed);
-    let mut rig = start(&disk, Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record: record(1) });
+    let mut rig = start(
+        &disk,
+        Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) },
+    );
     (0..30).for_each(|_| drop(rig.write(1)));
     feed_and_checkpoint(&mut rig).unwrap();
     assert_eq!(disk.list("feed").unwrap().len(), 3);
@@ -101,7 +106,7 @@ fn scrub(rig: &Rig) {
 }
 
 fn repair(rig: &Rig, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
-    let Done::FeedMended(repair) = rig.store.run(Job::MendFeed { gap, blocks })? else {
+    let Done::FeedRepaired(repair) = rig.store.run(Job::RepairFeed { gap, blocks })? else {
         panic!("it repairs")
     };
     Ok(repair)
@@ -134,9 +139,9 @@ fn a_scrub_finds_a_flipped_bit_anywhere_and_a_peer_repairs_it() {
 }
 
 #[test]
-fn copies_with_different_damage_in_the_same_file_repair_each_other_even_after_a_restart() {
+fn replicas_with_different_damage_in_the_same_file_repair_each_other_even_after_a_restart() {
     for (file, restarts) in (0..3).flat_map(|file| [(file, false), (file, true)]) {
-        let copies = [100, 300].map(|offset| {
+        let replicas = [100, 300].map(|offset| {
             let (disk, rig) = copy_with_feed(0);
             flip(&disk, file, offset);
             let rig = if restarts { start(&disk, Job::Recover) } else { rig };
@@ -144,9 +149,9 @@ fn copies_with_different_damage_in_the_same_file_repair_each_other_even_after_a_
             assert!(repair(&rig, Slot::NEVER, Bytes::new()).unwrap().has_gap);
             rig
         });
-        repair_from(&copies[0], &copies[1]).unwrap();
-        repair_from(&copies[1], &copies[0]).unwrap();
-        assert_eq!(copies.each_ref().map(read_whole), [Slot(1); 2], "file {file}, restarts: {restarts}");
+        repair_from(&replicas[0], &replicas[1]).unwrap();
+        repair_from(&replicas[1], &replicas[0]).unwrap();
+        assert_eq!(replicas.each_ref().map(read_whole), [Slot(1); 2], "file {file}, restarts: {restarts}");
     }
 }
 

@@ -12,7 +12,7 @@ use storage::{
 use types::{ClusterId, NodeId, Settings, Slot, Tuning};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::rig::{IDENTITY, LOG_BYTES, Rig, intact, open, record, recover, settings};
+use crate::rig::{IDENTITY, LOG_BYTES, Rig, configuration, intact, open, recover, settings};
 
 fn open_as(disk: &MemoryDisk, identity: Identity, settings: Settings) -> Option<StoreError> {
     Store::open(disk.clone(), identity, settings, Tuning::default(), Memory::default()).err()
@@ -113,7 +113,7 @@ fn a_failed_sync_and_a_full_disk_are_fatal_and_told_apart() {
 
     let disk = MemoryDisk::new(0);
     disk.set_capacity(Some(LOG_BYTES));
-    let job = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record: record(1) };
+    let job = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) };
     assert!(matches!(open(disk.clone(), LOG_BYTES).unwrap().run(job), Err(StoreError::Full { .. })));
     assert!(matches!(recover(&disk), Recovery::Blank));
 }

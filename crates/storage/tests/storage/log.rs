@@ -6,14 +6,14 @@ use storage::inspect::{self, Event, Standing, Verify};
 use storage::{Done, Job};
 use types::{Epoch, Point, Slot};
 
-use crate::rig::{LOG_BYTES, Rig, entry_after, intact, record, recover, recovery, snapshot};
+use crate::rig::{LOG_BYTES, Rig, configuration, entry_after, intact, recover, recovery, snapshot};
 
 #[test]
 fn recovery_applies_what_is_marked_committed_and_returns_the_rest() {
     let (disk, mut rig) = Rig::new();
     let first = rig.write(3);
     let second = rig.append(1, 3);
-    rig.state.log.append_record(&record(2));
+    rig.state.log.append_configuration(&configuration(2));
     rig.sync().unwrap();
     rig.state.log.note_committed(second.point.slot);
     assert!(rig.state.log.poll_batch().is_none(), "a mark alone causes no write");
@@ -22,7 +22,7 @@ fn recovery_applies_what_is_marked_committed_and_returns_the_rest() {
     assert_eq!(found.ledger.state_digest(), rig.state.ledger.state_digest());
     assert_eq!((found.ledger.applied(), found.log.synced()), (first.point, second.point));
     assert_eq!(found.tail, [second]);
-    assert_eq!((found.record, found.born_in), (record(2), Epoch(1)));
+    assert_eq!((found.configuration, found.born_in), (configuration(2), Epoch(1)));
 }
 
 #[test]
@@ -71,7 +71,9 @@ fn replay_may_start_among_entries_that_are_voided_later() {
     let (checkpoint, parts) = snapshot(&mut rig.state.ledger, &rig.state.checkpoint);
     parts.into_iter().for_each(|part| drop(rig.store.run(Job::WritePart(part)).unwrap()));
     let replay_from = rig.state.replay_from;
-    rig.store.run(Job::Publish { checkpoint, replay_from, record: record(2), born_in: Epoch(1) }).unwrap();
+    rig.store
+        .run(Job::Publish { checkpoint, replay_from, configuration: configuration(2), born_in: Epoch(1) })
+        .unwrap();
     assert_eq!(intact(recover(&disk)).tail, [after]);
 }
 
@@ -115,13 +117,13 @@ fn a_log_too_full_for_entries_still_takes_a_seal_and_then_waits_for_room() {
         rig.sync().unwrap();
     }
     assert!(seals >= 3);
-    rig.state.log.append_record(&record(9));
+    rig.state.log.append_configuration(&configuration(9));
     assert!(rig.state.log.poll_batch().is_none());
     assert_eq!(intact(recover(&disk)).log.end(), rig.state.log.end());
 
     rig.checkpoint().unwrap();
     rig.sync().unwrap();
-    assert_eq!(intact(recover(&disk)).record, record(9));
+    assert_eq!(intact(recover(&disk)).configuration, configuration(9));
 }
 
 #[test]
@@ -159,7 +161,7 @@ fn a_fresh_log_holds_nothing_of_the_one_before() {
     let (disk, mut rig) = Rig::new();
     rig.write(1);
     rig.store.run(Job::Clear { keep: Vec::new() }).unwrap();
-    let job = Job::Install { checkpoint: Arc::clone(&rig.state.checkpoint), record: record(1) };
+    let job = Job::Install { checkpoint: Arc::clone(&rig.state.checkpoint), configuration: configuration(1) };
     assert_eq!(intact(recovery(rig.store.run(job).unwrap())).log.end(), Point::default());
     assert_eq!(intact(recover(&disk)).log.end(), Point::default());
 }
@@ -174,7 +176,7 @@ fn inspection_lists_live_entries_and_events_and_changes_nothing() {
     rig.state.log.append_seal(Epoch(1));
     rig.sync().unwrap();
     rig.trim(committed.point);
-    rig.state.log.append_record(&record(2));
+    rig.state.log.append_configuration(&configuration(2));
     rig.append(2, 1);
     rig.sync().unwrap();
 
@@ -184,7 +186,8 @@ fn inspection_lists_live_entries_and_events_and_changes_nothing() {
         inspect::disk(disk, Verify::Everything, |entry, standing| seen.push((entry.clone(), standing)))
             .unwrap();
     let unconfirmed = entry_after(committed.point, 2, 1);
-    let events = [Event::Seal(Epoch(1)), Event::Trim(committed.point), Event::Record(record(2))];
+    let events =
+        [Event::Seal(Epoch(1)), Event::Trim(committed.point), Event::Configuration(configuration(2))];
     assert_eq!(report.log.events, events);
     assert_eq!((report.log.committed, report.log.end), (committed.point, unconfirmed.point));
     assert_eq!(seen, [(committed, Standing::Committed), (unconfirmed, Standing::Unconfirmed)]);

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use storage::{Batch, Done, Job, MemoryDisk};
 use types::{Entry, Point};
 
-use crate::rig::{LOG_BYTES, Rig, entry_after, record};
+use crate::rig::{LOG_BYTES, Rig, configuration, entry_after};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -32,7 +32,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     prop::collection::vec(step, 0..400)
 }
 
-/// Every live entry since the beginning, how many of them are committed, and the newest record's epoch.
+/// Every live entry since the beginning, how many of them are committed, and the newest configuration's epoch.
 #[derive(Clone, Debug, PartialEq)]
 struct History {
     entries: Vec<Entry>,
@@ -133,8 +133,8 @@ impl World {
         self.now.epoch += 1;
         (self.synced, self.written) = (self.synced.min(kept), self.written.min(kept));
         self.rig.trim(self.now.point(kept));
-        self.rig.state.record = record(self.now.epoch);
-        self.rig.state.log.append_record(&self.rig.state.record);
+        self.rig.state.configuration = configuration(self.now.epoch);
+        self.rig.state.log.append_configuration(&self.rig.state.configuration);
     }
 
     fn finish(&mut self) {
@@ -171,7 +171,7 @@ impl World {
         let is_found = |history: &&History| {
             found.ledger.applied() == history.point(history.committed)
                 && found.tail.iter().eq(&history.entries[history.committed..])
-                && found.record.epoch.0 == history.epoch
+                && found.configuration.epoch.0 == history.epoch
         };
         self.now =
             possible.iter().find(is_found).unwrap_or_else(|| panic!("{found:?} is impossible")).clone();

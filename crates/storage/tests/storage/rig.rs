@@ -8,8 +8,8 @@ use storage::{
     Checkpoint, Disk, Done, Identity, Job, MemoryDisk, PartId, Recovered, Recovery, Store, StoreError,
 };
 use types::{
-    AccountId, ClusterId, Entry, Epoch, Kind, NodeId, Point, Record, Request, RequestId, Settings, ShardId,
-    Slot, Tuning, UnixTime,
+    AccountId, ClusterId, Configuration, Entry, Epoch, Kind, NodeId, Point, Request, RequestId, Settings,
+    ShardId, Slot, Tuning, UnixTime,
 };
 
 pub const IDENTITY: Identity = Identity { cluster: ClusterId(7), node: NodeId(1), shard: ShardId(0) };
@@ -21,10 +21,10 @@ pub fn settings() -> Settings {
     Settings { id_memory: 4 << 20, account_memory: 4 << 20, ..Settings::default() }
 }
 
-pub fn record(epoch: u64) -> Record {
-    Record {
+pub fn configuration(epoch: u64) -> Configuration {
+    Configuration {
         epoch: Epoch(epoch),
-        ..Record::genesis(IDENTITY.cluster, settings(), types::HashKey::new([1; 16]))
+        ..Configuration::genesis(IDENTITY.cluster, settings(), types::HashKey::new([1; 16]))
     }
 }
 
@@ -96,7 +96,7 @@ impl Rig {
 impl<D: Disk> Rig<D> {
     pub fn install(disk: D, log_bytes: u64) -> Self {
         let store = open(disk, log_bytes).unwrap();
-        let job = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record: record(1) };
+        let job = Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration(1) };
         Self { state: intact(recovery(store.run(job).unwrap())), store }
     }
 
@@ -146,8 +146,13 @@ impl<D: Disk> Rig<D> {
             self.store.run(Job::WritePart(part))?;
         }
         let replay_from = state.log.position_after(checkpoint.image.applied.slot).unwrap();
-        let (record, born_in) = (state.record.clone(), state.born_in);
-        self.store.run(Job::Publish { checkpoint: checkpoint.clone(), replay_from, record, born_in })?;
+        let (configuration, born_in) = (state.configuration.clone(), state.born_in);
+        self.store.run(Job::Publish {
+            checkpoint: checkpoint.clone(),
+            replay_from,
+            configuration,
+            born_in,
+        })?;
         state.log.keep_from(replay_from);
         let old = std::mem::replace(&mut state.checkpoint, checkpoint);
         let unused = old.parts.iter().filter(|id| !state.checkpoint.parts.contains(id));

@@ -5,7 +5,7 @@
 
 use rustls::{Connection, Side};
 
-use super::{Header, Key, MAX_SEALED_BYTES, Rejection};
+use super::{Header, Key, MAX_ENCRYPTED_BYTES, Rejection};
 use crate::peer::Dismissal;
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-clockwork-shortcut-1";
@@ -16,7 +16,7 @@ pub struct GatewayKeys {
     theirs: Key,
     dismissal: Dismissal,
     counter: u64,
-    sealed_bytes: u64,
+    encrypted_bytes: u64,
     newest: u64,
     /// Bit `i` says that the counter `newest - i` has been seen.
     seen: u64,
@@ -24,7 +24,7 @@ pub struct GatewayKeys {
 
 /// An authentic datagram that has not come before.
 #[derive(Debug)]
-pub struct Opened<'a> {
+pub struct Decrypted<'a> {
     /// What was sealed.
     pub note: &'a [u8],
     /// Whether it was sealed after all others that have come.
@@ -34,7 +34,7 @@ pub struct Opened<'a> {
 impl GatewayKeys {
     pub(crate) fn export(tls: &Connection, side: Side, number: u64, dismissal: Dismissal) -> Self {
         let [own, theirs] = Key::export_pair(tls, side, EXPORTER_LABEL).map(|key| Key { number, ..key });
-        Self { own, theirs, dismissal, counter: 0, sealed_bytes: 0, newest: 0, seen: 0 }
+        Self { own, theirs, dismissal, counter: 0, encrypted_bytes: 0, newest: 0, seen: 0 }
     }
 
     /// The number of the keys that an envelope claims to be sealed with.
@@ -51,22 +51,22 @@ impl GatewayKeys {
     /// Appends the `pieces` to `out`, in one envelope. False if the key is used up or the peer is dismissed.
     #[must_use]
     #[inline]
-    pub fn seal(&mut self, pieces: &[&[u8]], out: &mut Vec<u8>) -> bool {
-        if self.sealed_bytes >= MAX_SEALED_BYTES || self.dismissal.has_come() {
+    pub fn encrypt(&mut self, pieces: &[&[u8]], out: &mut Vec<u8>) -> bool {
+        if self.encrypted_bytes >= MAX_ENCRYPTED_BYTES || self.dismissal.has_come() {
             return false;
         }
         self.counter += 1;
-        self.sealed_bytes += self.own.seal(self.counter, pieces, out);
+        self.encrypted_bytes += self.own.encrypt(self.counter, pieces, out);
         true
     }
 
     /// Decrypts a datagram where it lies. One that 64 others have overtaken counts as replayed.
     #[inline]
-    pub fn open<'a>(&mut self, envelope: &'a mut [u8]) -> Result<Opened<'a>, Rejection> {
+    pub fn decrypt<'a>(&mut self, envelope: &'a mut [u8]) -> Result<Decrypted<'a>, Rejection> {
         let (header, body) = Header::split(envelope)
             .filter(|(header, _)| header.key == self.theirs.number && !self.dismissal.has_come())
             .ok_or(Rejection::UnknownKey)?;
-        let note = self.theirs.open(header, body)?;
+        let note = self.theirs.decrypt(header, body)?;
         let shift = |by: u64| u32::try_from(by).unwrap_or(u32::MAX);
         let is_newest = header.counter > self.newest;
         if is_newest {
@@ -75,7 +75,7 @@ impl GatewayKeys {
         }
         let unseen = 1u64.unbounded_shl(shift(self.newest - header.counter)) & !self.seen;
         self.seen |= unseen;
-        if unseen == 0 { Err(Rejection::Replayed) } else { Ok(Opened { note, is_newest }) }
+        if unseen == 0 { Err(Rejection::Replayed) } else { Ok(Decrypted { note, is_newest }) }
     }
 }
 

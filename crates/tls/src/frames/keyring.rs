@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use types::NodeId;
 
-use super::{Header, Opener, Rejection};
+use super::{Decryptor, Header, Rejection};
 
 /// The key before, and one from each end if both begin an exchange at once.
 const KEPT_OF_EACH_KIND: usize = 3;
@@ -16,13 +16,13 @@ const KEPT_OF_EACH_KIND: usize = 3;
 /// Every key that a peer may be sending under.
 #[derive(Default)]
 pub struct Keyring {
-    openers: BTreeMap<u64, Entry>,
+    decryptors: BTreeMap<u64, Entry>,
     senders: BTreeMap<NodeId, Numbers>,
 }
 
 struct Entry {
     sender: NodeId,
-    opener: Opener,
+    decryptor: Decryptor,
     is_used: bool,
 }
 
@@ -35,31 +35,31 @@ struct Numbers {
 
 impl Keyring {
     /// Accepts datagrams under one more key from `sender`.
-    pub fn add(&mut self, sender: NodeId, opener: Opener) {
-        let number = opener.key.number;
-        self.openers.insert(number, Entry { sender, opener, is_used: false });
-        keep(number, &mut self.senders.entry(sender).or_default().unused, &mut self.openers);
+    pub fn add(&mut self, sender: NodeId, decryptor: Decryptor) {
+        let number = decryptor.key.number;
+        self.decryptors.insert(number, Entry { sender, decryptor, is_used: false });
+        keep(number, &mut self.senders.entry(sender).or_default().unused, &mut self.decryptors);
     }
 
     /// Decrypts a datagram where it lies, and says who sealed it.
-    pub fn open<'a>(&mut self, envelope: &'a mut [u8]) -> Result<(NodeId, &'a [u8]), Rejection> {
+    pub fn decrypt<'a>(&mut self, envelope: &'a mut [u8]) -> Result<(NodeId, &'a [u8]), Rejection> {
         let (header, body) = Header::split(envelope).ok_or(Rejection::UnknownKey)?;
-        let entry = self.openers.get_mut(&header.key).ok_or(Rejection::UnknownKey)?;
-        let (sender, datagram) = (entry.sender, entry.opener.open(header, body)?);
+        let entry = self.decryptors.get_mut(&header.key).ok_or(Rejection::UnknownKey)?;
+        let (sender, datagram) = (entry.sender, entry.decryptor.decrypt(header, body)?);
         if !std::mem::replace(&mut entry.is_used, true) {
             let numbers = self.senders.entry(sender).or_default();
             numbers.unused.retain(|&number| number != header.key);
-            keep(header.key, &mut numbers.used, &mut self.openers);
+            keep(header.key, &mut numbers.used, &mut self.decryptors);
         }
         Ok((sender, datagram))
     }
 }
 
-fn keep(number: u64, kind: &mut VecDeque<u64>, openers: &mut BTreeMap<u64, Entry>) {
+fn keep(number: u64, kind: &mut VecDeque<u64>, decryptors: &mut BTreeMap<u64, Entry>) {
     if kind.len() == KEPT_OF_EACH_KIND
         && let Some(oldest) = kind.pop_front()
     {
-        openers.remove(&oldest);
+        decryptors.remove(&oldest);
     }
     kind.push_back(number);
 }

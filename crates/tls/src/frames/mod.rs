@@ -3,7 +3,7 @@
 //! This is the construction of ESP and DTLS: AES-256-GCM, with the counter as the nonce, the two numbers as
 //! associated data, and a sliding window against replay. The one thing that GCM cannot forgive is a nonce used
 //! twice. So a key comes from the exporter of one TLS session, serves one direction, is never stored, and lives
-//! in one [`Sealer`] or [`GatewayKeys`], which cannot be cloned.
+//! in one [`Encryptor`] or [`GatewayKeys`], which cannot be cloned.
 
 mod gateway;
 mod keyring;
@@ -13,7 +13,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use rustls::{Connection, Side};
 use zeroize::Zeroizing;
 
-pub use self::gateway::{GatewayKeys, Opened};
+pub use self::gateway::{Decrypted, GatewayKeys};
 pub use self::keyring::Keyring;
 use self::window::Window;
 use crate::Peer;
@@ -27,24 +27,24 @@ const KEY_BYTES: usize = 32;
 pub const ENVELOPE_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// At 2^36 blocks an attacker's advantage is 2^-57, the margin that TLS 1.3 keeps. Keys are replaced long before.
-const MAX_SEALED_BYTES: u64 = 1 << 40;
+const MAX_ENCRYPTED_BYTES: u64 = 1 << 40;
 
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-clockwork-frames-1";
 
 /// One end's keys for the frames between two nodes.
 pub struct FrameKeys {
     /// For what it sends.
-    pub sealer: Sealer,
+    pub encryptor: Encryptor,
     /// For what it receives.
-    pub opener: Opener,
+    pub decryptor: Decryptor,
 }
 
 impl FrameKeys {
     pub(crate) fn export(tls: &Connection, side: Side, peer: &Peer) -> Self {
         let [own, theirs] = Key::export_pair(tls, side, EXPORTER_LABEL);
         Self {
-            sealer: Sealer { key: own, peer: peer.clone(), counter: 0, sealed_bytes: 0 },
-            opener: Opener { key: theirs, peer: peer.clone(), window: Box::default() },
+            encryptor: Encryptor { key: own, peer: peer.clone(), counter: 0, encrypted_bytes: 0 },
+            decryptor: Decryptor { key: theirs, peer: peer.clone(), window: Box::default() },
         }
     }
 }
@@ -70,7 +70,7 @@ impl Key {
 
     /// Appends an envelope to `out`, and returns its length. No `counter` may be given twice.
     #[inline]
-    fn seal(&self, counter: u64, pieces: &[&[u8]], out: &mut Vec<u8>) -> u64 {
+    fn encrypt(&self, counter: u64, pieces: &[&[u8]], out: &mut Vec<u8>) -> u64 {
         let (header, start) = (Header { key: self.number, counter }, out.len());
         out.extend_from_slice(&header.bytes());
         pieces.iter().for_each(|piece| out.extend_from_slice(piece));
@@ -81,7 +81,7 @@ impl Key {
     }
 
     #[inline]
-    fn open<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
+    fn decrypt<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
         let opened = self.cipher.open_in_place(header.nonce(), Aad::from(header.bytes()), body);
         opened.map(|datagram| &*datagram).map_err(|_| Rejection::Forged)
     }
@@ -112,45 +112,45 @@ impl Header {
 }
 
 /// Encrypts one node's datagrams to one other.
-pub struct Sealer {
+pub struct Encryptor {
     key: Key,
     peer: Peer,
     counter: u64,
-    sealed_bytes: u64,
+    encrypted_bytes: u64,
 }
 
-impl Sealer {
+impl Encryptor {
     /// Appends `datagram` to `out`, in its envelope. False if the key is used up or the receiver is dismissed.
     #[must_use]
-    pub fn seal(&mut self, datagram: &[u8], out: &mut Vec<u8>) -> bool {
-        if self.sealed_bytes >= MAX_SEALED_BYTES || self.peer.is_dismissed() {
+    pub fn encrypt(&mut self, datagram: &[u8], out: &mut Vec<u8>) -> bool {
+        if self.encrypted_bytes >= MAX_ENCRYPTED_BYTES || self.peer.is_dismissed() {
             return false;
         }
         self.counter += 1;
-        self.sealed_bytes += self.key.seal(self.counter, &[datagram], out);
+        self.encrypted_bytes += self.key.encrypt(self.counter, &[datagram], out);
         true
     }
 
     /// How much it has been used.
-    pub fn sealed_bytes(&self) -> u64 {
-        self.sealed_bytes
+    pub fn encrypted_bytes(&self) -> u64 {
+        self.encrypted_bytes
     }
 }
 
-/// Decrypts what one [`Sealer`] has sealed, once. It works from within a [`Keyring`].
-pub struct Opener {
+/// Decrypts what one [`Encryptor`] has sealed, once. It works from within a [`Keyring`].
+pub struct Decryptor {
     key: Key,
     peer: Peer,
     window: Box<Window>,
 }
 
-impl Opener {
+impl Decryptor {
     /// Only a datagram that is authentic moves the window, or a forgery could shut out the real ones.
-    fn open<'a>(&mut self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
+    fn decrypt<'a>(&mut self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Rejection> {
         if self.peer.is_dismissed() {
             return Err(Rejection::UnknownKey);
         }
-        let datagram = self.key.open(header, body)?;
+        let datagram = self.key.decrypt(header, body)?;
         if self.window.admit(header.counter) { Ok(datagram) } else { Err(Rejection::Replayed) }
     }
 }

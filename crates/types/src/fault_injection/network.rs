@@ -10,7 +10,7 @@ use crate::fault_injection::NetworkFaults;
 use crate::{Grid, Moment, NodeId};
 
 /// Datagrams beyond this many bytes on hold are lost, as at a switch whose buffer is full.
-const MAX_HELD_BYTES: usize = 64 << 20;
+const MAX_DELAYED_BYTES: usize = 64 << 20;
 
 /// How long a datagram is held so that others pass it.
 const REORDER_DELAY: Duration = Duration::from_millis(3);
@@ -32,9 +32,9 @@ pub struct NetworkLayer {
     pause_ends: Moment,
     bursts: [Burst; Grid::MAX_NODES],
     /// By when they are due, and then in the order in which they were sent.
-    held: BTreeMap<(Moment, u64), (NodeId, Vec<u8>)>,
-    held_bytes: usize,
-    ever_held: u64,
+    delayed: BTreeMap<(Moment, u64), (NodeId, Vec<u8>)>,
+    delayed_bytes: usize,
+    ever_delayed: u64,
     random: Xoshiro256PlusPlus,
 }
 
@@ -46,9 +46,9 @@ impl NetworkLayer {
             is_faultless: true,
             pause_ends: Moment(0),
             bursts: [Burst::Lost(0); Grid::MAX_NODES],
-            held: BTreeMap::new(),
-            held_bytes: 0,
-            ever_held: 0,
+            delayed: BTreeMap::new(),
+            delayed_bytes: 0,
+            ever_delayed: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
@@ -69,14 +69,14 @@ impl NetworkLayer {
 
     /// The next datagram whose time has come.
     pub fn poll_delayed(&mut self, now: Moment) -> Option<(NodeId, Vec<u8>)> {
-        let (to, datagram) = self.held.first_entry().filter(|first| first.key().0 <= now)?.remove();
-        self.held_bytes -= datagram.len();
+        let (to, datagram) = self.delayed.first_entry().filter(|first| first.key().0 <= now)?.remove();
+        self.delayed_bytes -= datagram.len();
         Some((to, datagram))
     }
 
     /// When [`Self::poll_delayed`] next has something.
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.held.first_key_value().map(|(&(due, _), _)| due)
+        self.delayed.first_key_value().map(|(&(due, _), _)| due)
     }
 
     /// Whether the link to `to` is up.
@@ -108,11 +108,11 @@ impl NetworkLayer {
         }
         if self.draw(self.faults.duplicate_percent) {
             let due = self.draw_departure(now);
-            self.hold(due, to, datagram);
+            self.enqueue(due, to, datagram);
         }
         let due = self.draw_departure(now);
         if due > now {
-            self.hold(due, to, datagram);
+            self.enqueue(due, to, datagram);
         }
         due <= now
     }
@@ -144,11 +144,11 @@ impl NetworkLayer {
         if self.draw(self.faults.reorder_percent) { due + REORDER_DELAY } else { due }
     }
 
-    fn hold(&mut self, due: Moment, to: NodeId, datagram: &[u8]) {
-        if self.held_bytes + datagram.len() <= MAX_HELD_BYTES {
-            self.held_bytes += datagram.len();
-            self.ever_held += 1;
-            self.held.insert((due, self.ever_held), (to, datagram.to_vec()));
+    fn enqueue(&mut self, due: Moment, to: NodeId, datagram: &[u8]) {
+        if self.delayed_bytes + datagram.len() <= MAX_DELAYED_BYTES {
+            self.delayed_bytes += datagram.len();
+            self.ever_delayed += 1;
+            self.delayed.insert((due, self.ever_delayed), (to, datagram.to_vec()));
         }
     }
 }
@@ -247,7 +247,7 @@ mod tests {
     #[test]
     fn no_more_is_held_than_the_bound() {
         let mut layer = layer(|f| f.pause_millis = 1);
-        let datagram = vec![0; MAX_HELD_BYTES / 4];
+        let datagram = vec![0; MAX_DELAYED_BYTES / 4];
         for _ in 0..6 {
             assert!(!layer.send(millis(0), PEER, &datagram));
         }

@@ -35,7 +35,7 @@ fn usual_change(kind: Kind, outcome: Outcome, amount: i64) -> i64 {
 
 /// Which entry a block tells of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Head {
+pub struct BlockHeader {
     /// The entry before it in the shard's log.
     pub after: Point,
     /// The entry itself.
@@ -46,7 +46,7 @@ pub struct Head {
     pub time: UnixTime,
 }
 
-impl Head {
+impl BlockHeader {
     /// Its place among the entries of all shards.
     pub fn stamp(&self) -> Stamp {
         Stamp { epoch: self.epoch, slot: self.point.slot }
@@ -63,7 +63,7 @@ pub struct BlockWriter<'a> {
 
 impl<'a> BlockWriter<'a> {
     /// Begins the block.
-    pub fn new(Head { after, point, epoch, time }: Head, out: &'a mut Vec<u8>) -> Self {
+    pub fn new(BlockHeader { after, point, epoch, time }: BlockHeader, out: &'a mut Vec<u8>) -> Self {
         let start = out.len();
         out.extend([0; PREFIX_BYTES]);
         let words = [after.slot.0, after.digest.0, point.slot.0, point.digest.0, epoch.0, time.0];
@@ -120,7 +120,7 @@ impl<'a> BlockWriter<'a> {
 #[derive(Clone, Debug)]
 pub struct Block {
     /// Which entry it tells of.
-    pub head: Head,
+    pub head: BlockHeader,
     changes: Bytes,
 }
 
@@ -150,7 +150,7 @@ impl Block {
         if after.slot >= point.slot || point.slot >= Slot::NEVER {
             return Err(Malformed("a block of the feed has an impossible slot"));
         }
-        let head = Head { after, point, epoch: Epoch(reader.u64()?), time: UnixTime(reader.u64()?) };
+        let head = BlockHeader { after, point, epoch: Epoch(reader.u64()?), time: UnixTime(reader.u64()?) };
         let (end, changes) = (bytes.len() - outer.rest().len(), reader.rest().len());
         Ok(Self { head, changes: bytes.split_to(end).split_off(end - changes) })
     }

@@ -1,4 +1,4 @@
-//! What a reader asks of one copy of a shard, and what it gets back. The copy keeps nothing for the reader.
+//! What a reader asks of one replica of a shard, and what it gets back. The replica keeps nothing for the reader.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub struct Stamp {
     pub slot: Slot,
 }
 
-/// Where a serving copy stands. It may have been evicted and not know it, so this never says where the shard ends.
+/// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frontier {
     /// The last committed entry that it has applied.
@@ -26,7 +26,7 @@ pub struct Frontier {
     pub idle_through: Stamp,
 }
 
-/// How much of the feed a copy has.
+/// How much of the feed a replica has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// From this slot on it has everything.
@@ -43,9 +43,9 @@ pub struct Reach {
     pub frontier: Frontier,
 }
 
-/// One step of reading a copy's files from its disk, from the newest to the oldest, in search of corruption.
+/// One step of reading a replica's files from its disk, from the newest to the oldest, in search of corruption.
 ///
-/// It does not say what was found. The copy's [`Reach`] shows that from then on, until the damage is repaired.
+/// It does not say what was found. The replica's [`Reach`] shows that from then on, until the damage is repaired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scrubbed {
     /// How much was read.
@@ -76,7 +76,7 @@ pub struct Page {
     pub idle_through: Stamp,
 }
 
-/// A copy's answer.
+/// A replica's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// To [`Call::Reach`].
@@ -87,7 +87,7 @@ pub enum Reply {
     Gone(Slot),
     /// It keeps no feed.
     Off,
-    /// It is joining, is cut off, disagrees with another copy or cannot read its files just now.
+    /// It is joining, is cut off, disagrees with another replica or cannot read its files just now.
     NotServing,
     /// To [`Call::Barrier`]. The shard has a committed entry in this slot, after all that it answered before the call.
     Barrier(Slot),

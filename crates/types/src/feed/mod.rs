@@ -4,6 +4,6 @@ mod block;
 mod call;
 mod change;
 
-pub use block::{Block, BlockWriter, Head};
+pub use block::{Block, BlockHeader, BlockWriter};
 pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed, Stamp};
 pub use change::{Change, FeedPosition};

@@ -43,7 +43,7 @@ impl<'a> Item<'a> for Request<'a> {
     }
 }
 
-const ANSWER_HEAD_BYTES: usize = 27;
+const ANSWER_HEADER_BYTES: usize = 27;
 
 /// `outcome u8 | payload length u16 | slot u64 | place u64 | balance i64 | payload`.
 impl<'a> Item<'a> for Answer<'a> {
@@ -51,13 +51,13 @@ impl<'a> Item<'a> for Answer<'a> {
 
     #[inline]
     fn size(&self) -> usize {
-        ANSWER_HEAD_BYTES + self.payload.len()
+        ANSWER_HEADER_BYTES + self.payload.len()
     }
 
     #[inline]
     fn write(&self, out: &mut Vec<u8>) {
         let length = u16::try_from(self.payload.len()).expect("an answer's payload is at most a profile");
-        let mut head = [0; ANSWER_HEAD_BYTES];
+        let mut head = [0; ANSWER_HEADER_BYTES];
         head[0] = self.outcome.0;
         head[1..3].copy_from_slice(&length.to_le_bytes());
         head[3..11].copy_from_slice(&self.position.slot.0.to_le_bytes());
@@ -71,7 +71,7 @@ impl<'a> Item<'a> for Answer<'a> {
 
     #[inline]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let mut head = Reader::new(reader.bytes(ANSWER_HEAD_BYTES)?);
+        let mut head = Reader::new(reader.bytes(ANSWER_HEADER_BYTES)?);
         let (outcome, length) = (Outcome(head.u8()?), head.u16()?);
         Ok(Self {
             outcome,

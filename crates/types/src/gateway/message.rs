@@ -16,7 +16,7 @@ const WELCOME: u8 = 129;
 pub(super) const ANSWERS: u8 = 130;
 const PONG: u8 = 131;
 const SERVING: u8 = 132;
-const TURN: u8 = 133;
+const SEND_WINDOW: u8 = 133;
 
 /// What a gateway says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,10 +98,10 @@ pub enum ToGateway<'a> {
     /// Whether the node takes requests from now on.
     Serving(bool),
     /// When to send requests from now on.
-    Turn {
-        /// The time between turns, in whole microseconds. Zero means at any time.
+    SendWindow {
+        /// The time between send windows, in whole microseconds. Zero means at any time.
         period: Duration,
-        /// The time from this message to the first turn.
+        /// The time from this message to the first send window.
         first_in: Duration,
     },
 }
@@ -119,7 +119,7 @@ impl<'a> ToGateway<'a> {
             ANSWERS => Self::Answers(Batch::new(reader.rest())?),
             PONG => Self::Pong,
             SERVING => Self::Serving(reader.u8()? != 0),
-            TURN => Self::Turn {
+            SEND_WINDOW => Self::SendWindow {
                 period: Duration::from_micros(reader.u16()?.into()),
                 first_in: Duration::from_micros(reader.u16()?.into()),
             },
@@ -130,7 +130,7 @@ impl<'a> ToGateway<'a> {
     /// Appends the message to `out`.
     pub fn encode(&self, out: &mut Outbox) {
         let micros = |span: &Duration| {
-            u16::try_from(span.as_micros()).expect("turns are a few milliseconds apart").to_le_bytes()
+            u16::try_from(span.as_micros()).expect("send windows are a few milliseconds apart").to_le_bytes()
         };
         match self {
             Self::Goodbye { reason, text } => out.push_message(GOODBYE, &[&[reason.0], text.as_bytes()]),
@@ -138,7 +138,9 @@ impl<'a> ToGateway<'a> {
             Self::Answers(batch) => out.push_message(ANSWERS, &[batch.bytes()]),
             Self::Pong => out.push_message(PONG, &[]),
             Self::Serving(serving) => out.push_message(SERVING, &[&[u8::from(*serving)]]),
-            Self::Turn { period, first_in } => out.push_message(TURN, &[&micros(period), &micros(first_in)]),
+            Self::SendWindow { period, first_in } => {
+                out.push_message(SEND_WINDOW, &[&micros(period), &micros(first_in)])
+            }
         }
     }
 }

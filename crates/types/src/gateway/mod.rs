@@ -16,7 +16,7 @@ pub use stream::{Inbox, Outbox};
 /// The version of the messages that this build speaks.
 pub const VERSION: u16 = 2;
 
-/// The version before it, which nodes speak too. It lacks only the shortcut by datagram.
+/// The version before it, which nodes speak too. It lacks only the datagram transport by datagram.
 pub const STREAM_ONLY_VERSION: u16 = 1;
 
 /// The most bytes that may follow a message's length.

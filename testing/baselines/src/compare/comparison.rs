@@ -9,7 +9,7 @@ use anyhow::{anyhow, ensure};
 use check::{HistoryFile, Record};
 use clap::ValueEnum;
 use load::traffic::Mix;
-use load::{Accounts, Generated, Plan, Source, Stage, Wait};
+use load::{Accounts, Generated, Latency, Plan, Source, Stage};
 use tempfile::{NamedTempFile, TempDir};
 
 use super::system::{Cost, System};
@@ -61,7 +61,8 @@ impl Finding {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { rate, answered_per_s, cost, .. } = self;
-        let [p50, p99, longest, late] = [self.p50_ms, self.p99_ms, self.longest_ms, self.late_ms].map(Wait);
+        let [p50, p99, longest, late] =
+            [self.p50_ms, self.p99_ms, self.longest_ms, self.late_ms].map(Latency);
         write!(f, "{rate}/s: answered {answered_per_s:.0}/s, p50 {p50}, p99 {p99} (sent late {late}), ")?;
         write!(f, "longest {longest}, {cost}, {:.0} B to disk for each", cost.written_per_s / answered_per_s)
     }

@@ -17,7 +17,7 @@ pub fn append(path: &Path, system: &str, finding: &Finding) -> io::Result<()> {
     }
     let Finding { rate, answered_per_s, p50_ms, p99_ms, cost, .. } = finding;
     let [p50_ms, p99_ms] =
-        [*p50_ms, *p99_ms].map(|wait| if wait >= load::MISSED_MS { f64::INFINITY } else { wait });
+        [*p50_ms, *p99_ms].map(|latency| if latency >= load::MISSED_MS { f64::INFINITY } else { latency });
     let (cores, commit) = (cost.cores(), commit().unwrap_or_default());
     writeln!(file, "{system},{rate},{answered_per_s:.0},{p50_ms:.2},{p99_ms:.2},{cores:.1},{commit}")
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::ensure;
 use clap::ValueEnum;
 use config::Override;
-use load::Wait;
+use load::Latency;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::comparison::{Comparison, Fault, Finding};
@@ -68,7 +68,8 @@ pub struct Args {
     /// Where the data goes, and so which disk it uses
     #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
-    /// Set a key of every peer's cluster file. Doors have 2 threads and turns of up to 3 ms unless this says otherwise
+    /// Set a key of every peer's cluster file. Routers have 2 threads and turns of up to 3 ms unless this says
+    /// otherwise
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
     /// Add a row for each trial without a kill to this file, for `testing/harness/scripts/plot`
@@ -148,14 +149,14 @@ fn measure(comparison: &Comparison<'_>) -> anyhow::Result<[String; 5]> {
     } else {
         let rate = holding.map_or(0, |finding| finding.rate / 2).max(lightest.rate);
         let stalls =
-            (0..args.kills).map(|_| Ok(Wait(comparison.run(rate, Fault::Kill)?.longest_ms).to_string()));
+            (0..args.kills).map(|_| Ok(Latency(comparison.run(rate, Fault::Kill)?.longest_ms).to_string()));
         format!("{} at {rate}/s", stalls.collect::<anyhow::Result<Vec<_>>>()?.join(", "))
     };
     let at_least = if findings.iter().any(Finding::is_saturated) { "" } else { "over " };
     Ok([
         comparison.name(),
-        format!("p99 {} at {}/s", Wait(lightest.p99_ms), lightest.rate),
-        holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Wait(it.p99_ms), it.cost)),
+        format!("p99 {} at {}/s", Latency(lightest.p99_ms), lightest.rate),
+        holding.map_or("none".into(), |it| format!("{}/s, p99 {}, {}", it.rate, Latency(it.p99_ms), it.cost)),
         format!("{at_least}{:.0}/s, {}", busiest.answered_per_s, busiest.cost),
         stall,
     ])

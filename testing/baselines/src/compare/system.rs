@@ -1,4 +1,4 @@
-//! A peer's processes for one trial: those with doors, and a database's servers behind them.
+//! A peer's processes for one trial: those with routers, and a database's servers behind them.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -18,9 +18,9 @@ use super::{Args, Peer};
 use crate::{Backend, raft};
 
 const RAFT_MEMBERS: u8 = 5;
-/// All peers get the same door.
-const DOOR_THREADS: usize = 2;
-const LONGEST_TURN_MICROS: u64 = 3_000;
+/// All peers get the same router.
+const ROUTER_THREADS: usize = 2;
+const LONGEST_SEND_WINDOW_MICROS: u64 = 3_000;
 const LAST_LINES: usize = 4;
 
 /// Dropping it ends every process.
@@ -38,8 +38,8 @@ impl System {
             Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1)?),
         };
         let layout = Layout::filling(grid, net::host::usable_memory(), folder)?
-            .set("door_threads", DOOR_THREADS)
-            .set("longest_turn_micros", LONGEST_TURN_MICROS)
+            .set("router_threads", ROUTER_THREADS)
+            .set("longest_send_window_micros", LONGEST_SEND_WINDOW_MICROS)
             // A trial would be over before all of it had been touched.
             .set("touch_id_memory", false)
             .with(&args.overrides);
@@ -77,7 +77,7 @@ impl System {
             Peer::Raft => *self.leaders().last_key_value().context("no member was elected")?.1,
             _ => NodeId(0),
         };
-        self.harness.kill_together(grid.nodes().filter(|node| grid.replica_of(node) == leader.0).iter());
+        self.harness.kill_together(grid.nodes().filter(|node| grid.replica_set_of(node) == leader.0).iter());
         Ok(())
     }
 
@@ -111,7 +111,7 @@ impl System {
     }
 
     pub fn usage(&self) -> anyhow::Result<Usage> {
-        let doors: Vec<_> = self
+        let router: Vec<_> = self
             .harness
             .local()
             .processes()
@@ -119,11 +119,11 @@ impl System {
             .collect();
         let servers = self.servers.pids();
         let written = procfs::vmstat()?.get("pgpgout").context("the kernel does not count writes")? << 10;
-        let mut usage = Usage { at: Instant::now(), doors: Ticks::new(), servers: Ticks::new(), written };
+        let mut usage = Usage { at: Instant::now(), router: Ticks::new(), servers: Ticks::new(), written };
         for stat in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
             let (pid, parent) = (stat.pid as u32, stat.ppid as u32);
-            if doors.contains(&pid) {
-                usage.doors.insert(pid, stat.utime + stat.stime);
+            if router.contains(&pid) {
+                usage.router.insert(pid, stat.utime + stat.stime);
             } else if servers.contains(&pid) || servers.contains(&parent) {
                 usage.servers.insert(pid, stat.utime + stat.stime);
             }
@@ -138,7 +138,7 @@ type Ticks = BTreeMap<u32, u64>;
 /// What has been used so far.
 pub struct Usage {
     at: Instant,
-    doors: Ticks,
+    router: Ticks,
     servers: Ticks,
     /// The whole machine's bytes to disk. A process's own count can be a hundred times too high for buffered writes.
     written: i64,
@@ -152,7 +152,7 @@ impl Usage {
             ticks as f64 / procfs::ticks_per_second() as f64 / seconds
         };
         Cost {
-            doors: cores(&self.doors, &before.doors),
+            router: cores(&self.router, &before.router),
             servers: (!self.servers.is_empty()).then(|| cores(&self.servers, &before.servers)),
             written_per_s: (self.written - before.written) as f64 / seconds,
         }
@@ -161,17 +161,17 @@ impl Usage {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
-    /// The cores of the processes that have doors.
-    doors: f64,
+    /// The cores of the processes that have routers.
+    router: f64,
     /// Those of a database behind them.
     servers: Option<f64>,
-    /// The bytes of all copies together.
+    /// The bytes of all replicas together.
     pub written_per_s: f64,
 }
 
 impl Cost {
     pub fn cores(&self) -> f64 {
-        self.doors + self.servers.unwrap_or_default()
+        self.router + self.servers.unwrap_or_default()
     }
 }
 
@@ -180,6 +180,6 @@ impl fmt::Display for Cost {
         if let Some(servers) = self.servers {
             write!(f, "{servers:.1}+")?;
         }
-        write!(f, "{:.1} cores", self.doors)
+        write!(f, "{:.1} cores", self.router)
     }
 }

@@ -13,7 +13,7 @@ use types::{AccountId, Outcome, Slot};
 
 use self::messages::{Compare, KeyValue, Operation, Put, Range, Transaction, TransactionReply};
 use super::Database;
-use super::rules::{Account, Keys, Memo, RequestKey, Rows, Verdict};
+use super::rules::{Account, Keys, RequestKey, Rows, StoredResponse, Verdict};
 
 pub struct Etcd {
     client: Grpc<Channel>,
@@ -44,7 +44,9 @@ impl Etcd {
 impl Database for Etcd {
     async fn read(&mut self, keys: &Keys) -> anyhow::Result<Rows> {
         let all = [self.guard.clone()].into_iter();
-        let all = all.chain(keys.accounts.iter().map(account_key)).chain(keys.memos.iter().map(memo_key));
+        let all = all
+            .chain(keys.accounts.iter().map(account_key))
+            .chain(keys.stored_responses.iter().map(stored_response_key));
         let get = |key| Operation { range: Some(Range { key, serializable: true }), put: None };
         let reply = self.call(Transaction { compare: Vec::new(), success: all.map(get).collect() }).await?;
         let mut found = reply.responses.into_iter().map(|response| response.range?.found.pop());
@@ -57,12 +59,12 @@ impl Database for Etcd {
                 rows.accounts.insert(id, Account { balance, limit });
             }
         }
-        for (&key, row) in keys.memos.iter().zip(found) {
+        for (&key, row) in keys.stored_responses.iter().zip(found) {
             if let Some(KeyValue { value, mod_revision }) = row {
                 let (amount, outcome, balance, place) = postcard::from_bytes(&value)?;
                 let slot = Some(Slot(mod_revision as u64));
                 let verdict = Verdict { outcome: Outcome(outcome), balance, slot, place };
-                rows.memos.insert(key, Memo { amount, verdict });
+                rows.stored_responses.insert(key, StoredResponse { amount, verdict });
             }
         }
         Ok(rows)
@@ -74,8 +76,13 @@ impl Database for Etcd {
         for (id, &Account { balance, limit }) in &changed.accounts {
             success.push(put(account_key(id), postcard::to_stdvec(&(balance, limit))?));
         }
-        for (key, &Memo { amount, verdict: Verdict { outcome, balance, place, .. } }) in &changed.memos {
-            success.push(put(memo_key(key), postcard::to_stdvec(&(amount, outcome.0, balance, place))?));
+        for (key, &StoredResponse { amount, verdict: Verdict { outcome, balance, place, .. } }) in
+            &changed.stored_responses
+        {
+            success.push(put(
+                stored_response_key(key),
+                postcard::to_stdvec(&(amount, outcome.0, balance, place))?,
+            ));
         }
         let (key, mod_revision) = (self.guard.clone(), Some(self.guard_revision));
         let compare = vec![Compare { target: Compare::MOD_REVISION, key, mod_revision }];
@@ -90,7 +97,7 @@ fn account_key(account: &AccountId) -> Vec<u8> {
 }
 
 /// An ID begins with its time, so new keys go to one end of etcd's index.
-fn memo_key((account, id): &RequestKey) -> Vec<u8> {
+fn stored_response_key((account, id): &RequestKey) -> Vec<u8> {
     [b"m".as_slice(), &id.0.to_be_bytes(), &account.0.to_be_bytes()].concat()
 }
 

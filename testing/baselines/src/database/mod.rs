@@ -35,7 +35,7 @@ pub trait Database: Send + 'static {
     /// Begins a transaction, and returns those of the rows that exist.
     fn read(&mut self, keys: &Keys) -> impl Future<Output = anyhow::Result<Rows>> + Send;
 
-    /// Commits it durably. The slot that it returns, and keeps with the memos, is later than that of every
+    /// Commits it durably. The slot that it returns, and keeps with the stored responses, is later than that of every
     /// transaction that ended before this one began.
     fn commit(&mut self, changed: &Rows) -> impl Future<Output = anyhow::Result<Slot>> + Send;
 }
@@ -85,5 +85,5 @@ async fn transact(database: &mut impl Database, requests: &[Request<'_>]) -> any
     let known = database.read(&Keys::of(requests)).await?;
     let (verdicts, changed) = rules::decide(requests, known);
     let slot = database.commit(&changed).await?;
-    Ok(Decided { slot, lane: NodeId(0), results: rules::encode(&verdicts, slot).into() })
+    Ok(Decided { slot, sequencer: NodeId(0), results: rules::encode(&verdicts, slot).into() })
 }

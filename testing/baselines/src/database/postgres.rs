@@ -1,7 +1,7 @@
 //! A partition's transactions on PostgreSQL: prepared statements over arrays, in two pipelined round trips.
 //!
-//! The accounts are locked before the memos are read, so a second writer would be safe too. A sequence gives the
-//! slot, under those locks.
+//! The accounts are locked before the stored responses are read, so a second writer would be safe too. A sequence
+//! gives the slot, under those locks.
 
 use tokio::try_join;
 use tokio_postgres::types::ToSql;
@@ -9,34 +9,35 @@ use tokio_postgres::{Client, NoTls, Statement};
 use types::{AccountId, Outcome, RequestId, Slot};
 
 use super::Database;
-use super::rules::{Account, Keys, Memo, RequestKey, Rows, Verdict};
+use super::rules::{Account, Keys, RequestKey, Rows, StoredResponse, Verdict};
 
-/// Pages of accounts keep room, so that an update touches no index. An ID begins with its time, so new memos go
-/// to one end of theirs.
+/// Pages of accounts keep room, so that an update touches no index. An ID begins with its time, so new stored
+/// responses go to one end of theirs.
 pub const SCHEMA: &str = "
     CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, lowest bigint NOT NULL)
         WITH (fillfactor = 70);
-    CREATE TABLE memos (id bytea PRIMARY KEY, amount bigint NOT NULL, balance bigint NOT NULL,
+    CREATE TABLE stored responses (id bytea PRIMARY KEY, amount bigint NOT NULL, balance bigint NOT NULL,
         slot bigint NOT NULL, place bigint NOT NULL, outcome smallint NOT NULL);
     CREATE SEQUENCE slots;";
 
 const LOCK_ACCOUNTS: &str = "SELECT id, balance, lowest FROM accounts WHERE id = ANY($1) FOR NO KEY UPDATE";
-const READ_MEMOS: &str = "SELECT id, amount, balance, slot, place, outcome FROM memos WHERE id = ANY($1)";
+const READ_STORED_RESPONSES: &str =
+    "SELECT id, amount, balance, slot, place, outcome FROM stored responses WHERE id = ANY($1)";
 const WRITE: &str = "
     WITH next AS (SELECT nextval('slots') AS slot),
     changed AS (
         INSERT INTO accounts SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bigint[])
         ON CONFLICT (id) DO UPDATE SET balance = excluded.balance),
     remembered AS (
-        INSERT INTO memos SELECT id, amount, balance, slot, place, outcome
+        INSERT INTO stored responses SELECT id, amount, balance, slot, place, outcome
         FROM next, unnest($4::bytea[], $5::bigint[], $6::bigint[], $7::bigint[], $8::smallint[])
-            AS memo (id, amount, balance, place, outcome))
+            AS stored response (id, amount, balance, place, outcome))
     SELECT slot FROM next";
 
 pub struct Postgres {
     client: Client,
     lock_accounts: Statement,
-    read_memos: Statement,
+    read_stored_responses: Statement,
     write: Statement,
 }
 
@@ -45,22 +46,25 @@ impl Postgres {
         let (client, connection) =
             tokio_postgres::connect(&format!("host=127.0.0.1 port={port} user=postgres"), NoTls).await?;
         tokio::spawn(connection);
-        let (lock_accounts, read_memos, write) =
-            try_join!(client.prepare(LOCK_ACCOUNTS), client.prepare(READ_MEMOS), client.prepare(WRITE))?;
-        Ok(Self { client, lock_accounts, read_memos, write })
+        let (lock_accounts, read_stored_responses, write) = try_join!(
+            client.prepare(LOCK_ACCOUNTS),
+            client.prepare(READ_STORED_RESPONSES),
+            client.prepare(WRITE)
+        )?;
+        Ok(Self { client, lock_accounts, read_stored_responses, write })
     }
 }
 
 impl Database for Postgres {
     async fn read(&mut self, keys: &Keys) -> anyhow::Result<Rows> {
         let accounts: Vec<_> = keys.accounts.iter().map(|id| id.0 as i64).collect();
-        let memos: Vec<_> = keys.memos.iter().map(memo_key).collect();
+        let stored_responses: Vec<_> = keys.stored_responses.iter().map(stored_response_key).collect();
         // Statements are sent in the order in which they are first polled.
-        let ((), accounts, memos) = try_join!(
+        let ((), accounts, stored_responses) = try_join!(
             biased;
             self.client.batch_execute("BEGIN"),
             async { self.client.query(&self.lock_accounts, &[&accounts]).await },
-            async { self.client.query(&self.read_memos, &[&memos]).await },
+            async { self.client.query(&self.read_stored_responses, &[&stored_responses]).await },
         )?;
         let unsigned = |row: &tokio_postgres::Row, column: usize| row.get::<_, i64>(column) as u64;
         let mut rows = Rows::default();
@@ -68,20 +72,21 @@ impl Database for Postgres {
             rows.accounts
                 .insert(AccountId(unsigned(row, 0)), Account { balance: row.get(1), limit: row.get(2) });
         }
-        for row in &memos {
+        for row in &stored_responses {
             let (outcome, slot) = (Outcome(row.get::<_, i16>(5) as u8), Some(Slot(unsigned(row, 3))));
             let verdict = Verdict { outcome, balance: row.get(2), slot, place: unsigned(row, 4) };
-            rows.memos.insert(request_key(row.get(0))?, Memo { amount: unsigned(row, 1), verdict });
+            rows.stored_responses
+                .insert(request_key(row.get(0))?, StoredResponse { amount: unsigned(row, 1), verdict });
         }
         Ok(rows)
     }
 
-    async fn commit(&mut self, Rows { accounts, memos }: &Rows) -> anyhow::Result<Slot> {
+    async fn commit(&mut self, Rows { accounts, stored_responses }: &Rows) -> anyhow::Result<Slot> {
         let (ids, balances, limits): (Vec<_>, Vec<_>, Vec<_>) =
             accounts.iter().map(|(id, account)| (id.0 as i64, account.balance, account.limit)).collect();
-        let columns = memos.iter().map(|(key, &Memo { amount, verdict })| {
+        let columns = stored_responses.iter().map(|(key, &StoredResponse { amount, verdict })| {
             (
-                memo_key(key),
+                stored_response_key(key),
                 amount as i64,
                 verdict.balance,
                 verdict.place as i64,
@@ -98,7 +103,7 @@ impl Database for Postgres {
     }
 }
 
-fn memo_key((account, id): &RequestKey) -> Vec<u8> {
+fn stored_response_key((account, id): &RequestKey) -> Vec<u8> {
     [id.0.to_be_bytes().as_slice(), &account.0.to_be_bytes()].concat()
 }
 

@@ -24,7 +24,7 @@ pub struct Verdict {
 
 /// A remembered authorization. Its amount tells a retry from another use of its ID.
 #[derive(Clone, Copy, Debug)]
-pub struct Memo {
+pub struct StoredResponse {
     pub amount: u64,
     pub verdict: Verdict,
 }
@@ -33,7 +33,7 @@ pub struct Memo {
 #[derive(Debug)]
 pub struct Keys {
     pub accounts: BTreeSet<AccountId>,
-    pub memos: BTreeSet<RequestKey>,
+    pub stored_responses: BTreeSet<RequestKey>,
 }
 
 impl Keys {
@@ -41,7 +41,7 @@ impl Keys {
         let authorizations = requests.iter().filter(|request| request.kind == Kind::AUTHORIZE);
         Self {
             accounts: requests.iter().map(|request| request.account).collect(),
-            memos: authorizations.map(|request| (request.account, request.id)).collect(),
+            stored_responses: authorizations.map(|request| (request.account, request.id)).collect(),
         }
     }
 }
@@ -49,7 +49,7 @@ impl Keys {
 #[derive(Debug, Default)]
 pub struct Rows {
     pub accounts: BTreeMap<AccountId, Account>,
-    pub memos: BTreeMap<RequestKey, Memo>,
+    pub stored_responses: BTreeMap<RequestKey, StoredResponse>,
 }
 
 /// Decides the requests in order. Returns their verdicts, and the rows to write.
@@ -83,15 +83,17 @@ impl Transaction {
         let account = self.changed.accounts.get(&id).or(self.known.accounts.get(&id)).copied();
         let key = (id, request.id);
         match (request.kind, request.payload.try_into().map(i64::from_le_bytes), account) {
-            (Kind::AUTHORIZE, ..) => match self.changed.memos.get(&key).or(self.known.memos.get(&key)) {
-                Some(memo) if memo.amount == amount => memo.verdict,
-                Some(_) => verdict((Outcome::ID_CONFLICT, 0)),
-                None => {
-                    let verdict = verdict(self.debit(id, account, amount));
-                    self.changed.memos.insert(key, Memo { amount, verdict });
-                    verdict
+            (Kind::AUTHORIZE, ..) => {
+                match self.changed.stored_responses.get(&key).or(self.known.stored_responses.get(&key)) {
+                    Some(stored_response) if stored_response.amount == amount => stored_response.verdict,
+                    Some(_) => verdict((Outcome::ID_CONFLICT, 0)),
+                    None => {
+                        let verdict = verdict(self.debit(id, account, amount));
+                        self.changed.stored_responses.insert(key, StoredResponse { amount, verdict });
+                        verdict
+                    }
                 }
-            },
+            }
             (Kind::READ, _, Some(account)) => verdict((Outcome::OK, account.balance)),
             (Kind::READ, _, None) => verdict((Outcome::UNKNOWN_ACCOUNT, 0)),
             (Kind::OPEN, Ok(_), Some(account)) => verdict((Outcome::ACCOUNT_EXISTS, account.balance)),

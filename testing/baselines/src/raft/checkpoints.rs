@@ -11,7 +11,7 @@ use openraft::type_config::alias::SnapshotMetaOf;
 use parking_lot::Mutex;
 use storage::{Checkpoint, Done, FileDisk, Job, Log, PartId, Store};
 use tokio::sync::watch;
-use types::{Epoch, Record, Tuning};
+use types::{Configuration, Epoch, Tuning};
 
 use super::{Raft, Types};
 
@@ -26,7 +26,7 @@ pub enum Piece {
 pub struct Checkpoints {
     store: Arc<Store<FileDisk>>,
     log: Arc<Mutex<Log>>,
-    record: Record,
+    configuration: Configuration,
     bytes_per_s: f64,
     newest: BTreeMap<PartKey, PartId>,
     on_disk: BTreeSet<PartId>,
@@ -34,11 +34,16 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(store: Arc<Store<FileDisk>>, log: Arc<Mutex<Log>>, record: Record, tuning: Tuning) -> Self {
+    pub fn new(
+        store: Arc<Store<FileDisk>>,
+        log: Arc<Mutex<Log>>,
+        configuration: Configuration,
+        tuning: Tuning,
+    ) -> Self {
         Self {
             store,
             log,
-            record,
+            configuration,
             bytes_per_s: tuning.checkpoint_bytes_per_s as f64,
             newest: BTreeMap::new(),
             on_disk: BTreeSet::new(),
@@ -79,8 +84,8 @@ impl Checkpoints {
             thread::sleep(Duration::from_millis(1));
         }
         let replay_from = self.log.lock().position_after(image.applied.slot).expect("the log has been kept");
-        let (checkpoint, record) = (Arc::new(Checkpoint { image, parts }), self.record.clone());
-        self.carry_out(Job::Publish { checkpoint, replay_from, record, born_in: Epoch(0) });
+        let (checkpoint, configuration) = (Arc::new(Checkpoint { image, parts }), self.configuration.clone());
+        self.carry_out(Job::Publish { checkpoint, replay_from, configuration, born_in: Epoch(0) });
         self.log.lock().keep_from(replay_from);
         self.published.send_replace(Some(meta));
         self.carry_out(Job::Remove(self.on_disk.difference(&needed).copied().collect()));

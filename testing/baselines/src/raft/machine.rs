@@ -145,11 +145,11 @@ impl Applier {
             EntryPayload::Normal(Proposal { time, body }) => {
                 let point = point_of(Some(entry.log_id));
                 bytes = body.len();
-                self.ledger.apply(&Entry { epoch: Epoch(0), point, time, body }, |lane, results| {
+                self.ledger.apply(&Entry { epoch: Epoch(0), point, time, body }, |sequencer, results| {
                     if responder.is_some() {
                         decided.push(Decided {
                             slot: point.slot,
-                            lane,
+                            sequencer,
                             results: Bytes::copy_from_slice(results),
                         });
                     }

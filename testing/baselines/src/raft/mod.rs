@@ -1,20 +1,20 @@
 //! Clockwork's ledger, log and checkpoints on one member of an openraft group.
 //!
 //! ```text
-//!   door -> front -> lane ---(TLS, unless it leads)---> proposer -> openraft -> log, on every member
-//!   door <- front <- lane <----------results----------- proposer <- machine  <- commit by a majority
+//!   router -> front -> sequencer ---(TLS, unless it leads)---> proposer -> openraft -> log, on every member
+//!   router <- front <- sequencer <----------results----------- proposer <- machine  <- commit by a majority
 //! ```
 //!
-//! Every member takes gateways, so the leader's door is no bottleneck. Results come from the leader, so no
+//! Every member takes gateways, so the leader's router is no bottleneck. Results come from the leader, so no
 //! answer waits for a slow follower's disk. A member starts from an empty folder and never comes back.
 
 mod checkpoints;
-mod lane;
 mod log;
 mod machine;
 mod network;
 mod pipe;
 mod proposer;
+mod sequencer;
 mod server;
 
 use std::collections::BTreeSet;
@@ -31,14 +31,14 @@ use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovered, Recovery, Store};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::unbounded_channel;
-use types::{NodeId, Record, ShardId};
+use types::{Configuration, NodeId, ShardId};
 
 use self::checkpoints::Checkpoints;
-use self::lane::Lane;
 use self::log::LogStore;
 use self::machine::{Machine, Proposal};
 use self::network::Network;
 use self::proposer::Proposer;
+use self::sequencer::Sequencer;
 use crate::front::{Decided, Front};
 
 /// A member logs this and the term when it is elected.
@@ -58,7 +58,7 @@ type Raft = openraft::Raft<Types, Machine>;
 #[group(id = "raft")]
 #[command(next_help_heading = "Tuning openraft")]
 pub struct Tuning {
-    /// How often a member sends the leader what its door has admitted
+    /// How often a member sends the leader what its router has admitted
     #[arg(long, value_name = "MICROS", default_value_t = 500)]
     gather_micros: u64,
     /// How many entries the leader has in flight. What arrives meanwhile joins the next
@@ -100,14 +100,15 @@ pub fn run(cluster: &Cluster, me: NodeId, tuning: Tuning) -> anyhow::Result<()> 
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
     let (store, empty) = open_store(cluster, me)?;
     let log = LogStore::start(Arc::clone(&store), empty.log, &cluster.node(me).data_dir)?;
-    let checkpoints = Checkpoints::new(store, log.disk(), empty.record, cluster.tuning);
+    let checkpoints = Checkpoints::new(store, log.disk(), empty.configuration, cluster.tuning);
     let published = checkpoints.published();
     let machine = Machine::start(empty.ledger, checkpoints, cluster.tuning.part_bytes as usize)?;
     let network = Network::new(cluster.clone(), credentials.clone());
 
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(tuning.raft_threads).thread_name("raft").enable_all().build()?;
-    let ((to_lane, batches), (to_front, finished)) = (unbounded_channel(), crossbeam_channel::unbounded());
+    let ((to_sequencer, batches), (to_front, finished)) =
+        (unbounded_channel(), crossbeam_channel::unbounded());
     runtime.block_on(async {
         let listener = TcpListener::bind(cluster.node(me).transfer.listen_on()?).await?;
         let raft = Raft::new(me.0, Arc::new(tuning.config()?), network.clone(), log, machine).await?;
@@ -118,11 +119,11 @@ pub fn run(cluster: &Cluster, me: NodeId, tuning: Tuning) -> anyhow::Result<()> 
         if me == NodeId(0) {
             raft.initialize(cluster.grid.nodes().iter().map(|node| node.0).collect::<BTreeSet<_>>()).await?;
         }
-        tokio::spawn(Lane::new(me, network, proposer, batches, to_front).run(raft));
+        tokio::spawn(Sequencer::new(me, network, proposer, batches, to_front).run(raft));
         anyhow::Ok(())
     })?;
     let front = Front {
-        partitions: vec![to_lane],
+        partitions: vec![to_sequencer],
         finished,
         gather: Duration::from_micros(tuning.gather_micros),
         batch_size: proposer::BATCH_SIZE,
@@ -145,8 +146,8 @@ fn open_store(cluster: &Cluster, me: NodeId) -> anyhow::Result<(Arc<Store<FileDi
     let Done::Recovered(Recovery::Blank) = store.run(Job::Recover)? else {
         bail!("a member cannot come back; start it on an empty folder")
     };
-    let record = Record::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]));
-    match store.run(Job::Install { checkpoint: Arc::new(Checkpoint::empty()), record })? {
+    let configuration = Configuration::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]));
+    match store.run(Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration })? {
         Done::Recovered(Recovery::Intact(empty)) => Ok((Arc::new(store), *empty)),
         other => bail!("cannot start a log: {other:?}"),
     }

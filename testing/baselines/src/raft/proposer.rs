@@ -18,7 +18,7 @@ use crate::front::Decided;
 
 /// The most requests in a member's batch.
 pub const BATCH_SIZE: usize = 4_096;
-/// Each batch is a lane of its entry, which gives its commands their positions.
+/// Each batch is a sequencer of its entry, which gives its commands their positions.
 const BATCHES_IN_AN_ENTRY: usize = types::Grid::MAX_NODES;
 /// An entry takes no more batches once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;

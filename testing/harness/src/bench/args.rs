@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_name = "R", value_parser = count)]
     pub(crate) overload_rate: Option<u32>,
 
-    /// Full copies of the ledger
+    /// Full replicas of the ledger
     #[arg(long, value_name = "R", default_value_t = 2, help_heading = "Cluster")]
     pub(crate) replicas: u8,
     /// Nodes in each replica [default: one for each 16 cores, up to 4]

@@ -50,7 +50,7 @@ impl Activity {
 
 /// What one node was seen doing, and from when until when.
 #[derive(Default)]
-struct Diary {
+struct ActivityLog {
     spells: Vec<(Activity, Range<Instant>)>,
     last_report: Option<NodeReport>,
     /// From when its count of replayed commands was last seen at zero until it last grew. The stage lasts longer,
@@ -58,7 +58,7 @@ struct Diary {
     replay: Option<Range<Instant>>,
 }
 
-impl Diary {
+impl ActivityLog {
     /// An activity is taken to last until the next is seen.
     fn note(&mut self, began: Instant, report: Option<NodeReport>) {
         let (now, activity) = (Instant::now(), report.as_ref().map_or(Activity::Starting, Activity::of));
@@ -119,15 +119,18 @@ impl Comeback {
         let (everyone, victims) = (measurement.setup.grid.nodes(), measurement.setup.victims());
         // A node that has just woken does not know yet that it was left out, but a survivor does.
         let survivor = (everyone - victims).iter().next().expect("another replica is left");
-        let mut diaries: BTreeMap<NodeId, Diary> = BTreeMap::new();
+        let mut diaries: BTreeMap<NodeId, ActivityLog> = BTreeMap::new();
         measurement.wait(|harness| {
             let ask = |node| admin::status(harness.cluster(), node).ok();
             let epoch = ask(survivor)
                 .filter(|it| serves(it) && it.status.members == everyone)
                 .map(|it| it.status.epoch);
             victims.iter().for_each(|node| diaries.entry(node).or_default().note(began, ask(node)));
-            let is_back = |diary: &Diary| {
-                diary.last_report.as_ref().is_some_and(|it| serves(it) && Some(it.status.epoch) == epoch)
+            let is_back = |activity_log: &ActivityLog| {
+                activity_log
+                    .last_report
+                    .as_ref()
+                    .is_some_and(|it| serves(it) && Some(it.status.epoch) == epoch)
             };
             let is_over = diaries.values().all(is_back);
             ensure!(
@@ -140,14 +143,16 @@ impl Comeback {
         Ok(Self::new(began..Instant::now(), &diaries.into_values().collect::<Vec<_>>(), before))
     }
 
-    fn new(span: Range<Instant>, diaries: &[Diary], before: &[NodeReport]) -> Self {
+    fn new(span: Range<Instant>, diaries: &[ActivityLog], before: &[NodeReport]) -> Self {
         let growth = |counter: fn(&NodeReport) -> u64| {
-            let after: u64 = diaries.iter().flat_map(|diary| &diary.last_report).map(counter).sum();
+            let after: u64 =
+                diaries.iter().flat_map(|activity_log| &activity_log.last_report).map(counter).sum();
             after - before.iter().map(counter).sum::<u64>()
         };
-        let all_seconds = |activity| diaries.iter().map(|diary| diary.seconds_of(activity)).sum();
+        let all_seconds =
+            |activity| diaries.iter().map(|activity_log| activity_log.seconds_of(activity)).sum();
         let extent = |activity| {
-            let spells = diaries.iter().flat_map(|diary| diary.spells_of(activity)).cloned();
+            let spells = diaries.iter().flat_map(|activity_log| activity_log.spells_of(activity)).cloned();
             spells.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
         };
         let copying = extent(Activity::Joining(Stage::Copying));
@@ -166,7 +171,7 @@ impl Comeback {
             replayed_commands,
             replayed_per_s: ratio(
                 replayed_commands as f64,
-                diaries.iter().flat_map(|diary| &diary.replay).map(seconds).sum(),
+                diaries.iter().flat_map(|activity_log| &activity_log.replay).map(seconds).sum(),
             ),
             fetched_bytes_per_s: ratio(
                 fetched_bytes as f64,
@@ -182,12 +187,13 @@ fn serves(report: &NodeReport) -> bool {
     report.is_serving && report.status.state == State::Serving
 }
 
-fn stage_seconds(diaries: &[Diary]) -> Vec<(&'static str, f64)> {
+fn stage_seconds(diaries: &[ActivityLog]) -> Vec<(&'static str, f64)> {
     let joining = [Stage::Waiting, Stage::Copying, Stage::Loading, Stage::CatchingUp, Stage::Ready];
     let stages = [Activity::Starting, Activity::LoadingOwn, Activity::Replaying]
         .into_iter()
         .chain(joining.map(Activity::Joining));
-    let longest = |activity| diaries.iter().map(|diary| diary.seconds_of(activity)).fold(0.0, f64::max);
+    let longest =
+        |activity| diaries.iter().map(|activity_log| activity_log.seconds_of(activity)).fold(0.0, f64::max);
     stages
         .map(|activity| (activity.name(), longest(activity)))
         .filter(|&(_, seconds)| seconds > 0.0)

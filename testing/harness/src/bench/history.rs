@@ -14,7 +14,7 @@ use crate::bench::setup::Setup;
 use crate::bench::units::Bytes;
 
 const MEMORY_FOLDER: &str = "/dev/shm";
-const RECORD_BYTES: u64 = size_of::<Record>() as u64;
+const CONFIGURATION_BYTES: u64 = size_of::<Record>() as u64;
 /// About what goes to the hottest accounts, which every history records.
 const HOTTEST_SHARE: f64 = 0.07;
 /// At least this much of generated authorizations is never retried, and so can be packed.
@@ -36,7 +36,7 @@ impl History {
     pub fn create(args: &Args, setup: &Setup, machine: Machine) -> anyhow::Result<Self> {
         let bytes = |overtime| {
             let requests = setup.requests(overtime);
-            (requests + requests.min(setup.accounts.into())) * RECORD_BYTES
+            (requests + requests.min(setup.accounts.into())) * CONFIGURATION_BYTES
         };
         let most = bytes(setup.likely_overtime());
         // The check takes as much memory again as the history, after the nodes have ended.
@@ -46,7 +46,7 @@ impl History {
             most > spare_memory.min(checkable) || args.history_share.is_some_and(|share| share < 1.0);
         let packs_hot_account = setup.hot_share > 0.0 && is_sampled;
         let packed_share = if packs_hot_account { setup.hot_share * PLAIN_SHARE } else { 0.0 };
-        let packed = (packed_share * (most / RECORD_BYTES) as f64) as u64 * Packed::BYTES as u64;
+        let packed = (packed_share * (most / CONFIGURATION_BYTES) as f64) as u64 * Packed::BYTES as u64;
         ensure!(
             packed <= spare_memory,
             "the hot account's answers would take {}, and there is room for {}; lower --seconds, --rate or --hot-share",

@@ -19,7 +19,7 @@ use crate::bench::setup::Setup;
 use crate::bench::units::Count;
 use crate::bench::usage::Usage;
 use crate::rig::Harness;
-use crate::{Keeper, Layout};
+use crate::{ArbiterKind, Layout};
 
 const BETWEEN_LINES: Duration = Duration::from_secs(10);
 const PROFILES_VERIFIED: u32 = 100_000;
@@ -64,8 +64,8 @@ impl<'a> Measurement<'a> {
             .hashed_with(setup.hash_key())
             .set("touch_id_memory", setup.takes_ids_quickly())
             .with(&args.overrides);
-        let keeper = if setup.etcd { Keeper::OwnEtcd } else { Keeper::BuiltIn };
-        let harness = Harness::create(binary, &args.parent(), "bench", &layout.kept_by(keeper))?;
+        let arbiter_kind = if setup.etcd { ArbiterKind::OwnEtcd } else { ArbiterKind::BuiltIn };
+        let harness = Harness::create(binary, &args.parent(), "bench", &layout.with_arbiter(arbiter_kind))?;
         let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
         Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
     }

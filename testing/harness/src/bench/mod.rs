@@ -7,8 +7,8 @@
 
 mod args;
 mod comeback;
-pub mod doors;
 mod history;
+pub mod listeners;
 mod machine;
 mod measurement;
 mod overload;

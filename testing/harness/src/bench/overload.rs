@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use check::{Class, Record};
-use load::{TICK, Wait};
+use load::{Latency, TICK};
 use rayon::prelude::*;
 use serde::Serialize;
 use types::{AccountId, ShardMap};
@@ -145,7 +145,7 @@ impl fmt::Display for Overload {
             Some(seconds) => writeln!(f, "normal again {} after its end", Seconds(seconds))?,
             None => writeln!(f, "never normal again")?,
         }
-        let [p50, p99, max] = [self.refusal_p50_ms, self.refusal_p99_ms, self.refusal_max_ms].map(Wait);
+        let [p50, p99, max] = [self.refusal_p50_ms, self.refusal_p99_ms, self.refusal_max_ms].map(Latency);
         writeln!(f, "refusals  p50 {p50}, p99 {p99}, max {max}")?;
         let range = |least: f64, most: f64| format!("{:.0}% to {:.0}%", 100.0 * least, 100.0 * most);
         let by_second = range(self.least_of_fair_share, self.most_of_fair_share);

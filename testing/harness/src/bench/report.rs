@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use load::{Audited, Figures, Span, TICK, Wait};
+use load::{Audited, Figures, Latency, Span, TICK};
 use serde::Serialize;
 
 use crate::bench::history::History;
@@ -168,16 +168,16 @@ impl Measured {
             f,
             "rate      {offered}/s offered, {decided}/s decided, {refused} refused, {unknown} unknown; "
         )?;
-        writeln!(f, "sent late p99 {}, max {}", Wait(late_p99_ms), Wait(late_max_ms))?;
+        writeln!(f, "sent late p99 {}, max {}", Latency(late_p99_ms), Latency(late_max_ms))?;
         let [p50, p99, p999, max, worst] =
-            [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms, worst_10s_p99_ms].map(Wait);
-        writeln!(f, "waits     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")
+            [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms, worst_10s_p99_ms].map(Latency);
+        writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")
     }
 
     fn describe_briefly(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Span { figures, worst_10s_p99_ms, late_p99_ms, .. } = self.span;
         let [p50, p99, worst, late] =
-            [figures.p50_ms, figures.p99_ms, worst_10s_p99_ms, late_p99_ms].map(Wait);
+            [figures.p50_ms, figures.p99_ms, worst_10s_p99_ms, late_p99_ms].map(Latency);
         let (rate, decided) = (format!("{}/s", Count(self.rate.into())), Count(figures.answered_per_s));
         write!(
             f,

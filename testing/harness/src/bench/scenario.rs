@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use load::{Figures, Wait};
+use load::{Figures, Latency};
 use serde::Serialize;
 use server::admin;
 use types::NodeSet;
@@ -93,7 +93,7 @@ pub(crate) enum Finding {
     },
     Lossy {
         lost_share: f64,
-        repairs_sent: u64,
+        retransmissions_sent: u64,
         meanwhile: Figures,
     },
     Returned {
@@ -210,10 +210,10 @@ fn lose_datagrams(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     let at = Instant::now();
     let run = measurement.finish()?;
     let span = until_the_end(measurement, &run, at);
-    let Usage { datagrams_sent, datagrams_lost, repairs_sent, .. } = run.usage(span.clone());
+    let Usage { datagrams_sent, datagrams_lost, retransmissions_sent, .. } = run.usage(span.clone());
     let lost_share = ratio(datagrams_lost as f64, datagrams_sent as f64);
     let meanwhile = run.span(span).figures;
-    Ok((run, Finding::Lossy { lost_share, repairs_sent, meanwhile }))
+    Ok((run, Finding::Lossy { lost_share, retransmissions_sent, meanwhile }))
 }
 
 fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
@@ -281,13 +281,13 @@ fn replay(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     Ok((measurement.finish_after(load), Finding::Replayed { comeback }))
 }
 
-/// The longest wait in some span, and the misses if there were any.
+/// The highest latency in some span, and the misses if there were any.
 struct Longest<'a>(&'a Figures);
 
 impl fmt::Display for Longest<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Figures { max_decided_ms, refused, unknown, .. } = *self.0;
-        write!(f, "{}", Wait(max_decided_ms))?;
+        write!(f, "{}", Latency(max_decided_ms))?;
         if refused + unknown > 0 {
             write!(f, " ({refused} refused, {unknown} unknown)")?;
         }
@@ -301,15 +301,15 @@ impl fmt::Display for Finding {
             Self::Nothing => Ok(()),
             Self::Gone { around_fault, afterwards } => {
                 let (longest, rate, p99) =
-                    (Longest(around_fault), Count(afterwards.answered_per_s), Wait(afterwards.p99_ms));
-                writeln!(f, "fault     longest wait {longest}; afterwards {rate}/s at p99 {p99}")
+                    (Longest(around_fault), Count(afterwards.answered_per_s), Latency(afterwards.p99_ms));
+                writeln!(f, "fault     highest latency {longest}; afterwards {rate}/s at p99 {p99}")
             }
             Self::Paused { paused_s, around_fault, comeback } => {
                 let (paused, longest, back) =
-                    (Wait(paused_s * 1e3), Longest(around_fault), Seconds(comeback.seconds));
+                    (Latency(paused_s * 1e3), Longest(around_fault), Seconds(comeback.seconds));
                 writeln!(
                     f,
-                    "fault     paused for {paused}; longest wait {longest}; {} evicted",
+                    "fault     paused for {paused}; highest latency {longest}; {} evicted",
                     comeback.evictions
                 )?;
                 let [copied, fetched] =
@@ -319,24 +319,24 @@ impl fmt::Display for Finding {
                     "back in   {back} from SIGCONT, with {copied} of state copied and {fetched} of log fetched"
                 )
             }
-            Self::Lossy { lost_share, repairs_sent, meanwhile } => {
+            Self::Lossy { lost_share, retransmissions_sent, meanwhile } => {
                 write!(
                     f,
-                    "fault     {:.2}% of datagrams lost, {repairs_sent} repairs; ",
+                    "fault     {:.2}% of datagrams lost, {retransmissions_sent} repairs; ",
                     100.0 * lost_share
                 )?;
-                let (p99, p999) = (Wait(meanwhile.p99_ms), Wait(meanwhile.p999_ms));
+                let (p99, p999) = (Latency(meanwhile.p99_ms), Latency(meanwhile.p999_ms));
                 writeln!(f, "meanwhile p99 {p99}, p99.9 {p999}, longest {}", Longest(meanwhile))
             }
             Self::Returned {
                 around_fault, while_copying, while_away, around_admission, comeback, ..
             } => {
                 let (kill, admission) = (Longest(around_fault), Longest(around_admission));
-                write!(f, "fault     longest wait {kill} at the kill, {admission} at admission; ")?;
+                write!(f, "fault     highest latency {kill} at the kill, {admission} at admission; ")?;
                 if let Some(figures) = while_copying {
-                    write!(f, "p99 {} while it copied, ", Wait(figures.p99_ms))?;
+                    write!(f, "p99 {} while it copied, ", Latency(figures.p99_ms))?;
                 }
-                write!(f, "p99 {} until it was ready\n{comeback}", Wait(while_away.p99_ms))
+                write!(f, "p99 {} until it was ready\n{comeback}", Latency(while_away.p99_ms))
             }
             Self::Overloaded(overload) => overload.fmt(f),
             Self::Idle { cores_per_node, .. } => writeln!(f, "idle      {cores_per_node:.3} cores a node"),

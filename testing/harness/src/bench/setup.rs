@@ -26,7 +26,7 @@ const PEAK_MEMORY: f64 = 40e9;
 const PEAK_DISK: f64 = 18e9;
 /// About what the ledger takes for an account without its profile, and for a remembered request.
 const ACCOUNT_BYTES: u64 = 96;
-const REMEMBERED_BYTES: u64 = 44;
+const IDEMPOTENCY_ENTRY_BYTES: u64 = 44;
 
 /// How long a load may run on past its time, for a replica that is not back yet.
 pub(crate) const OVERTIME: Duration = Duration::from_secs(180);
@@ -119,7 +119,9 @@ impl Setup {
 
     /// The replicas that a fault comes to.
     pub fn victims(&self) -> NodeSet {
-        self.grid.nodes().filter(|node| self.grid.replica_of(node) >= self.grid.replicas - self.replicas_lost)
+        self.grid
+            .nodes()
+            .filter(|node| self.grid.replica_set_of(node) >= self.grid.replicas - self.replicas_lost)
     }
 
     pub fn length(&self) -> Duration {
@@ -166,7 +168,7 @@ impl Setup {
         let in_a_window = fastest * Settings::default().retry_window_millis / 1000;
         let remembered = self.requests(self.likely_overtime()).min(in_a_window);
         let accounts = u64::from(self.accounts) * (ACCOUNT_BYTES + u64::from(self.profile_bytes));
-        (accounts + remembered * REMEMBERED_BYTES) * u64::from(self.grid.replicas)
+        (accounts + remembered * IDEMPOTENCY_ENTRY_BYTES) * u64::from(self.grid.replicas)
     }
 
     /// The seed decides which shard has each account, so that a run can be repeated.

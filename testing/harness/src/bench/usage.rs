@@ -65,8 +65,8 @@ pub(crate) struct Usage {
     /// The most in each third of the span.
     memory_bytes: [u64; 3],
     disk_bytes: [u64; 3],
-    /// What one copy takes to remember one request.
-    bytes_per_remembered: f64,
+    /// What one replica takes to remember one request.
+    bytes_per_idempotency_entry: f64,
     wire_bytes_per_s: f64,
     written_bytes_per_s: f64,
     epochs_begun: u64,
@@ -75,9 +75,9 @@ pub(crate) struct Usage {
     checkpoints: u64,
     pub datagrams_sent: u64,
     pub datagrams_lost: u64,
-    pub repairs_sent: u64,
+    pub retransmissions_sent: u64,
     sync: Spread,
-    core_turn: Spread,
+    core_iteration: Spread,
     /// How long after a deadline the core thread woke.
     core_lateness: Spread,
 }
@@ -150,9 +150,9 @@ impl Usage {
             seconds,
             memory_bytes: series.most_by_third(Sample::memory_bytes),
             disk_bytes: series.most_by_third(|sample| sample.disk_bytes),
-            bytes_per_remembered: ratio(
+            bytes_per_idempotency_entry: ratio(
                 ledgers().map(|ledger| ledger.id_bytes as f64).sum(),
-                ledgers().map(|ledger| ledger.remembered as f64).sum(),
+                ledgers().map(|ledger| ledger.idempotency_entries as f64).sum(),
             ),
             wire_bytes_per_s: wire_bytes as f64 / seconds,
             epochs_begun: epoch(last).saturating_sub(epoch(first)),
@@ -161,9 +161,9 @@ impl Usage {
             checkpoints: series.growth(|report| report.status.counters.checkpoints),
             datagrams_sent: series.growth(|report| report.status.counters.datagrams_sent),
             datagrams_lost: series.growth(|report| report.status.counters.datagrams_lost),
-            repairs_sent: series.growth(|report| report.status.counters.repairs_sent),
+            retransmissions_sent: series.growth(|report| report.status.counters.retransmissions_sent),
             sync: series.spread(|report| &report.timings.sync),
-            core_turn: series.spread(|report| &report.timings.turn),
+            core_iteration: series.spread(|report| &report.timings.iteration),
             core_lateness: series.spread(|report| &report.timings.lateness),
             ..Self::default()
         };
@@ -210,16 +210,16 @@ impl Usage {
         if decided_per_s > 0.0 {
             let [wire, written] =
                 [self.wire_bytes_per_s, self.written_bytes_per_s].map(|it| Bytes(it / decided_per_s));
-            let remembered = Bytes(self.bytes_per_remembered);
+            let remembered = Bytes(self.bytes_per_idempotency_entry);
             writeln!(
                 f,
-                "each      {wire} between nodes, {written} to disk, {remembered} of each copy's memory"
+                "each      {wire} between nodes, {written} to disk, {remembered} of each replica's memory"
             )?;
         }
         let Self { evictions, epochs_begun, last_epoch, .. } = self;
         write!(f, "nodes     {evictions} evictions, {epochs_begun} new epochs (now {last_epoch}), ")?;
         writeln!(f, "{} checkpoints", Count(self.checkpoints as f64))?;
         writeln!(f, "syncs     {}", self.sync)?;
-        writeln!(f, "core      turns {}; late {}", self.core_turn, self.core_lateness)
+        writeln!(f, "core      iterations {}; late {}", self.core_iteration, self.core_lateness)
     }
 }

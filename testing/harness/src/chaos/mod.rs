@@ -2,7 +2,7 @@
 //!
 //! A [`Scenario`] is a setup and a few steps, which [`Harness::run_scenario`] takes on a cluster under load.
 //!
-//! A story never asserts on speed. It waits for what must happen, with a limit that only a fault can reach.
+//! A script never asserts on speed. It waits for what must happen, with a limit that only a fault can reach.
 
 pub mod command;
 mod report;
@@ -59,7 +59,7 @@ pub struct Failure {
     pub reason: String,
     /// The logs, disks and histories, which are kept.
     pub folder: PathBuf,
-    /// The command that tells the same story again.
+    /// The command that tells the same script again.
     pub replay: String,
 }
 
@@ -73,7 +73,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> anyhow::Result<Verdict> {
     let mut harness = Harness::create(&options.binary, &options.parent, scenario.name, &layout)?;
     harness.seed = options.seed;
     let ScenarioResult { failure, timeline, check, second_opinion } =
-        harness.run_scenario(setup.workload, scenario.story);
+        harness.run_scenario(setup.workload, scenario.script);
 
     let rate = options.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();
     let failure = failure.map(|error| Failure {

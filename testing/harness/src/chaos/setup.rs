@@ -1,4 +1,4 @@
-//! The cluster and the load that a story begins with.
+//! The cluster and the load that a scenario begins with.
 
 use std::fmt;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use load::traffic::Mix;
 use types::{Grid, Settings, Tuning};
 
 use crate::rig::{Workload, hash_key};
-use crate::{Keeper, Layout};
+use crate::{ArbiterKind, Layout};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -19,7 +19,7 @@ pub(crate) struct Setup {
     pub workload: Workload,
     /// Why it does not have production timing, if so.
     pub relaxed: Option<Because>,
-    keeper: Keeper,
+    arbiter_kind: ArbiterKind,
     overrides: Vec<Override>,
 }
 
@@ -37,7 +37,9 @@ impl Because {
         match self {
             Self::NothingMayBeDisturbed => "it fails on any change of epoch or refusal that it did not cause",
             Self::EvictionIsTheEvidence => "a false eviction would pass for the one that it demands",
-            Self::NodeMustNotBeMissed => "a node must be back from a restart or a copy before it is evicted",
+            Self::NodeMustNotBeMissed => {
+                "a node must be back from a restart or a replica before it is evicted"
+            }
             Self::TooManyNodes => "its nodes cannot keep a schedule of 1 ms on two cores",
         }
     }
@@ -49,7 +51,7 @@ pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
         grid: Grid { replicas, shards },
         workload: Workload::default(),
         relaxed: None,
-        keeper: Keeper::BuiltIn,
+        arbiter_kind: ArbiterKind::BuiltIn,
         overrides: Vec::new(),
     }
 }
@@ -63,7 +65,7 @@ impl Setup {
 
     /// With three members of etcd in place of the built-in arbiter.
     pub fn with_etcd(self) -> Self {
-        Self { keeper: Keeper::OwnEtcd, ..self }
+        Self { arbiter_kind: ArbiterKind::OwnEtcd, ..self }
     }
 
     pub fn at_rate(self, rate: u32) -> Self {
@@ -116,7 +118,7 @@ impl Setup {
         let rate = u64::from(self.workload.rate) / u64::from(self.grid.shards);
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
-            .kept_by(self.keeper.clone())
+            .with_arbiter(self.arbiter_kind.clone())
             .hashed_with(hash_key(seed))
             .set("fault_seed", seed >> 1) // The file's integers are signed.
             .set("id_memory", Size((rate * window_seconds * ID_BYTES).max(64 * MIB)))

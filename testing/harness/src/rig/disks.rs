@@ -94,7 +94,7 @@ impl Harness {
         files_in(self.data_dir(name)).iter().map(|(_, metadata)| metadata.len()).sum()
     }
 
-    /// No folder is damaged, and wherever two copies have the same committed slot they have the same digest,
+    /// No folder is damaged, and wherever two replicas have the same committed slot they have the same digest,
     /// which covers the whole order before it.
     pub(super) fn expect_disks_agree(&self) -> Result<()> {
         let (grid, mut digests) = (self.cluster().grid, BTreeMap::new());

@@ -35,13 +35,14 @@ impl Harness {
                 Ok(harness.members().is_some_and(is_ready))
             })?;
             fault(harness)?;
-            let has_failed_over = harness.wait_for(&format!("the record leaves out {names}"), |harness| {
-                let Some(members) = harness.members() else { return Ok(None) };
-                let is_done = (members & victims).is_empty();
-                Ok((is_done || !harness.can_spare(victims, members)).then_some(is_done))
-            })?;
+            let has_failed_over =
+                harness.wait_for(&format!("the configuration leaves out {names}"), |harness| {
+                    let Some(members) = harness.members() else { return Ok(None) };
+                    let is_done = (members & victims).is_empty();
+                    Ok((is_done || !harness.can_spare(victims, members)).then_some(is_done))
+                })?;
             if has_failed_over {
-                harness.note(format_args!("the record leaves out {names}"));
+                harness.note(format_args!("the configuration leaves out {names}"));
             } else {
                 harness.heal_only(running, victims)?;
             }
@@ -68,7 +69,8 @@ impl Harness {
         })
     }
 
-    /// Kills the arbiter, or all of etcd, while its record names every node. Nobody can be evicted until it is back.
+    /// Kills the arbiter, or all of etcd, while its configuration names every node. Nobody can be evicted until it is
+    /// back.
     ///
     /// A node seals its epoch before it proposes the next. So if all still serve afterwards, there is no later record.
     pub fn kill_arbiter_while_all_serve(&mut self) -> Result<()> {
@@ -102,6 +104,6 @@ impl Harness {
     /// Whether each shard of `victims` has a running member that is not one of them.
     fn can_spare(&self, victims: NodeSet, members: NodeSet) -> bool {
         let (grid, others) = (self.cluster().grid, (members - victims).filter(|node| self.is_awake(node)));
-        victims.iter().all(|victim| !(grid.copies_of(grid.shard_of(victim)) & others).is_empty())
+        victims.iter().all(|victim| !(grid.replicas_of(grid.shard_of(victim)) & others).is_empty())
     }
 }

@@ -5,7 +5,7 @@
 
 use anyhow::{Error, Result, anyhow, ensure};
 
-use super::timeline::Watch;
+use super::timeline::StatusPoller;
 use super::{Harness, Timeline, Workload};
 
 /// The level at which a process logs that a person must act.
@@ -31,10 +31,10 @@ impl Harness {
         steps: impl FnOnce(&mut Self) -> Result<()>,
     ) -> ScenarioResult {
         self.workload = workload;
-        let mut watch = Watch::start(self.cluster(), self.origin);
+        let mut status_poller = StatusPoller::start(self.cluster(), self.origin);
         let outcome = self.begin().and_then(|()| steps(self)).and_then(|()| self.end());
         let failure = outcome.err().map(|error| self.check_after_failure(error));
-        let timeline = Timeline { nodes: watch.finish(), ..std::mem::take(&mut self.timeline) };
+        let timeline = Timeline { nodes: status_poller.finish(), ..std::mem::take(&mut self.timeline) };
         ScenarioResult {
             failure,
             timeline,
@@ -57,7 +57,7 @@ impl Harness {
         self.wait_until_all_serve()?;
         self.expect_service()?;
         self.stop_load()?;
-        self.wait_until_copies_agree()?;
+        self.wait_until_replicas_agree()?;
         self.timeline.length = self.origin.elapsed();
         self.local.kill_all();
         self.check_histories()?;

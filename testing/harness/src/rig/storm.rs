@@ -21,7 +21,7 @@ const OPEN_PAYMENTS: usize = 40_000;
 const DEADLINE: Duration = Duration::from_millis(500);
 /// New payments come a few at a time, so that their retries are spread over the deadline too.
 const NEW_AT_ONCE: usize = 1_000;
-/// Many times the queue that the door allows, and a small part of the one that its memory could hold.
+/// Many times the queue that the router allows, and a small part of the one that its memory could hold.
 const QUIET_DEADLINE: Duration = Duration::from_secs(2);
 const QUIET_ANSWERS_IN_A_ROW: usize = 10;
 
@@ -49,7 +49,7 @@ impl Storm {
     }
 
     /// Retries, and makes new payments in place of those that are decided.
-    fn blow(&mut self) {
+    fn send_retries(&mut self) {
         self.retry();
         for _ in 0..NEW_AT_ONCE.min(OPEN_PAYMENTS - self.open.len()) {
             self.payments += 1;
@@ -73,9 +73,9 @@ impl Harness {
     }
 
     /// Lets the storm blow until it has made so many attempts in all.
-    pub fn blow_until(&mut self, storm: &mut Storm, attempts: usize) -> Result<()> {
+    pub fn send_retries_until(&mut self, storm: &mut Storm, attempts: usize) -> Result<()> {
         self.wait("the storm has grown", |_| {
-            storm.blow();
+            storm.send_retries();
             Ok(storm.attempts >= attempts)
         })?;
         self.note_fault(format_args!("a storm has made {attempts} attempts for {} payments", storm.payments));
@@ -87,7 +87,7 @@ impl Harness {
         let quiet = self.connect_as_issuer()?.with_timeout(QUIET_DEADLINE);
         let (mut read, mut in_a_row) = (quiet.balance(storm.account), 0);
         self.wait("a quiet gateway is served in the storm", |_| {
-            storm.blow();
+            storm.send_retries();
             if read.is_ready() {
                 let reply = std::mem::replace(&mut read, quiet.balance(storm.account)).wait();
                 in_a_row = if matches!(reply, Reply::Decided(_)) { in_a_row + 1 } else { 0 };

@@ -43,10 +43,10 @@ impl Harness {
         let mut connection =
             Connection::dial(transfer, &cluster.identity_of(node), PEER_TERMS, &credentials)?;
         connection.call::<PeerReply>(&PeerCall::FrameKeys)?;
-        let mut sealer = connection.session().take_frame_keys().expect("the session is new").sealer;
+        let mut encryptor = connection.session().take_frame_keys().expect("the session is new").encryptor;
         for bytes in self.garbage() {
             let mut envelope = Vec::new();
-            ensure!(sealer.seal(&bytes, &mut envelope), "a new key seals nothing");
+            ensure!(encryptor.encrypt(&bytes, &mut envelope), "a new key seals nothing");
             socket.send_to(&envelope, frames)?;
         }
         self.wait(

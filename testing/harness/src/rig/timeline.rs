@@ -66,12 +66,12 @@ impl Origin {
 }
 
 /// Asks each node for its state again and again, on a thread each, since a frozen node keeps its caller waiting.
-pub(super) struct Watch {
+pub(super) struct StatusPoller {
     stop: Arc<AtomicBool>,
     threads: Vec<(String, JoinHandle<Vec<Sighting>>)>,
 }
 
-impl Watch {
+impl StatusPoller {
     pub fn start(cluster: &Cluster, origin: Origin) -> Self {
         let stop = Arc::new(AtomicBool::new(false));
         let spawn = |node| {

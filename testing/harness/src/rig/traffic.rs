@@ -89,12 +89,12 @@ impl Harness {
         Ok(())
     }
 
-    /// Waits until the node serves, kills every other copy of its shard, and demands that it knows everything by
+    /// Waits until the node serves, kills every other replica of its shard, and demands that it knows everything by
     /// itself: each balance, each profile, and the first answer to each request, position included.
     pub fn prove_alone(&mut self, name: &str) -> Result<()> {
         self.wait_until_serving(name)?;
         let (grid, node) = (self.cluster().grid, self.node(name));
-        let others = grid.copies_of(grid.shard_of(node)).without(node);
+        let others = grid.replicas_of(grid.shard_of(node)).without(node);
         self.kill_and_fail_over(&others.iter().map(|other| grid.name(other)).collect::<Vec<_>>())?;
         self.expect_service()?;
         self.stop_load()?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use protocol::{Stage, State, Status};
 use server::admin::NodeReport;
-use types::{Epoch, NodeId, NodeSet, Record};
+use types::{Configuration, Epoch, NodeId, NodeSet};
 
 use super::Harness;
 
@@ -95,7 +95,7 @@ impl Harness {
         Ok(())
     }
 
-    /// Waits until the arbiter's record no longer names the node.
+    /// Waits until the arbiter's configuration no longer names the node.
     pub fn wait_until_left_out(&mut self, name: &str) -> Result<()> {
         let what = format!("{name} is left out");
         self.wait(&what, |harness| Ok(harness.is_left_out(name)))?;
@@ -188,31 +188,31 @@ impl Harness {
         self.wait_for(&format!("{name} tells its status"), |harness| Ok(harness.ask_for_report(node)))
     }
 
-    /// The members in the arbiter's record, if it can be read.
+    /// The members in the arbiter's configuration, if it can be read.
     pub fn members(&self) -> Option<NodeSet> {
-        Some(self.record()?.member_set())
+        Some(self.configuration()?.member_set())
     }
 
-    /// The arbiter's record, if it can be read.
-    pub fn record(&self) -> Option<Record> {
+    /// The arbiter's configuration, if it can be read.
+    pub fn configuration(&self) -> Option<Configuration> {
         let operator = self.cluster().credentials_for(tls::Role::Operator).ok()?;
-        arbiter::connect(self.cluster(), operator).report().ok()?.record
+        arbiter::connect(self.cluster(), operator).report().ok()?.configuration
     }
 
-    /// Whether the arbiter's record can be read, and does not name the node.
+    /// Whether the arbiter's configuration can be read, and does not name the node.
     pub fn is_left_out(&self, name: &str) -> bool {
         self.members().is_some_and(|members| !members.contains(self.node(name)))
     }
 
-    /// With no load, the copies of each shard must come to rest at one slot, with one digest.
-    pub(super) fn wait_until_copies_agree(&mut self) -> Result<()> {
+    /// With no load, the replicas of each shard must come to rest at one slot, with one digest.
+    pub(super) fn wait_until_replicas_agree(&mut self) -> Result<()> {
         let grid = self.cluster().grid;
-        self.wait("the copies of each shard have applied the same slots", |harness| {
+        self.wait("the replicas of each shard have applied the same slots", |harness| {
             let Some(statuses) = harness.statuses_if_all_serve() else { return Ok(false) };
             let mut digests = BTreeMap::new();
             for (node, Status { applied, .. }) in grid.nodes().iter().zip(statuses) {
                 let digest = *digests.entry((grid.shard_of(node), applied.slot)).or_insert(applied.digest);
-                ensure!(digest == applied.digest, "copies differ at slot {}", applied.slot);
+                ensure!(digest == applied.digest, "replicas differ at slot {}", applied.slot);
             }
             Ok(digests.len() == usize::from(grid.shards))
         })
@@ -242,13 +242,13 @@ impl Harness {
         let mut text = String::new();
         for node in self.cluster().grid.nodes().iter() {
             let account = self.ask(node).map_or("does not answer".into(), |status| {
-                let Status { state, epoch, members, hears, applied, held, unfit, stuck, progress, .. } = status;
+                let Status { state, epoch, members, hears, applied, durable, unhealthy, stuck, progress, .. } = status;
                 format!(
-                    "is {} in epoch {epoch} of {members:?}, hears {hears:?}, applied {}, holds {}; unfit: {unfit:?}; \
+                    "is {} in epoch {epoch} of {members:?}, hears {hears:?}, applied {}, durable {}; unhealthy: {unhealthy:?}; \
                      stuck: {stuck:?}; progress: {progress:?}",
                     state.name(),
                     applied.slot,
-                    held.slot
+                    durable.slot
                 )
             });
             write!(text, "\n  {} {account}", self.local.name(node)).expect("a string takes any text");

@@ -7,11 +7,11 @@ use check::{Outline, Record, Report, Terms};
 use zerocopy::FromBytes;
 
 use super::buckets::BUCKETS;
-use super::company::{Directory, Line, MOST_LINES};
-use super::desk::{Call, Reply};
-use crate::crew::Crew;
+use super::coordinator::{Call, Reply};
+use super::part_group::{Directory, Line, MOST_LINES};
 use crate::part::Part;
 use crate::progress::{Control, Stage};
+use crate::worker_pool::WorkerPool;
 
 /// A record, and what the checker builds for it.
 const BYTES_PER_RECORD: u64 = 300;
@@ -26,7 +26,7 @@ pub(super) fn examine(
     let (cores, most) = (net::host::usable_cores(), net::host::usable_memory() / 2 / BYTES_PER_RECORD);
     let found = Mutex::new((Report::default(), Outline::default()));
     // Twice the cores, because a hand spends half of its time waiting for the network.
-    Crew::of((2 * cores).min(MOST_LINES)).work(|hand| {
+    WorkerPool::of((2 * cores).min(MOST_LINES)).work(|hand| {
         let mut lines = directory.lines();
         let (mut records, mut report, mut outline) = (Vec::new(), Report::default(), Outline::default());
         for bucket in hand.share_of(part.among(BUCKETS)).take_while(|_| !hand.is_dismissed()) {

@@ -9,9 +9,9 @@ use types::UnixTime;
 
 use super::Sharing;
 use super::buckets::BucketWriter;
-use super::company::Company;
-use super::desk::{Call, Reply};
+use super::coordinator::{Call, Reply};
 use super::examination::examine;
+use super::part_group::PartGroup;
 use super::report::{Fingerprint, PartReport};
 use crate::accounts::numbered;
 use crate::history::{Exchange, Phase, Share};
@@ -33,18 +33,18 @@ impl Run {
         credentials: Credentials,
         mut source: Source,
     ) -> anyhow::Result<Report> {
-        let company =
-            Company::gather(sharing, &self.orders(), credentials, self.clock, self.control.clone())?;
-        self.steps = company.meet(Ok(self.steps.clone()))?.swap_remove(0);
+        let part_group =
+            PartGroup::gather(sharing, &self.orders(), credentials, self.clock, self.control.clone())?;
+        self.steps = part_group.meet(Ok(self.steps.clone()))?.swap_remove(0);
         if !self.steps.is_empty() {
             source = Source::Steps(self.steps.clone());
         }
-        let comparison = company.compare(self.clock);
+        let comparison = part_group.compare(self.clock);
         if let Ok(comparison) = &comparison {
             self.clock = self.clock.advanced_by(comparison.behind_ns);
         }
-        company.meet(comparison.map(drop))?;
-        PartRun { run: &self, company, sharing }.run(source)
+        part_group.meet(comparison.map(drop))?;
+        PartRun { run: &self, part_group, sharing }.run(source)
     }
 
     /// What all parts must agree on. The seed is not among it: part 0's is taken.
@@ -60,38 +60,38 @@ impl Run {
 
 struct PartRun<'a> {
     run: &'a Run,
-    company: Company,
+    part_group: PartGroup,
     sharing: &'a Sharing,
 }
 
 impl PartRun<'_> {
     fn run(&self, source: Source) -> anyhow::Result<Report> {
-        let (run, company, plan) = (self.run, &self.company, &self.run.plan);
+        let (run, part_group, plan) = (self.run, &self.part_group, &self.run.plan);
         let mut clock_error = Duration::ZERO;
         let create =
             |path| BucketWriter::create(path).with_context(|| format!("cannot create {}", path.display()));
         let mut history = None;
-        company.meet(plan.history.as_deref().map(create).transpose().map(|created| history = created))?;
+        part_group.meet(plan.history.as_deref().map(create).transpose().map(|created| history = created))?;
         let mut recorder = Recorder::new(plan.accounts.count, history, Share::new(plan.history_share), None);
 
-        let opened = company.meet(self.note_clock(&mut clock_error).and_then(|()| run.open_accounts()))?;
+        let opened = part_group.meet(self.note_clock(&mut clock_error).and_then(|()| run.open_accounts()))?;
         let mut first_balances = None;
         if plan.history.is_some() && opened.iter().sum::<u64>() < plan.accounts.count.into() {
             let read = self.read_balances(Stage::ReadingFirst, Phase::FirstRead, &mut recorder);
-            company.meet(read.map(|fingerprint| first_balances = Some(fingerprint)))?;
+            part_group.meet(read.map(|fingerprint| first_balances = Some(fingerprint)))?;
         }
         let Sent { statistics, unsettled, trace_error } = run.load(source, &mut recorder, |connected| {
             let ready = connected.and_then(|()| self.note_clock(&mut clock_error));
-            let millis = company.meet(ready.map(|()| (run.clock.now() + NOTICE).millis()))?;
+            let millis = part_group.meet(ready.map(|()| (run.clock.now() + NOTICE).millis()))?;
             Ok(millis.into_iter().max().map(|millis| UnixTime(millis * 1_000_000)))
         })?;
 
         let mut report = PartReport {
-            part: company.part,
+            part: part_group.part,
             seed: run.steps.first().map(|step| step.seed),
-            gateways: company.part.among(plan.gateways).len() as u32,
+            gateways: part_group.part.among(plan.gateways).len() as u32,
             threads: run.senders,
-            opened: opened[company.part.index() as usize],
+            opened: opened[part_group.part.index() as usize],
             steps: run.steps.iter().map(|step| step.duration).collect(),
             stopped_early: run.control.is_stopped(),
             measurements: statistics.expect("the start was agreed on").measurements(),
@@ -116,7 +116,7 @@ impl PartRun<'_> {
 
     /// Clocks drift apart steadily, so the worst of the errors at the ends of a stage holds throughout it.
     fn note_clock(&self, error: &mut Duration) -> anyhow::Result<()> {
-        self.company.compare(self.run.clock).map(|comparison| *error = comparison.error().max(*error))
+        self.part_group.compare(self.run.clock).map(|comparison| *error = comparison.error().max(*error))
     }
 
     /// Reads this part's stretch of the accounts into its history.
@@ -128,7 +128,7 @@ impl PartRun<'_> {
     ) -> anyhow::Result<Fingerprint> {
         let (plan, mut fingerprint) = (&self.run.plan, Fingerprint::default());
         let (stretch, share) =
-            (self.company.part.stretch(plan.accounts.count), Share::new(plan.history_share));
+            (self.part_group.part.stretch(plan.accounts.count), Share::new(plan.history_share));
         let accounts: Vec<_> = numbered(stretch).filter(|&account| share.includes(account)).collect();
         self.run.sweep_together((stage, Question::Read), accounts.iter().copied(), |read| {
             fingerprint.note(read);
@@ -144,8 +144,8 @@ impl PartRun<'_> {
         mut recorder: Recorder<BucketWriter>,
         report: &mut PartReport,
     ) -> anyhow::Result<Option<(Outline, check::Terms)>> {
-        let (run, company) = (self.run, &self.company);
-        company.meet(ended.and_then(|()| self.note_clock(&mut report.clock_error)))?;
+        let (run, part_group) = (self.run, &self.part_group);
+        part_group.meet(ended.and_then(|()| self.note_clock(&mut report.clock_error)))?;
         let read_back = || {
             if run.plan.history.is_some() {
                 report.final_balances =
@@ -154,11 +154,11 @@ impl PartRun<'_> {
             report.profiles_verified = run.verify_profiles()?;
             if let (Some(history), _) = recorder.finish() {
                 let buckets = history.finish().context("the history is incomplete")?;
-                report.recorded = company.desk.history.get_or_init(|| buckets).records;
+                report.recorded = part_group.coordinator.history.get_or_init(|| buckets).records;
             }
             self.note_clock(&mut report.clock_error).map(|()| report.clock_error)
         };
-        let worst_error = company.meet(read_back())?.into_iter().max().unwrap_or_default();
+        let worst_error = part_group.meet(read_back())?.into_iter().max().unwrap_or_default();
         if run.plan.history.is_none() {
             return Ok(None);
         }
@@ -170,8 +170,8 @@ impl PartRun<'_> {
             ..run.plan.accounts.terms()
         };
         let mut found = None;
-        company.meet(
-            examine(company.part, &company.directory, &terms, &run.control).map(|it| found = Some(it)),
+        part_group.meet(
+            examine(part_group.part, &part_group.directory, &terms, &run.control).map(|it| found = Some(it)),
         )?;
         let (checked, outline) = found.expect("this part did not fail");
         report.checked = Some(checked);
@@ -184,21 +184,21 @@ impl PartRun<'_> {
         mut report: PartReport,
         examined: anyhow::Result<Option<(Outline, check::Terms)>>,
     ) -> Report {
-        let company = &self.company;
+        let part_group = &self.part_group;
         let examined =
             examined.map_err(|error| report.failures.push(format!("{error:#}"))).unwrap_or_default();
         let (outline, terms) = examined.unzip();
         let findings = postcard::to_stdvec(&(&report, outline.unwrap_or_default()));
-        company.desk.findings.get_or_init(|| findings.expect("findings can be encoded").into());
-        let present = company.meet_those_present();
+        part_group.coordinator.findings.get_or_init(|| findings.expect("findings can be encoded").into());
+        let present = part_group.meet_those_present();
 
         let mut whole = None;
-        if company.part.index() == 0 {
+        if part_group.part.index() == 0 {
             whole = Some(self.collect(&mut report, &present, terms));
         }
         self.keep(&mut report);
         let mut own = whole.unwrap_or_else(|| PartReport::sum(&[report]));
-        match company.meet(Ok(own.failures.clone())) {
+        match part_group.meet(Ok(own.failures.clone())) {
             Ok(mut failures) => own.failures.append(&mut failures[0]),
             Err(error) => own.failures.push(format!("{error:#}")),
         }
@@ -226,7 +226,7 @@ impl PartRun<'_> {
     }
 
     fn findings_of(&self, part: usize) -> anyhow::Result<(PartReport, Outline)> {
-        match self.company.directory.line_to(part).call(&Call::Findings, &self.run.control)? {
+        match self.part_group.directory.line_to(part).call(&Call::Findings, &self.run.control)? {
             Reply::Findings(bytes) => Ok(postcard::from_bytes(&bytes)?),
             _ => bail!("part {part} did not send its findings"),
         }

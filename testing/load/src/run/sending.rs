@@ -7,8 +7,8 @@ use crossbeam_channel::bounded;
 use types::UnixTime;
 
 use super::{Run, join, named};
-use crate::conveyor::{Loader, Unloader, conveyor};
-use crate::dealer::{Dealer, News, Supply};
+use crate::batch_queue::{Loader, Unloader, batch_queue};
+use crate::dispatcher::{DispatchProgress, Dispatcher, Supply};
 use crate::gateways::Gateways;
 use crate::history::Exchange;
 use crate::part::Part;
@@ -45,11 +45,11 @@ impl Run {
             _ => Supply::generated(self.steps.iter().map(|step| step.shape(&self.plan)).collect()),
         };
         control.begin(Stage::Connecting, None);
-        let news = Arc::new(News::default());
+        let dispatch_progress = Arc::new(DispatchProgress::default());
         thread::scope(|scope| {
-            // An early return drops the dealer, which ends the senders.
-            let (dealer, queues) = Dealer::new(part, count, news.clone());
-            let ((to_recorder, answers), (tell, connected)) = (conveyor(QUEUED_BATCHES), bounded(count));
+            // An early return drops the dispatcher, which ends the senders.
+            let (dispatcher, queues) = Dispatcher::new(part, count, dispatch_progress.clone());
+            let ((to_recorder, answers), (tell, connected)) = (batch_queue(QUEUED_BATCHES), bounded(count));
             let spawn = move |(index, queue)| {
                 let (to_recorder, tell) = (to_recorder.clone(), tell.clone());
                 named("load-sender").spawn_scoped(scope, move || {
@@ -58,15 +58,19 @@ impl Run {
             };
             let senders = queues.into_iter().enumerate().map(spawn).collect::<io::Result<Vec<_>>>()?;
             if let Some(start) = begin(connected.iter().take(count).collect())? {
-                news.start.get_or_init(|| start);
+                dispatch_progress.start.get_or_init(|| start);
             }
 
             control.begin(Stage::Loading, self.expected_requests());
             // Never joined: when the load is stopped, it may be waiting on a pipe.
-            named("load-dealer").spawn(move || dealer.run(supply, clock))?;
-            let statistics = recorder.follow(&answers, &news, control);
+            named("load-dispatcher").spawn(move || dispatcher.run(supply, clock))?;
+            let statistics = recorder.follow(&answers, &dispatch_progress, control);
             let unsettled = senders.into_iter().map(|sender| join(sender.join())).sum();
-            Ok(Sent { statistics, unsettled, trace_error: news.error.get().map(ToString::to_string) })
+            Ok(Sent {
+                statistics,
+                unsettled,
+                trace_error: dispatch_progress.error.get().map(ToString::to_string),
+            })
         })
     }
 

@@ -6,13 +6,13 @@ use types::AccountId;
 
 use super::Run;
 use crate::accounts::{numbered, was_opened};
-use crate::crew::{Crew, Hand};
 use crate::gateways::Gateways;
 use crate::history::Exchange;
 use crate::progress::Stage;
 use crate::sweep::{Question, Sweeper};
+use crate::worker_pool::{Worker, WorkerPool};
 
-/// A lane shares its room among gateways, so a sweep needs several to fill it.
+/// A sequencer shares its room among gateways, so a sweep needs several to fill it.
 const SWEEPING_GATEWAYS: u32 = 16;
 const SWEEPING_GATEWAYS_OF_ALL_PARTS: u32 = 128;
 
@@ -48,7 +48,7 @@ impl Run {
             let mut sink = sink.lock().expect("no sink panics");
             batch.drain(..).try_for_each(|exchange| sink(&exchange))
         };
-        Crew::for_accounts(accounts.len()).work(|hand: Hand<'_>| {
+        WorkerPool::for_accounts(accounts.len()).work(|hand: Worker<'_>| {
             let mut batch = Vec::new();
             self.sweeper(stage)?.sweep_share(stage, question, hand, accounts.clone(), |exchange, _| {
                 batch.push(*exchange);

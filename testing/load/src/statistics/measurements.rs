@@ -24,7 +24,7 @@ pub struct Tick {
 
 impl Tick {
     fn of(tally: &Tally) -> Self {
-        let max_decided_ms = tally.waits.longest_ns as f64 / 1e6;
+        let max_decided_ms = tally.latencies.longest_ns as f64 / 1e6;
         Self { max_decided_ms, missed: tally.refused + tally.unknown, answered: tally.answered }
     }
 
@@ -84,7 +84,7 @@ impl Measurements {
     pub fn summary(&self, steps: &[Duration]) -> Summary {
         let offering = self.last_sent.max(steps.iter().sum());
         let whole = Tally::sum(&self.seconds);
-        let decided = whole.waits.count();
+        let decided = whole.latencies.count();
         // The last answers spill into a second in which nothing was due.
         let seconds = self.seconds_between(Duration::ZERO, self.last_due + Duration::from_nanos(1));
         let spans = steps.iter().filter(|_| steps.len() > 1).scan(Duration::ZERO, |end, &length| {

@@ -3,21 +3,21 @@
 //! A request belongs to the moment when it was due, and its wait runs from then, so a tool that falls behind
 //! makes the figures worse and never better. A refusal or an unknown is a wait without end.
 
+mod latencies;
 mod measurements;
 mod summary;
 mod tally;
-mod waits;
 
 use std::time::Duration;
 
 use types::{Class, Kind, Outcome, UnixTime};
 
+pub use self::latencies::MISSED_MS;
 pub(crate) use self::measurements::Measurements;
 pub use self::measurements::Tick;
 pub use self::summary::{Span, Summary, Timeline};
 pub use self::tally::Figures;
 use self::tally::Tally;
-pub use self::waits::MISSED_MS;
 use crate::history::{Exchange, Phase};
 
 /// The step of a time line.
@@ -78,7 +78,7 @@ impl Statistics {
                 self.tick_at(exchange.answered).answered += 1;
                 let tick = self.tick_at(due);
                 tick.approved += u64::from(approved);
-                tick.waits.record(exchange.answered.0 - due.0);
+                tick.latencies.record(exchange.answered.0 - due.0);
             }
             Class::Refused => {
                 self.counts.refused += 1;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::TICK;
-use super::waits::Waits;
+use super::latencies::Latencies;
 
 const WINDOW_SECONDS: usize = 10;
 
@@ -39,9 +39,9 @@ pub struct Figures {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
     /// Of the decided requests.
-    pub waits: Waits,
+    pub latencies: Latencies,
     /// Of all, from when they were due until they were sent.
-    pub lateness: Waits,
+    pub lateness: Latencies,
     pub approved: u64,
     pub answered: u64,
     pub refused: u64,
@@ -50,7 +50,7 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn add(&mut self, other: &Self) {
-        self.waits.add(&other.waits);
+        self.latencies.add(&other.latencies);
         self.lateness.add(&other.lateness);
         self.approved += other.approved;
         self.answered += other.answered;
@@ -69,7 +69,7 @@ impl Tally {
     }
 
     pub fn figures(&self, offering: Duration, deciding: Duration) -> Figures {
-        let decided = self.waits.count();
+        let decided = self.latencies.count();
         let offered = decided + self.refused + self.unknown;
         let rate =
             |count: u64, span: Duration| if span.is_zero() { 0.0 } else { count as f64 / span.as_secs_f64() };
@@ -80,11 +80,11 @@ impl Tally {
             answered_per_s: rate(self.answered, deciding),
             refused: self.refused,
             unknown: self.unknown,
-            p50_ms: self.waits.percentile_ms(500, offered),
-            p99_ms: self.waits.percentile_ms(990, offered),
-            p999_ms: self.waits.percentile_ms(999, offered),
-            max_ms: self.waits.percentile_ms(1000, offered),
-            max_decided_ms: self.waits.longest_ns as f64 / 1e6,
+            p50_ms: self.latencies.percentile_ms(500, offered),
+            p99_ms: self.latencies.percentile_ms(990, offered),
+            p999_ms: self.latencies.percentile_ms(999, offered),
+            max_ms: self.latencies.percentile_ms(1000, offered),
+            max_decided_ms: self.latencies.longest_ns as f64 / 1e6,
         }
     }
 }

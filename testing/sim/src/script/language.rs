@@ -116,9 +116,9 @@ pub enum NetworkEvent {
     /// Calls for a checkpoint or for the log, and replies to such calls, take this much longer.
     DelayCalls { from: String, to: String, span: Duration },
     /// Ends all of the above.
-    Mend { from: String, to: String },
+    Repair { from: String, to: String },
     /// Every call between nodes waits on its way.
-    HoldCalls,
+    StallCalls,
     /// They arrive.
     ReleaseCalls,
     /// These nodes cannot reach the arbiter.
@@ -132,7 +132,7 @@ pub enum DiskEvent {
     /// Each job of the disk takes this much longer.
     SlowDisk { node: String, span: Duration },
     /// Ends both.
-    MendDisk { node: String },
+    RepairDisk { node: String },
     /// Remembers these disks as they are.
     SaveDisk { nodes: Vec<String> },
     /// Puts them back as they were saved.
@@ -148,9 +148,9 @@ pub enum DiskEvent {
 /// Something that can be seen from outside a node.
 #[derive(Clone, Debug, Subcommand)]
 pub enum Condition {
-    /// The arbiter's record names just these nodes. They may not know it yet.
+    /// The arbiter's configuration names just these nodes. They may not know it yet.
     Members { nodes: Vec<String> },
-    /// Just these nodes serve, and the record names no other.
+    /// Just these nodes serve, and the configuration names no other.
     Serving { nodes: Vec<String> },
     /// Every shard decides a new payment.
     Payment,

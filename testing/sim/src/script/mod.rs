@@ -13,7 +13,7 @@ use clap::Parser;
 use self::language::{Command, Line};
 use self::player::Player;
 use self::setup::Setup;
-use crate::dice::Dice;
+use crate::random_source::RandomSource;
 use crate::world::World;
 use crate::{Failure, Trace};
 
@@ -64,7 +64,7 @@ impl Script {
 
     /// Runs it on this thread, under all the checks of any other run.
     pub fn run(&self, seed: u64, trace: Trace) -> Performance {
-        let mut world = World::new(self.setup.scenario(), Dice::new(seed), trace);
+        let mut world = World::new(self.setup.parameters(), RandomSource::new(seed), trace);
         let (mut transcript, mut current) = (Vec::new(), 0);
         let ending = world.run_and_check(|world| {
             let mut player = Player::new(world);

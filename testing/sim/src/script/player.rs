@@ -12,7 +12,7 @@ use super::language::{Command, Condition, DiskEvent, Forbidden, Line, NetworkEve
 use super::transcript::{names, summarize};
 use crate::Trace;
 use crate::failure::{Step, demand};
-use crate::story::recover;
+use crate::random_scenarios::recover;
 use crate::world::{Death, LinkFaults, Observation, Purpose, World};
 
 /// Shorter than a reply's way from the arbiter, so that a script can strike between a swap and its reply.
@@ -68,7 +68,7 @@ impl<'a> Player<'a> {
             Command::Forbid { what } => self.bans.push(Ban {
                 what: what.clone(),
                 observations: self.world.observations.len(),
-                attempts: self.world.judge.at_nodes.attempts().len(),
+                attempts: self.world.checker.at_nodes.attempts().len(),
             }),
             Command::Allow => self.bans.clear(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
@@ -148,8 +148,8 @@ impl<'a> Player<'a> {
                 .change_links(from, to, |link| (link.drops_over, link.drops_in_a_row) = (*over, *in_a_row)),
             Delay { from, to, span } => self.change_links(from, to, |link| link.delay = **span),
             DelayCalls { from, to, span } => self.change_links(from, to, |link| link.call_delay = **span),
-            Mend { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),
-            HoldCalls => self.world.hold_calls(),
+            Repair { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),
+            StallCalls => self.world.stall_calls(),
             ReleaseCalls => self.world.release_calls(),
             CutArbiter { nodes } => {
                 self.nodes(nodes).iter().for_each(|node| self.world.cut_from_arbiter(node))
@@ -166,17 +166,17 @@ impl<'a> Player<'a> {
     fn act_on_disks(&mut self, event: &DiskEvent) {
         use DiskEvent::*;
         let nodes = match event {
-            HangDisk { node } | SlowDisk { node, .. } | MendDisk { node } => self.named(node),
+            HangDisk { node } | SlowDisk { node, .. } | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
             DeleteLog { nodes } | CorruptLog { nodes } => self.nodes(nodes),
         };
         let world = &mut *self.world;
-        let log_bytes = world.scenario.tuning.log_bytes as usize;
+        let log_bytes = world.parameters.tuning.log_bytes as usize;
         for node in nodes.iter() {
             match event {
                 HangDisk { .. } => world.disk_trouble(node).is_hung_once_read = true,
                 SlowDisk { span, .. } => world.disk_trouble(node).delay = **span,
-                MendDisk { .. } => *world.disk_trouble(node) = Default::default(),
+                RepairDisk { .. } => *world.disk_trouble(node) = Default::default(),
                 SaveDisk { .. } => drop(self.saved_disks.insert(node, world.disk(node).snapshot())),
                 RollBackDisk { .. } => world.disk(node).restore(&self.saved_disks[&node]),
                 WipeDisk { .. } => world.disk(node).wipe(),
@@ -189,7 +189,7 @@ impl<'a> Player<'a> {
     fn run(&mut self, span: Duration) -> Step {
         let end = self.world.now() + span;
         while self.world.now() < end {
-            self.world.run_for(self.world.scenario.slots(1).min(end - self.world.now()))?;
+            self.world.run_for(self.world.parameters.slots(1).min(end - self.world.now()))?;
             self.enforce_bans()?;
         }
         Ok(())
@@ -208,7 +208,7 @@ impl<'a> Player<'a> {
     }
 
     fn holds(&self, condition: &Condition) -> bool {
-        let (world, members) = (&*self.world, self.world.record().member_set());
+        let (world, members) = (&*self.world, self.world.configuration().member_set());
         let status = |name: &str| world.status(self.named(name).iter().next()?);
         match condition {
             Condition::Members { nodes } => members == self.nodes(nodes),
@@ -221,12 +221,13 @@ impl<'a> Player<'a> {
                     == Some(self.named(source))
             }
             Condition::CaughtUp { node } => {
-                let cut = |node| world.record().last_cut(world.grid().shard_of(node)).slot;
-                status(node).is_some_and(|it| self.named(node).iter().all(|node| it.held.slot >= cut(node)))
+                let cut = |node| world.configuration().last_cut(world.grid().shard_of(node)).slot;
+                status(node)
+                    .is_some_and(|it| self.named(node).iter().all(|node| it.durable.slot >= cut(node)))
             }
             Condition::Checkpoint { node } => status(node)
                 .and_then(|it| it.checkpoint)
-                .is_some_and(|it| it.slot > world.record().first_slot),
+                .is_some_and(|it| it.slot > world.configuration().first_slot),
         }
     }
 
@@ -257,7 +258,7 @@ impl<'a> Player<'a> {
             }
             Forbidden::Unhealthy { nodes } => {
                 let bad = observed.iter().find(|it| {
-                    matches!(it, Observation::Event(node, Event::Unfit(_)) if self.nodes(nodes).contains(*node))
+                    matches!(it, Observation::Event(node, Event::Unhealthy(_)) if self.nodes(nodes).contains(*node))
                 });
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
             }
@@ -273,7 +274,7 @@ impl<'a> Player<'a> {
                 demand!(bad.is_empty(), Forbidden, "{} asks the others to slow down", names(grid, bad));
             }
             Forbidden::Invalid => {
-                let attempts = &world.judge.at_nodes.attempts()[ban.attempts..];
+                let attempts = &world.checker.at_nodes.attempts()[ban.attempts..];
                 let bad = attempts.iter().find(|attempt| attempt.outcome == Outcome::INVALID);
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
             }

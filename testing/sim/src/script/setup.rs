@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use types::{Grid, Settings, Tuning};
 
-use crate::scenario::{Machines, Profile, Scenario, Traffic, Weather};
+use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, Traffic};
 
 const MIB: u64 = 1 << 20;
 
@@ -50,7 +50,7 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn scenario(&self) -> Scenario {
+    pub fn parameters(&self) -> Parameters {
         let settings = Settings {
             shards: self.shards,
             id_memory: self.id_memory.map_or(16 * MIB, |size| size.0),
@@ -72,14 +72,20 @@ impl Setup {
         };
         // A script brings its own faults, so the profile and the weather are never looked at.
         let second = Duration::from_secs(1);
-        Scenario {
+        Parameters {
             profile: Profile::Calm,
             grid: Grid { replicas: self.replicas, shards: self.shards },
             settings,
             tuning,
             machines: self.machines(),
             traffic: self.traffic(),
-            weather: Weather { length: second, gap: second, longest: second, faults: vec![], cues: vec![] },
+            fault_schedule: FaultSchedule {
+                length: second,
+                gap: second,
+                longest: second,
+                faults: vec![],
+                cues: vec![],
+            },
         }
     }
 
@@ -88,7 +94,7 @@ impl Setup {
             datagram_bytes: self.mtu,
             receive_buffer_bytes: self.receive_buffer.0 as usize,
             latency: Duration::from_micros(200),
-            turn: Duration::from_micros(100),
+            iteration: Duration::from_micros(100),
             command: *self.command_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),
             disk_job: Duration::from_micros(400),

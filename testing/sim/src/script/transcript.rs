@@ -29,13 +29,13 @@ pub fn summarize(grid: Grid, observations: &[Observation]) -> Vec<String> {
 fn describe(event: &Event) -> Option<String> {
     Some(match event {
         Event::Damaged { .. } => "finds its data folder damaged".to_owned(),
-        Event::Rot { .. } => "finds corruption on its disk".to_owned(),
+        Event::Corruption { .. } => "finds corruption on its disk".to_owned(),
         Event::Stuck(why) => format!("cannot change epoch: {why}"),
-        Event::Unfit(why) => format!("is unhealthy: {why}"),
+        Event::Unhealthy(why) => format!("is unhealthy: {why}"),
         Event::TooFarBehind { .. } => "gives up its disk, as it is too far behind".to_owned(),
         Event::Copying { .. } => "copies a checkpoint".to_owned(),
         Event::Unpinned(joiners) => format!("stops keeping its log for {joiners}"),
-        Event::RepairsLost { .. } => "suspects that long datagrams are lost".to_owned(),
+        Event::RetransmissionsLost { .. } => "suspects that long datagrams are lost".to_owned(),
         Event::Drained { .. } => "has drained".to_owned(),
         _ if event.is_alarm() => event.to_string(),
         _ => return None,

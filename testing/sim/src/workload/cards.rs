@@ -11,11 +11,11 @@ const OWN_ID_BITS: u128 = 0xffff;
 impl Workload {
     /// A request of one of those kinds, for the account of `fresh` unless it is about an earlier hold.
     pub(super) fn card(&mut self, fresh: Ask, wall: UnixTime) -> Ask {
-        let (amount, dice) = (fresh.amount, &mut self.dice);
-        let instruction = match dice.random_range(0..100) {
+        let (amount, rng) = (fresh.amount, &mut self.rng);
+        let instruction = match rng.random_range(0..100) {
             0..10 => Instruction::AuthorizeUpTo(amount * 4),
             10..35 => {
-                let (lifetime_millis, up_to) = (dice.spread(8..=30_000) as u32, dice.one_in(3));
+                let (lifetime_millis, up_to) = (rng.spread(8..=30_000) as u32, rng.one_in(3));
                 let id = RequestId(fresh.id.0 & !OWN_ID_BITS);
                 return Ask { id, ..fresh }.instruct(Instruction::PlaceHold {
                     amount,
@@ -24,32 +24,32 @@ impl Workload {
                 });
             }
             35..75 => return self.use_hold(wall).unwrap_or(fresh),
-            75..84 => return Ask { kind: dice.pick(&[Kind::READ_SUMMARY, Kind::READ_STATEMENT]), ..fresh },
+            75..84 => return Ask { kind: rng.pick(&[Kind::READ_SUMMARY, Kind::READ_STATEMENT]), ..fresh },
             84 => Instruction::Freeze,
             85..89 => Instruction::Unfreeze,
-            89..92 => Instruction::SetPaymentCap(dice.one_in(2).then_some(amount * 4)),
+            89..92 => Instruction::SetPaymentCap(rng.one_in(2).then_some(amount * 4)),
             92..97 => {
                 let day_starts = ((wall.millis() / 1_000 + 1) % u64::from(SECONDS_IN_A_DAY)) as u32;
-                Instruction::SetDailyCap { cap: (!dice.one_in(5)).then_some(amount * 16), day_starts }
+                Instruction::SetDailyCap { cap: (!rng.one_in(5)).then_some(amount * 16), day_starts }
             }
-            _ => Instruction::SetLimit(dice.signed(1..=2_000)),
+            _ => Instruction::SetLimit(rng.signed(1..=2_000)),
         };
         fresh.instruct(instruction)
     }
 
     fn use_hold(&mut self, wall: UnixTime) -> Option<Ask> {
         let is_hold = |ask: &&Ask| matches!(ask.kind, Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO);
-        let hold = self.recent.iter().filter(is_hold).nth(self.dice.spread(1..=16) as usize - 1)?;
+        let hold = self.recent.iter().filter(is_hold).nth(self.rng.spread(1..=16) as usize - 1)?;
         let age_millis = wall.millis().checked_sub(hold.id.millis());
         age_millis.filter(|&age| age <= check::Record::MOST_DETAIL.into())?;
-        let part = self.dice.spread(1..=hold.amount.min(400) + 1);
-        let instruction = self.dice.weighted(&[
+        let part = self.rng.spread(1..=hold.amount.min(400) + 1);
+        let instruction = self.rng.weighted(&[
             (3, Instruction::IncreaseHold(hold.id, part)),
             (4, Instruction::Capture(hold.id, part)),
             (2, Instruction::Release(hold.id, part)),
             (1, Instruction::CloseHold(hold.id)),
         ]);
-        let id = RequestId::new(wall.millis(), hold.id.0 | self.dice.random_range(1..=OWN_ID_BITS));
+        let id = RequestId::new(wall.millis(), hold.id.0 | self.rng.random_range(1..=OWN_ID_BITS));
         Some(Ask { id, ..hold.clone() }.instruct(instruction))
     }
 }

@@ -12,8 +12,8 @@ use std::rc::Rc;
 use rand::{Rng, RngCore};
 use types::{AccountId, Kind, Outcome, Request, RequestId, ShardId, ShardMap, UnixTime};
 
-use crate::dice::Dice;
-use crate::scenario::{Scenario, Traffic};
+use crate::parameters::{Parameters, Traffic};
+use crate::random_source::RandomSource;
 use crate::world::HASH_KEY;
 
 /// How many earlier requests are kept, to be retried or reversed.
@@ -72,7 +72,7 @@ enum Move {
 
 /// Draws requests.
 pub struct Workload {
-    dice: Dice,
+    rng: RandomSource,
     traffic: Traffic,
     shard_map: ShardMap,
     retry_window_millis: u64,
@@ -84,7 +84,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(scenario: &Scenario, mut dice: Dice) -> Self {
+    pub fn new(parameters: &Parameters, mut rng: RandomSource) -> Self {
         let usual = [
             (40, Move::Authorize),
             (12, Move::Credit),
@@ -99,12 +99,12 @@ impl Workload {
             (4, Move::ReadProfile),
         ];
         Self {
-            mix: usual.map(|(weight, what)| (weight * dice.pick(&[1, 2, 2, 6]), what)).into(),
-            dice,
-            traffic: scenario.traffic,
-            shard_map: ShardMap::new(HASH_KEY, scenario.grid.shards),
-            retry_window_millis: scenario.settings.retry_window_millis,
-            is_open: vec![false; scenario.traffic.accounts as usize + 1],
+            mix: usual.map(|(weight, what)| (weight * rng.pick(&[1, 2, 2, 6]), what)).into(),
+            rng,
+            traffic: parameters.traffic,
+            shard_map: ShardMap::new(HASH_KEY, parameters.grid.shards),
+            retry_window_millis: parameters.settings.retry_window_millis,
+            is_open: vec![false; parameters.traffic.accounts as usize + 1],
             recent: VecDeque::new(),
             overtaken: None,
         }
@@ -112,7 +112,7 @@ impl Workload {
 
     /// The next request, from a gateway whose clock shows `wall`.
     pub fn next(&mut self, wall: UnixTime) -> Ask {
-        let ask = self.overtaken.take_if(|_| self.dice.one_in(4)).unwrap_or_else(|| self.draw(wall));
+        let ask = self.overtaken.take_if(|_| self.rng.one_in(4)).unwrap_or_else(|| self.draw(wall));
         if self.recent.len() == RECALLED {
             self.recent.pop_back();
         }
@@ -140,29 +140,29 @@ impl Workload {
     /// A fresh request that `shard` must log and remember, whether or not any account is open.
     pub fn proof(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
         let account = self.shard_map.accounts_of(shard, self.traffic.accounts + 1).next().expect("endless");
-        let id = RequestId::new(wall.millis(), self.dice.random());
+        let id = RequestId::new(wall.millis(), self.rng.random());
         Ask { kind: Kind::CREDIT, id, amount: 1, ..Ask::read(account) }
     }
 
     /// Opens an account of `shard` that nothing else names.
     pub fn open_in(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
-        let first = self.dice.random_range(1 << 40..1 << 60);
+        let first = self.rng.random_range(1 << 40..1 << 60);
         let account = self.shard_map.accounts_of(shard, first).next().expect("endless");
         let fresh = self.proof(shard, wall);
         self.open(Ask { account, ..fresh })
     }
 
     fn draw(&mut self, wall: UnixTime) -> Ask {
-        let fresh = Ask { id: self.id(wall), amount: self.dice.spread(1..=400), ..Ask::read(self.account()) };
+        let fresh = Ask { id: self.id(wall), amount: self.rng.spread(1..=400), ..Ask::read(self.account()) };
         if self.is_open.get(fresh.account.0 as usize) == Some(&false) {
             return self.open(fresh);
         }
         let authorize = Ask { kind: Kind::AUTHORIZE, ..fresh.clone() };
-        let is_card = self.traffic.has_cards && !fresh.account.0.is_multiple_of(3) && !self.dice.one_in(4);
-        match self.dice.weighted(&self.mix) {
+        let is_card = self.traffic.has_cards && !fresh.account.0.is_multiple_of(3) && !self.rng.one_in(4);
+        match self.rng.weighted(&self.mix) {
             Move::Authorize if is_card => self.card(fresh, wall),
             Move::Authorize => authorize,
-            Move::Credit if self.dice.one_in(200) => {
+            Move::Credit if self.rng.one_in(200) => {
                 Ask { kind: Kind::CREDIT, amount: i64::MAX as u64, ..fresh }
             }
             Move::Credit => Ask { kind: Kind::CREDIT, ..fresh },
@@ -176,8 +176,8 @@ impl Workload {
             Move::Conflict => {
                 self.recall_payment().map_or(authorize, |paid| Ask { amount: fresh.amount, ..paid })
             }
-            Move::Nonsense if self.dice.one_in(2) => Ask { kind: Kind(99), ..fresh },
-            Move::Nonsense => Ask { amount: self.dice.pick(&[0, u64::MAX]), ..authorize },
+            Move::Nonsense if self.rng.one_in(2) => Ask { kind: Kind(99), ..fresh },
+            Move::Nonsense => Ask { amount: self.rng.pick(&[0, u64::MAX]), ..authorize },
             Move::Open => {
                 let account = self.any_account(fresh.account);
                 self.open(Ask { account, ..fresh })
@@ -197,36 +197,36 @@ impl Workload {
         const YEAR_MILLIS: u64 = 365 * 24 * 3_600_000;
         // An ID holds its memory until its own time is past, which a tight budget would wait for.
         let farthest = if self.traffic.is_memory_tight { self.retry_window_millis } else { 120_000 };
-        let millis = match self.dice.random_range(0..100) {
-            0..3 => wall.millis() - self.dice.spread(1..=self.retry_window_millis * 16),
-            3 => wall.millis() + self.dice.spread(1..=farthest),
-            4 if self.dice.one_in(4) => wall.millis() + YEAR_MILLIS,
+        let millis = match self.rng.random_range(0..100) {
+            0..3 => wall.millis() - self.rng.spread(1..=self.retry_window_millis * 16),
+            3 => wall.millis() + self.rng.spread(1..=farthest),
+            4 if self.rng.one_in(4) => wall.millis() + YEAR_MILLIS,
             _ => wall.millis(),
         };
-        RequestId::new(millis, self.dice.random())
+        RequestId::new(millis, self.rng.random())
     }
 
     /// Low numbers are hot. The one past the last is never opened.
     fn account(&mut self) -> AccountId {
         let accounts = self.traffic.accounts;
-        AccountId(match self.dice.random_range(0..100) {
+        AccountId(match self.rng.random_range(0..100) {
             0 => accounts + 1,
-            1..50 => self.dice.spread(1..=accounts),
-            _ => self.dice.random_range(1..=accounts),
+            1..50 => self.rng.spread(1..=accounts),
+            _ => self.rng.random_range(1..=accounts),
         })
     }
 
     /// `usual` if it may be opened, or else one of the sparse accounts, which see no payments.
     fn any_account(&mut self, usual: AccountId) -> AccountId {
-        if usual.0 <= self.traffic.accounts && !self.dice.one_in(3) {
+        if usual.0 <= self.traffic.accounts && !self.rng.one_in(3) {
             return usual;
         }
-        AccountId(u64::MAX - (self.dice.spread(1..=64) - 1) * 0x0101_0101_0101)
+        AccountId(u64::MAX - (self.rng.spread(1..=64) - 1) * 0x0101_0101_0101)
     }
 
     fn open(&mut self, fresh: Ask) -> Ask {
         let mut payload = self.traffic.limit.to_le_bytes().to_vec();
-        if self.dice.one_in(2) {
+        if self.rng.one_in(2) {
             payload.extend(self.profile());
         }
         Ask {
@@ -240,12 +240,12 @@ impl Workload {
     /// No two are alike, so a profile that is read back names its writer.
     fn profile(&mut self) -> Vec<u8> {
         let mut profile = vec![0; self.traffic.profile_bytes];
-        self.dice.fill_bytes(&mut profile);
+        self.rng.fill_bytes(&mut profile);
         profile
     }
 
     fn recall(&mut self) -> Option<Ask> {
-        self.recent.get(self.dice.spread(1..=RECALLED as u64) as usize - 1).cloned()
+        self.recent.get(self.rng.spread(1..=RECALLED as u64) as usize - 1).cloned()
     }
 
     fn recall_payment(&mut self) -> Option<Ask> {

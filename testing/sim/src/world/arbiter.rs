@@ -3,29 +3,29 @@
 use std::time::Duration;
 
 use protocol::Now;
-use types::{ArbiterReply, ArbiterRequest, Record, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, Configuration, UnixTime};
 
 use super::host::{Input, Pid};
-use super::{CLUSTER, HASH_KEY, Happening, Observation, World};
+use super::{CLUSTER, HASH_KEY, Observation, World, WorldEvent};
 use crate::Trace;
 use crate::clock::Clock;
-use crate::dice::Dice;
 use crate::failure::Step;
 use crate::fault::Fault;
+use crate::parameters::Parameters;
 use crate::probe::Probe;
-use crate::scenario::Scenario;
+use crate::random_source::RandomSource;
 
 pub struct Arbiter {
-    pub record: Record,
+    pub configuration: Configuration,
     pub clock: Clock,
     pub fault: Option<Fault>,
 }
 
 impl Arbiter {
-    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+    pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
         Self {
-            record: Record::genesis(CLUSTER, scenario.settings, HASH_KEY),
-            clock: Clock::draw(dice),
+            configuration: Configuration::genesis(CLUSTER, parameters.settings, HASH_KEY),
+            clock: Clock::draw(rng),
             fault: None,
         }
     }
@@ -33,46 +33,46 @@ impl Arbiter {
 
 impl World {
     pub(super) fn ask_arbiter(&mut self, pid: Pid, clocks: Now, request: ArbiterRequest) {
-        let timeout = self.scenario.machines.arbiter_timeout;
+        let timeout = self.parameters.machines.arbiter_timeout;
         let is_reached = self.hosts[pid.node.index()].reaches_arbiter
             && self.running(pid).network_layer.reaches_arbiter(clocks.monotonic);
         let is_swap = request != ArbiterRequest::Read;
         let way = match self.arbiter.fault {
             _ if !is_reached => None,
             Some(Fault::ArbiterDown) => None,
-            Some(Fault::ArbiterLossy) if self.dice.one_in(3) => None,
-            Some(Fault::ArbiterLate) if is_swap => Some(timeout + self.dice.span(timeout / 64, timeout * 2)),
+            Some(Fault::ArbiterLossy) if self.rng.one_in(3) => None,
+            Some(Fault::ArbiterLate) if is_swap => Some(timeout + self.rng.span(timeout / 64, timeout * 2)),
             _ => Some(self.way_to_arbiter()),
         };
         let is_in_time = way.is_some_and(|way| way < timeout);
         if let Some(way) = way {
             let asker = is_in_time.then_some((pid, self.now + timeout));
-            self.after(way, Happening::AtArbiter(asker, Box::new(request)));
+            self.after(way, WorldEvent::AtArbiter(asker, Box::new(request)));
         }
         if !is_in_time {
-            let wait = if self.dice.one_in(2) { self.latency() } else { timeout };
+            let wait = if self.rng.one_in(2) { self.latency() } else { timeout };
             self.deliver(pid, wait, Input::Arbiter(Box::new(ArbiterReply::Unreachable)));
         }
     }
 
     pub(super) fn arbitrate(&mut self, asker: Option<(Pid, Duration)>, request: &ArbiterRequest) -> Step {
-        let swapped = arbiter::decide(&self.arbiter.record, request);
+        let swapped = arbiter::decide(&self.arbiter.configuration, request);
         match swapped {
-            Some(new) => self.store_record(new.clone())?,
+            Some(new) => self.store_configuration(new.clone())?,
             None if *request != ArbiterRequest::Read => self.tally.reach(Probe::SwapLost),
             None => {}
         }
         let way = self.way_to_arbiter();
-        let is_lost = self.arbiter.fault == Some(Fault::ArbiterLossy) && self.dice.one_in(2);
+        let is_lost = self.arbiter.fault == Some(Fault::ArbiterLossy) && self.rng.one_in(2);
         let is_heard = !is_lost && asker.is_some_and(|(_, deadline)| self.now + way <= deadline);
         if swapped.is_some() && !is_heard {
             self.tally.reach(Probe::SwapUnacknowledged);
         }
         let Some((pid, deadline)) = asker else { return Ok(()) };
-        let step = self.scenario.machines.arbiter_clock_step.as_nanos() as u64;
+        let step = self.parameters.machines.arbiter_clock_step.as_nanos() as u64;
         let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
         let (wait, reply) = match is_heard {
-            true => (way, ArbiterReply::Current { record: self.arbiter.record.clone(), clock }),
+            true => (way, ArbiterReply::Current { configuration: self.arbiter.configuration.clone(), clock }),
             false => (deadline - self.now, ArbiterReply::Unreachable),
         };
         self.deliver(pid, wait, Input::Arbiter(Box::new(reply)));
@@ -82,15 +82,15 @@ impl World {
     fn way_to_arbiter(&mut self) -> Duration {
         match self.arbiter.fault {
             Some(Fault::ArbiterSlow) => {
-                self.dice.span(self.scenario.slots(1), self.scenario.machines.arbiter_timeout)
+                self.rng.span(self.parameters.slots(1), self.parameters.machines.arbiter_timeout)
             }
             _ => self.latency(),
         }
     }
 
-    fn store_record(&mut self, new: Record) -> Step {
-        let old = std::mem::replace(&mut self.arbiter.record, new);
-        let (new, grid) = (&self.arbiter.record, self.grid());
+    fn store_configuration(&mut self, new: Configuration) -> Step {
+        let old = std::mem::replace(&mut self.arbiter.configuration, new);
+        let (new, grid) = (&self.arbiter.configuration, self.grid());
         let cuts: Vec<_> = grid.shard_ids().map(|shard| new.last_cut(shard).slot.0).collect();
         let (epoch, members, first_slot) = (new.epoch, new.member_set(), new.first_slot);
         self.say(
@@ -102,11 +102,11 @@ impl World {
         if new.members == old.members {
             self.tally.reach(Probe::SameMembersAgain);
         }
-        if grid.replicas > 1 && members.iter().any(|member| self.member_copies(member).len() == 1) {
+        if grid.replicas > 1 && members.iter().any(|member| self.member_replicas(member).len() == 1) {
             self.tally.reach(Probe::LoneSurvivor);
         }
-        // The assumption held until now, so this record has no excuse, even if it is the one that ends it.
-        self.judge.note_record(self.now, &old, new)?;
+        // The assumption held until now, so this configuration has no excuse, even if it is the one that ends it.
+        self.checker.note_configuration(self.now, &old, new)?;
         self.check_assumption()
     }
 }

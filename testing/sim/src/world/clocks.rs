@@ -1,4 +1,4 @@
-//! Showing the judge which wall clocks each process has heard, and which slots it then took up (Rule 5).
+//! Showing the checker which wall clocks each process has heard, and which slots it then took up (Rule 5).
 
 use protocol::Now;
 use protocol::datagram::Header;
@@ -15,22 +15,24 @@ const JUMP_NANOS: i64 = 60_000_000_000;
 
 impl World {
     pub(super) fn note_own_clock(&mut self, pid: Pid, wall: UnixTime) {
-        let (now, source) = (self.now, (self.grid().replica_of(pid.node), pid.node, Incarnation::default()));
+        let (now, source) =
+            (self.now, (self.grid().replica_set_of(pid.node), pid.node, Incarnation::default()));
         self.running(pid).heard.note(now, Some(source), 0, wall);
     }
 
     pub(super) fn note_clock_in(&mut self, pid: Pid, datagram: &[u8]) {
-        if let Ok((Header { from, incarnation, number, head: Some(head), .. }, _)) = Header::decode(datagram)
+        if let Ok((Header { from, incarnation, number, heartbeat: Some(heartbeat), .. }, _)) =
+            Header::decode(datagram)
         {
-            let (now, source) = (self.now, (self.grid().replica_of(from), from, incarnation));
-            self.running(pid).heard.note(now, Some(source), number, head.clocks.wall);
+            let (now, source) = (self.now, (self.grid().replica_set_of(from), from, incarnation));
+            self.running(pid).heard.note(now, Some(source), number, heartbeat.clocks.wall);
         }
     }
 
-    /// The judge goes by the wall clocks in datagrams, so each must be its sender's true reading.
+    /// The checker goes by the wall clocks in datagrams, so each must be its sender's true reading.
     pub(super) fn demand_true_clock(pid: Pid, clocks: Now, datagram: &[u8]) -> Step {
-        if let Ok((Header { head: Some(head), .. }, _)) = Header::decode(datagram) {
-            let (said, read) = (head.clocks.wall, clocks.wall);
+        if let Ok((Header { heartbeat: Some(heartbeat), .. }, _)) = Header::decode(datagram) {
+            let (said, read) = (heartbeat.clocks.wall, clocks.wall);
             demand!(said == read, LedgerTime, "{:?} said {said:?} for a wall clock of {read:?}", pid.node);
         }
         Ok(())
@@ -46,17 +48,18 @@ impl World {
     /// Judges the slots that the process has closed and confirmed in this turn.
     pub(super) fn judge_slots(&mut self, pid: Pid, clocks: Now) -> Step {
         let process = self.hosts[pid.node.index()].process.as_mut().expect("it is its turn");
-        self.judge.time.note_heard(&process.heard);
+        self.checker.time.note_heard(&process.heard);
         let (core, heard, node) = (&process.core, &process.heard, pid.node);
-        let Some(record) = core.record() else { return Ok(()) };
+        let Some(configuration) = core.configuration() else { return Ok(()) };
         let (closed, confirmed) = (core.last_closed_slot(), core.last_confirmed_slot());
         if let Some(slot) = confirmed.filter(|_| confirmed != process.confirmed) {
-            heard.demand_allowed(|| format!("{node:?} confirmed slot {slot}"), record.time_of(slot))?;
+            heard
+                .demand_allowed(|| format!("{node:?} confirmed slot {slot}"), configuration.time_of(slot))?;
         }
         if let Some(slot) = closed.filter(|_| closed != process.closed) {
-            let time = record.time_of(slot);
+            let time = configuration.time_of(slot);
             heard.demand_allowed(|| format!("{node:?} closed slot {slot}"), time)?;
-            self.judge.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
+            self.checker.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
             if lead(time, self.now) > JUMP_NANOS {
                 self.tally.reach(Probe::LedgerTimeJumped);
             }
@@ -67,9 +70,9 @@ impl World {
 
     /// A proposal is judged as it is made, whether or not it wins.
     pub(super) fn judge_proposal(&mut self, pid: Pid, request: &ArbiterRequest) -> Step {
-        let ArbiterRequest::Swap(record) = request else { return Ok(()) };
-        let what = || format!("{:?} proposed epoch {}", pid.node, record.epoch);
-        self.running(pid).heard.demand_allowed(what, record.first_time)?;
-        self.judge.time.note_proposal(self.now, pid.node, record.first_time)
+        let ArbiterRequest::Swap(configuration) = request else { return Ok(()) };
+        let what = || format!("{:?} proposed epoch {}", pid.node, configuration.epoch);
+        self.running(pid).heard.demand_allowed(what, configuration.first_time)?;
+        self.checker.time.note_proposal(self.now, pid.node, configuration.first_time)
     }
 }

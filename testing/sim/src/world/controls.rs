@@ -12,7 +12,7 @@ use super::disk::DiskTrouble;
 /// Something that an operator could see.
 #[derive(Debug)]
 pub enum Observation {
-    /// The arbiter has stored a record with these members.
+    /// The arbiter has stored a configuration with these members.
     Epoch(NodeSet),
     Event(NodeId, Event),
 }

@@ -1,8 +1,8 @@
 //! Faults that destroy data, and the assumption that they must respect.
 //!
 //! The promises hold as long as some copy of each shard in the last epoch keeps a good disk. So a disk is harmed
-//! only while a sibling's is good. It then counts as bad until a process that started later has been admitted,
-//! since only recovery reads everything. That is not quite enough: the good sibling may be evicted afterward,
+//! only while a peer's is good. It then counts as bad until a process that started later has been admitted,
+//! since only recovery reads everything. That is not quite enough: the good peer may be evicted afterward,
 //! by a swap that is already on its way. A run in which the last good copy slips away like that ends there.
 
 use std::time::Duration;
@@ -43,37 +43,41 @@ impl Wear {
 
 impl World {
     /// The members that hold the same shard as `node`, itself included.
-    pub fn member_copies(&self, node: NodeId) -> NodeSet {
-        self.record().member_set() & self.grid().copies_of(self.grid().shard_of(node))
+    pub fn member_replicas(&self, node: NodeId) -> NodeSet {
+        self.configuration().member_set() & self.grid().replicas_of(self.grid().shard_of(node))
     }
 
-    /// Whether a sibling in the last epoch has a good disk.
+    /// Whether a peer in the last epoch has a good disk.
     pub(super) fn may_harm(&self, node: NodeId) -> bool {
-        self.member_copies(node)
+        self.member_replicas(node)
             .without(node)
             .iter()
-            .any(|copy| self.hosts[copy.index()].wear.harmed.is_none())
+            .any(|replica| self.hosts[replica.index()].wear.harmed.is_none())
     }
 
     /// Whether the shard could do without `node`'s memory.
     pub(super) fn may_crash(&self, node: NodeId) -> bool {
         let wear = &self.hosts[node.index()].wear;
-        wear.harmed.is_none() || !self.member_copies(node).contains(node) || self.may_harm(node)
+        wear.harmed.is_none() || !self.member_replicas(node).contains(node) || self.may_harm(node)
     }
 
-    /// Ends the run if a shard's log is neither on a good disk of its last epoch nor in such a copy's memory.
+    /// Ends the run if a shard's log is neither on a good disk of its last epoch nor in such a replica's memory.
     pub(super) fn check_assumption(&self) -> Step {
-        let has_log = |copy: NodeId| {
-            let host = &self.hosts[copy.index()];
+        let has_log = |replica: NodeId| {
+            let host = &self.hosts[replica.index()];
             host.wear
                 .harmed
                 .is_none_or(|(first, _)| host.process.as_ref().is_some_and(|it| it.started < first))
         };
-        let is_safe = |member| self.member_copies(member).iter().any(has_log);
-        if self.record().member_set().iter().all(is_safe) { Ok(()) } else { Err(Halt::BeyondAssumption) }
+        let is_safe = |member| self.member_replicas(member).iter().any(has_log);
+        if self.configuration().member_set().iter().all(is_safe) {
+            Ok(())
+        } else {
+            Err(Halt::BeyondAssumption)
+        }
     }
 
-    /// The disk itself, for a story that harms it in a way of its own.
+    /// The disk itself, for a scenario that harms it in a way of its own.
     pub fn disk(&self, node: NodeId) -> &MemoryDisk {
         &self.hosts[node.index()].disk
     }
@@ -82,14 +86,14 @@ impl World {
     pub fn photograph_disk(&mut self, node: NodeId) {
         let host = &mut self.hosts[node.index()];
         if host.wear.snapshots.len() == SNAPSHOTS_KEPT {
-            host.wear.snapshots.remove(self.dice.random_range(0..SNAPSHOTS_KEPT));
+            host.wear.snapshots.remove(self.rng.random_range(0..SNAPSHOTS_KEPT));
         }
         host.wear.snapshots.push(host.disk.snapshot());
     }
 
     /// Harms the disk, and counts it as bad. For a wipe or a rollback the process must be down.
     pub(super) fn harm(&mut self, node: NodeId, fault: Fault) {
-        let kind = self.dice.weighted(&[
+        let kind = self.rng.weighted(&[
             (4, FileKind::Log),
             (3, FileKind::Part),
             (1, FileKind::Manifest),
@@ -100,23 +104,23 @@ impl World {
         let first = host.wear.harmed.map_or(self.now, |(first, _)| first);
         (host.wear.harmed, host.wear.was_ever_harmed) = (Some((first, self.now)), true);
         match fault {
-            Fault::Rot => drop(host.disk.flip_bit(kind)),
+            Fault::Corruption => drop(host.disk.flip_bit(kind)),
             // Nothing but a restart would ever miss the log of a process that has it open.
             Fault::LostFile if kind == FileKind::Log && host.process.is_some() => {}
             Fault::LostFile => drop(host.disk.remove_file(kind)),
-            Fault::Rollback if let Some(past) = host.wear.snapshots.choose(&mut self.dice) => {
+            Fault::Rollback if let Some(past) = host.wear.snapshots.choose(&mut self.rng) => {
                 host.disk.restore(past)
             }
             _ => host.disk.wipe(),
         }
-        if self.scenario.tuning.feed_bytes > 0 && matches!(fault, Fault::Rot | Fault::LostFile) {
+        if self.parameters.tuning.feed_bytes > 0 && matches!(fault, Fault::Corruption | Fault::LostFile) {
             self.harm_feed(node);
         }
     }
 
     /// Flips a bit in a file of the node's feed, or loses the file. No answer rests on those files.
     pub(super) fn harm_feed(&mut self, node: NodeId) {
-        let loses_file = self.dice.one_in(4);
+        let loses_file = self.rng.one_in(4);
         self.say_of(Trace::Events, node, format_args!("HARMED: the feed (a file is lost: {loses_file})"));
         let host = &mut self.hosts[node.index()];
         host.wear.was_ever_harmed = true;
@@ -129,9 +133,9 @@ impl World {
 
     /// Harms the disk of a node that is down, in a way that the node can tell, whatever the assumption says.
     pub fn ruin_disk(&mut self, node: NodeId) {
-        let kind = self.dice.weighted(&[(6, FileKind::Log), (1, FileKind::Part), (1, FileKind::Manifest)]);
-        let fault = self.dice.weighted(&[
-            (4, Fault::Rot),
+        let kind = self.rng.weighted(&[(6, FileKind::Log), (1, FileKind::Part), (1, FileKind::Manifest)]);
+        let fault = self.rng.weighted(&[
+            (4, Fault::Corruption),
             (1, Fault::LostFile),
             (1, Fault::Wipe),
             (2, Fault::Rollback),
@@ -139,9 +143,9 @@ impl World {
         self.say_of(Trace::Events, node, format_args!("RUINED: {fault:?} ({kind:?})"));
         self.hosts[node.index()].wear.was_ever_harmed = true;
         let host = &self.hosts[node.index()];
-        let cut = self.record().last_cut(self.grid().shard_of(node)).slot;
+        let cut = self.configuration().last_cut(self.grid().shard_of(node)).slot;
         let is_ruined = match fault {
-            Fault::Rot => host.disk.flip_bit(kind),
+            Fault::Corruption => host.disk.flip_bit(kind),
             Fault::LostFile => host.disk.remove_file(kind),
             Fault::Rollback => {
                 let past = host

@@ -6,10 +6,10 @@ use storage::{Disk, Job, StoreError};
 use types::NodeId;
 
 use super::host::{Input, Pid};
-use super::{Death, Happening, World};
+use super::{Death, World, WorldEvent};
 use crate::Trace;
+use crate::checker::DiskUse;
 use crate::failure::{Step, demand};
-use crate::judge::DiskUse;
 use crate::probe::Probe;
 
 /// What is wrong with a disk, short of losing data.
@@ -29,7 +29,7 @@ pub struct DiskTrouble {
 impl World {
     pub(super) fn queue_job(&mut self, pid: Pid, job: Job) {
         let wait = self.half_a_job(pid.node) + self.disk_trouble(pid.node).delay;
-        self.after(wait, Happening::DiskJob(pid, Box::new(job)));
+        self.after(wait, WorldEvent::DiskJob(pid, Box::new(job)));
     }
 
     pub(super) fn run_job(&mut self, pid: Pid, job: Box<Job>) -> Step {
@@ -38,17 +38,17 @@ impl World {
         }
         let trouble = self.disk_trouble(pid.node);
         if trouble.is_hung || (trouble.is_hung_once_read && !matches!(*job, Job::Recover)) {
-            let wait = self.dice.about(self.scenario.slots(4));
-            self.after(wait, Happening::DiskJob(pid, job));
+            let wait = self.rng.about(self.parameters.slots(4));
+            self.after(wait, WorldEvent::DiskJob(pid, job));
             return Ok(());
         }
         self.say_of(Trace::Jobs, pid.node, format_args!("runs {}", Brief(&job)));
         if let Job::Publish { checkpoint, .. } = &*job {
-            self.judge.note_disk_use(pid.node, checkpoint, self.disk_use(pid.node))?;
+            self.checker.note_disk_use(pid.node, checkpoint, self.disk_use(pid.node))?;
         }
-        if let Job::Install { checkpoint, record } = &*job {
-            let (node, its, known) = (pid.node, checkpoint.image.applied_epoch, record.epoch);
-            demand!(its <= known, Copies, "{node:?} installs a checkpoint of epoch {its} in epoch {known}");
+        if let Job::Install { checkpoint, configuration } = &*job {
+            let (node, its, known) = (pid.node, checkpoint.image.applied_epoch, configuration.epoch);
+            demand!(its <= known, Replicas, "{node:?} installs a checkpoint of epoch {its} in epoch {known}");
         }
         match self.running(pid).store.run(*job) {
             Ok(done) => {
@@ -66,7 +66,7 @@ impl World {
         demand!(self.hosts[node.index()].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
         self.tally.reach(Probe::StoppedByDisk);
         self.clear_disk_traps(node);
-        let death = self.dice.pick(&[Death::Killed, Death::PowerCut]);
+        let death = self.rng.pick(&[Death::Killed, Death::PowerCut]);
         self.crash(node, death)
     }
 
@@ -82,13 +82,13 @@ impl World {
         let disk = &self.hosts[node.index()].disk;
         let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
         // The spare files may take as much as the log.
-        let types::Tuning { log_bytes, feed_bytes, .. } = self.scenario.tuning;
+        let types::Tuning { log_bytes, feed_bytes, .. } = self.parameters.tuning;
         DiskUse { parts, bytes: disk.bytes_used().saturating_sub(2 * log_bytes + feed_bytes) }
     }
 
     fn half_a_job(&mut self, node: NodeId) -> Duration {
-        let most = (self.scenario.machines.disk_job + self.hosts[node.index()].trouble.slowness) / 2;
-        self.dice.span(most / 8, most)
+        let most = (self.parameters.machines.disk_job + self.hosts[node.index()].trouble.slowness) / 2;
+        self.rng.span(most / 8, most)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A reader of the feed, with the client's own cursors and merge. It asks whichever copy the dice choose, be that
+//! A reader of the feed, with the client's own cursors and merge. It asks whichever replica the dice choose, be that
 //! paused, cut off or about to be evicted, and all that it is ever given must be right.
 
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ use types::feed::{Call, Frontier, Reach, Reply, Stamp};
 use types::{AccountId, NodeId, ShardId, Slot};
 
 use super::{Death, World};
+use crate::checker::Expect;
 use crate::failure::{Step, demand, fail};
-use crate::judge::Expect;
-use crate::scenario::Profile;
+use crate::parameters::Profile;
 
 pub struct FeedReader {
     cursors: Vec<Cursor>,
@@ -70,11 +70,11 @@ fn scrub(store: &Store<MemoryDisk>) -> Reach {
 }
 
 impl World {
-    /// Lost answers and copies that disagree are beyond what the feed promises.
+    /// Lost answers and replicas that disagree are beyond what the feed promises.
     fn has_feed(&self) -> bool {
-        self.scenario.tuning.feed_bytes > 0
-            && self.scenario.profile != Profile::Divergence
-            && self.judge.expect != Expect::LostAnswers
+        self.parameters.tuning.feed_bytes > 0
+            && self.parameters.profile != Profile::Divergence
+            && self.checker.expect != Expect::LostAnswers
     }
 
     fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
@@ -100,18 +100,19 @@ impl World {
         Ok(())
     }
 
-    /// With every node serving and no traffic: copies fill their gaps, and the feed has every answer.
+    /// With every node serving and no traffic: replicas fill their gaps, and the feed has every answer.
     pub fn audit_feed(&mut self) -> Step {
         if !self.has_feed() {
             return Ok(());
         }
-        let (grid, budget) = (self.grid(), self.scenario.tuning.feed_bytes);
-        // Like `clockwork wait`, this has every copy read its files before it believes what the copy says of them.
+        let (grid, budget) = (self.grid(), self.parameters.tuning.feed_bytes);
+        // Like `clockwork wait`, this has every replica read its files before it believes what the replica says of
+        // them.
         self.hosts.iter().flat_map(|host| &host.process).for_each(|process| _ = scrub(&process.store));
         let reaches =
             |world: &Self| grid.nodes().iter().map(|node| world.reach_of(node)).collect::<Option<Vec<_>>>();
         let has_overflowed = |all: &[Reach]| all.iter().any(|reach| reach.bytes > budget / 4 * 3);
-        self.demand("the copies' feeds reach equally far", |world| {
+        self.demand("the replicas' feeds reach equally far", |world| {
             let is_level = |all: &[Reach], node: NodeId| {
                 all[node.index()].oldest == all[grid.node(0, grid.shard_of(node)).index()].oldest
             };
@@ -125,28 +126,28 @@ impl World {
             return Ok(());
         }
         // The last answers are reads, which is what a real reader takes its end from.
-        let decided = self.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided());
+        let decided = self.checker.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided());
         let end = decided.map(|attempt| attempt.position.slot).max().expect("every node has decided a read");
         self.demand("the reader has caught up", |world| world.reader.merge.passed() >= end)?;
         self.compare_feed_with_answers()?;
-        if grid.replicas > 1 && !has_overflowed(&all) && self.dice.one_in(2) {
+        if grid.replicas > 1 && !has_overflowed(&all) && self.rng.one_in(2) {
             self.demand_silent_damage_is_repaired(&all)?;
         }
-        (0..grid.replicas).try_for_each(|replica| self.read_feed_again(replica))
+        (0..grid.replicas).try_for_each(|replica_set| self.read_feed_again(replica_set))
     }
 
     /// The reader has passed all that is damaged here, so only the node's own scrub can find it.
     fn demand_silent_damage_is_repaired(&mut self, all: &[Reach]) -> Step {
         let node = self.any_node();
-        (0..self.dice.random_range(1..=3)).for_each(|_| self.harm_feed(node));
-        if self.dice.one_in(3) {
+        (0..self.rng.random_range(1..=3)).for_each(|_| self.harm_feed(node));
+        if self.rng.one_in(3) {
             self.stop(node, Death::Killed);
             self.start(node)?;
         }
         // The round under way may have passed the damage, and a slow peer may have to send everything again.
-        let (tuning, bytes) = (self.scenario.tuning, all[node.index()].bytes);
+        let (tuning, bytes) = (self.parameters.tuning, all[node.index()].bytes);
         let seconds = 2 * bytes / tuning.scrub_bytes_per_s + 3 * bytes / (tuning.copy_bytes_per_s / 8);
-        let limit = self.scenario.slots(10_000) + Duration::from_secs(10 + seconds);
+        let limit = self.parameters.slots(10_000) + Duration::from_secs(10 + seconds);
         self.demand_within("the damaged feed is repaired", limit, |world| {
             // A copy of the disk is read, so that the node learns nothing from this.
             let disk = MemoryDisk::new(0);
@@ -159,7 +160,7 @@ impl World {
 
     fn compare_feed_with_answers(&self) -> Step {
         let changes = &self.reader.changes;
-        for attempt in self.judge.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()) {
+        for attempt in self.checker.at_nodes.attempts().iter().filter(|attempt| attempt.is_decided()) {
             let found = changes.binary_search_by_key(&attempt.position.into(), |change| change.position);
             let found = found.ok().map(|index| changes[index]);
             let (ask, told) =
@@ -179,19 +180,19 @@ impl World {
     }
 
     /// One replica's files alone must give what the reader got from all.
-    fn read_feed_again(&self, replica: u8) -> Step {
+    fn read_feed_again(&self, replica_set: u8) -> Step {
         let mut again = FeedReader::new(self.grid().shards);
         for shard in self.grid().shard_ids() {
             let mut last = None;
             while let after = again.cursors[shard.index()].after()
                 && last.replace(after) != Some(after)
             {
-                again.take(shard, self.ask_feed(self.grid().node(replica, shard), Call::Read(after)))?;
+                again.take(shard, self.ask_feed(self.grid().node(replica_set, shard), Call::Read(after)))?;
             }
         }
         let (first, second) = (&self.reader.changes, &again.changes);
         let is_same = first.starts_with(second) || second.starts_with(first);
-        demand!(is_same, Feed, "replica {replica} has another feed than the reader got");
+        demand!(is_same, Feed, "replica {replica_set} has another feed than the reader got");
         Ok(())
     }
 }

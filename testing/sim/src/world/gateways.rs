@@ -7,14 +7,14 @@ use client::{Action, Completion, ConnectionId, Gateway, Options};
 use rand::Rng;
 use types::{Answer, Class, Outcome, UnixTime};
 
-use super::door::Line;
 use super::host::{Input, Pid};
-use super::{CLUSTER, Happening, World};
+use super::router::Line;
+use super::{CLUSTER, World, WorldEvent};
+use crate::checker::Checker;
 use crate::clock::{Clock, true_time};
-use crate::dice::Dice;
 use crate::failure::Step;
-use crate::judge::Judge;
-use crate::scenario::Scenario;
+use crate::parameters::Parameters;
+use crate::random_source::RandomSource;
 use crate::workload::Ask;
 
 /// The deadline of each attempt at a request that must be decided. With short deadlines, retries alone
@@ -33,7 +33,7 @@ pub enum Purpose {
 }
 
 /// Something that a gateway learns.
-pub enum News {
+pub enum GatewayEvent {
     Request(Box<Ask>, Purpose),
     Bytes(ConnectionId, Vec<u8>),
     Closed(ConnectionId),
@@ -41,7 +41,7 @@ pub enum News {
 }
 
 /// One gateway's machine.
-struct Station {
+struct GatewayHost {
     /// A request's token is its number in the history, and its purpose.
     core: Gateway<(usize, Purpose)>,
     clock: Clock,
@@ -54,27 +54,27 @@ struct Station {
 }
 
 pub struct Gateways {
-    stations: Vec<Station>,
+    stations: Vec<GatewayHost>,
     is_sending: bool,
     /// The requests that are on their way, or wait to be tried again, by purpose.
     unfinished: [usize; 3],
 }
 
 impl Gateways {
-    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+    pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
         let station = |number| {
-            let options = Options { number, patience: scenario.traffic.patience, ..Options::default() };
-            Station {
-                core: Gateway::new(CLUSTER, scenario.grid, options, dice.random()),
-                clock: Clock::draw(dice),
+            let options = Options { number, patience: parameters.traffic.patience, ..Options::default() };
+            GatewayHost {
+                core: Gateway::new(CLUSTER, parameters.grid, options, rng.random()),
+                clock: Clock::draw(rng),
                 peers: BTreeMap::new(),
-                latency: dice.about(scenario.machines.latency),
+                latency: rng.about(parameters.machines.latency),
                 stalled_until: Duration::ZERO,
                 next_timer: Duration::MAX,
             }
         };
         Self {
-            stations: (0..scenario.traffic.gateways).map(station).collect(),
+            stations: (0..parameters.traffic.gateways).map(station).collect(),
             is_sending: false,
             unfinished: [0; 3],
         }
@@ -99,20 +99,20 @@ impl World {
 
     /// The time that goes into new IDs. If two clocks have carried ledger time ahead, the gateways' go along.
     pub fn gateways_time(&self) -> UnixTime {
-        true_time(self.now) + self.judge.time.lead()
+        true_time(self.now) + self.checker.time.lead()
     }
 
     /// Has any one of the gateways send a request, after `delay`.
     pub fn submit(&mut self, delay: Duration, ask: Ask, purpose: Purpose) {
         let gateway = self.any_gateway();
         self.gateways.unfinished[purpose as usize] += 1;
-        self.after(delay, Happening::AtGateway(gateway, News::Request(Box::new(ask), purpose)));
+        self.after(delay, WorldEvent::AtGateway(gateway, GatewayEvent::Request(Box::new(ask), purpose)));
     }
 
     pub(super) fn make_request(&mut self) {
-        let gap = self.scenario.traffic.gap.mul_f64(self.dice.random_range(0.0..2.0));
-        self.after(gap, Happening::NewRequest);
-        if self.gateways.is_sending && self.unfinished_errands() < self.scenario.traffic.most_unfinished {
+        let gap = self.parameters.traffic.gap.mul_f64(self.rng.random_range(0.0..2.0));
+        self.after(gap, WorldEvent::NewRequest);
+        if self.gateways.is_sending && self.unfinished_errands() < self.parameters.traffic.most_unfinished {
             self.surge(1);
         }
     }
@@ -130,30 +130,30 @@ impl World {
         let gateway = self.any_gateway();
         let station = &mut self.gateways.stations[gateway as usize];
         station.stalled_until = station.stalled_until.max(self.now + span);
-        let reset: Vec<_> = station.peers.keys().copied().filter(|_| self.dice.one_in(3)).collect();
+        let reset: Vec<_> = station.peers.keys().copied().filter(|_| self.rng.one_in(3)).collect();
         reset.into_iter().for_each(|connection| self.reset_line(Line { gateway, connection }));
     }
 
     pub(super) fn reset_line(&mut self, line: Line) {
-        self.send_to_gateway(line.gateway, News::Closed(line.connection));
+        self.send_to_gateway(line.gateway, GatewayEvent::Closed(line.connection));
     }
 
-    pub(super) fn send_to_gateway(&mut self, gateway: u32, news: News) {
-        self.after(self.stream_delay(gateway), Happening::AtGateway(gateway, news));
+    pub(super) fn send_to_gateway(&mut self, gateway: u32, gateway_event: GatewayEvent) {
+        self.after(self.stream_delay(gateway), WorldEvent::AtGateway(gateway, gateway_event));
     }
 
-    pub(super) fn tell_gateway(&mut self, gateway: u32, news: News) -> Step {
+    pub(super) fn tell_gateway(&mut self, gateway: u32, gateway_event: GatewayEvent) -> Step {
         let station = &mut self.gateways.stations[gateway as usize];
         let now = station.clock.monotonic(self.now);
-        match news {
-            News::Timer if station.next_timer != self.now => return Ok(()),
-            News::Timer => station.next_timer = Duration::MAX,
-            News::Bytes(connection, bytes) => station.core.handle_bytes(now, connection, &bytes),
-            News::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
-            News::Request(ask, purpose) => {
-                let number = self.judge.at_gateways.begin(self.now, gateway, (*ask).clone());
+        match gateway_event {
+            GatewayEvent::Timer if station.next_timer != self.now => return Ok(()),
+            GatewayEvent::Timer => station.next_timer = Duration::MAX,
+            GatewayEvent::Bytes(connection, bytes) => station.core.handle_bytes(now, connection, &bytes),
+            GatewayEvent::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
+            GatewayEvent::Request(ask, purpose) => {
+                let number = self.checker.at_gateways.begin(self.now, gateway, (*ask).clone());
                 let deadline = match purpose {
-                    Purpose::Traffic => now + self.scenario.traffic.deadline,
+                    Purpose::Traffic => now + self.parameters.traffic.deadline,
                     Purpose::Settlement | Purpose::Proof => now + LONG_DEADLINE,
                 };
                 if let Err(refusal) = station.core.submit(ask.request(), deadline, (number, purpose)) {
@@ -185,7 +185,7 @@ impl World {
         let next = station.clock.when(station.core.next_deadline()).max(self.now + Duration::from_micros(1));
         if next < station.next_timer {
             station.next_timer = next;
-            self.agenda.add(next, Happening::AtGateway(gateway, News::Timer));
+            self.event_queue.add(next, WorldEvent::AtGateway(gateway, GatewayEvent::Timer));
         }
         Ok(())
     }
@@ -222,14 +222,14 @@ impl World {
     fn complete(&mut self, completion: Completion<(usize, Purpose)>) -> Step {
         let Completion { token: (number, purpose), outcome, position, balance, payload, node } = completion;
         let answer = Answer { outcome, position, balance, payload: &payload };
-        let expect = self.judge.expect;
-        let attempt = self.judge.at_gateways.end(self.now, number, node, answer)?;
-        Judge::note_outcome(expect, attempt)?;
+        let expect = self.checker.expect;
+        let attempt = self.checker.at_gateways.end(self.now, number, node, answer)?;
+        Checker::note_outcome(expect, attempt)?;
         let ask = attempt.ask.clone();
         self.workload.note(&ask, outcome);
         self.gateways.unfinished[purpose as usize] -= 1;
 
-        let rest = self.dice.about(self.scenario.slots(30));
+        let rest = self.rng.about(self.parameters.slots(30));
         let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
         match purpose {
             Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
@@ -239,7 +239,7 @@ impl World {
             Purpose::Proof if outcome.class() == Class::Refused => {
                 let ask = self
                     .workload
-                    .proof(self.record().shard_map().shard_for(ask.account), self.gateways_time());
+                    .proof(self.configuration().shard_map().shard_for(ask.account), self.gateways_time());
                 // A rest would make the new ID too old for a short retry window.
                 self.submit(Duration::ZERO, ask, purpose);
             }
@@ -249,7 +249,7 @@ impl World {
     }
 
     fn any_gateway(&mut self) -> u32 {
-        self.dice.random_range(0..self.scenario.traffic.gateways)
+        self.rng.random_range(0..self.parameters.traffic.gateways)
     }
 
     fn stream_delay(&self, gateway: u32) -> Duration {

@@ -12,16 +12,16 @@ use types::{ArbiterReply, Grid, NodeId, Point, Settings, ShardId, Slot};
 use super::controls::LinkFaults;
 use super::damage::Wear;
 use super::disk::DiskTrouble;
-use super::door::{Door, Line};
-use super::nemesis::Fuse;
-use super::{CLUSTER, Happening, World};
+use super::nemesis::FaultTrigger;
+use super::router::{Line, Router};
+use super::{CLUSTER, World, WorldEvent};
 use crate::Trace;
-use crate::agenda::Agenda;
+use crate::checker::HeardClocks;
 use crate::clock::Clock;
-use crate::dice::Dice;
+use crate::event_queue::EventQueue;
 use crate::failure::Step;
-use crate::judge::HeardClocks;
-use crate::scenario::Scenario;
+use crate::parameters::Parameters;
+use crate::random_source::RandomSource;
 
 /// One life of a node. What was meant for an earlier life never reaches a later one, except for datagrams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +74,7 @@ pub enum Input {
     Reply(CallId, Option<Box<TransferReply>>),
     FromGateway(Line, Vec<u8>),
     HungUp(Line),
-    /// A read that the story puts to this very node.
+    /// A read that the scenario puts to this very node.
     Examination,
 }
 
@@ -86,18 +86,18 @@ pub struct Process {
     pub store: Store<MemoryDisk>,
     pub clock_layer: ClockLayer,
     pub network_layer: NetworkLayer,
-    pub door: Door,
-    pub inbox: Agenda<Input>,
+    pub router: Router,
+    pub inbox: EventQueue<Input>,
     /// For each call that has come in: who made it, and what they call it.
     pub callers: BTreeMap<CallId, (Pid, CallId)>,
     pub calls_taken: u64,
     /// The one entry of the world's agenda that counts as its next turn.
-    pub next_turn: Duration,
+    pub next_iteration: Duration,
     /// It is in its last turn, or paused, until then.
     pub busy_until: Duration,
     /// The clock readings of a turn that a pause has cut in two.
     pub interrupted: Option<Now>,
-    pub fuse: Option<Fuse>,
+    pub fault_trigger: Option<FaultTrigger>,
     /// Whether it has begun an epoch and has not been told of its eviction since.
     pub is_member: bool,
     pub applied: Point,
@@ -108,10 +108,10 @@ pub struct Process {
 }
 
 impl Host {
-    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+    pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
         Self {
-            clock: Clock::draw(dice),
-            disk: MemoryDisk::new(dice.random()),
+            clock: Clock::draw(rng),
+            disk: MemoryDisk::new(rng.random()),
             trouble: DiskTrouble::default(),
             wear: Wear::default(),
             faults: Faults::default(),
@@ -119,11 +119,11 @@ impl Host {
             black_hole: None,
             starvation: None,
             stall_at_epochs: None,
-            links: vec![LinkFaults::default(); scenario.grid.size()],
+            links: vec![LinkFaults::default(); parameters.grid.size()],
             reaches_arbiter: true,
             has_power: true,
-            replicas: scenario.grid.replicas,
-            ledger_settings: scenario.settings,
+            replicas: parameters.grid.replicas,
+            ledger_settings: parameters.settings,
             process: None,
             lives: 0,
         }
@@ -155,16 +155,16 @@ impl World {
             started: self.now,
             core: Node::new(config, host.steady_now(self.now)),
             store,
-            clock_layer: ClockLayer::new(self.dice.random()),
-            network_layer: NetworkLayer::new(self.dice.random()),
-            door: Door::default(),
-            inbox: Agenda::new(),
+            clock_layer: ClockLayer::new(self.rng.random()),
+            network_layer: NetworkLayer::new(self.rng.random()),
+            router: Router::default(),
+            inbox: EventQueue::new(),
             callers: BTreeMap::new(),
             calls_taken: 0,
-            next_turn: Duration::MAX,
+            next_iteration: Duration::MAX,
             busy_until: self.now,
             interrupted: None,
-            fuse: None,
+            fault_trigger: None,
             is_member: false,
             applied: Point::default(),
             closed: None,
@@ -188,12 +188,12 @@ impl World {
             host.disk.crash();
             host.has_power = false;
         } else if let Some(process) = process {
-            process.door.lines().for_each(|line| self.reset_line(line));
+            process.router.lines().for_each(|line| self.reset_line(line));
             process.callers.into_values().for_each(|(caller, call)| self.fail_call(caller, call));
         }
     }
 
-    /// Makes the node's ledger run out of memory at once, so that it answers otherwise than its siblings.
+    /// Makes the node's ledger run out of memory at once, so that it answers otherwise than its peers.
     pub fn break_ledger(&mut self, node: NodeId) {
         self.hosts[node.index()].ledger_settings.account_memory = 100;
     }
@@ -206,7 +206,7 @@ impl World {
             .zip(&mut self.hosts)
             .filter_map(|(node, host)| Some((node, host.process.as_mut()?)));
         let testimonies = running.map(|(node, process)| (node, process.core.testify())).collect();
-        let decision = protocol::recover::accept_loss(shard, grid.copies_of(shard), &testimonies);
+        let decision = protocol::recover::accept_loss(shard, grid.replicas_of(shard), &testimonies);
         self.say(Trace::Events, format_args!("== the operator accepts the loss of {shard:?}: {decision:?}"));
         let Ok((consent, _)) = decision else { return false };
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
@@ -231,13 +231,13 @@ impl World {
     pub(super) fn open_store(&self, node: NodeId, disk: MemoryDisk) -> Result<Store<MemoryDisk>, StoreError> {
         let identity = Identity { cluster: CLUSTER, node, shard: self.grid().shard_of(node) };
         let settings = self.hosts[node.index()].ledger_settings;
-        Store::open(disk, identity, settings, self.scenario.tuning, ledger::Memory::default())
+        Store::open(disk, identity, settings, self.parameters.tuning, ledger::Memory::default())
     }
 
     fn config(&mut self, me: NodeId) -> Config {
-        let Scenario { grid, settings, tuning, machines, .. } = self.scenario;
+        let Parameters { grid, settings, tuning, machines, .. } = self.parameters;
         // A node that has been removed can only start from an old file.
-        let replicas = self.hosts[me.index()].replicas.max(grid.replica_of(me) + 1);
+        let replicas = self.hosts[me.index()].replicas.max(grid.replica_set_of(me) + 1);
         let grid = Grid { replicas, ..grid };
         Config {
             cluster: CLUSTER,
@@ -247,7 +247,7 @@ impl World {
             tuning,
             datagram_bytes: vec![machines.datagram_bytes; grid.size()],
             receive_buffer_bytes: machines.receive_buffer_bytes,
-            seed: self.dice.random(),
+            seed: self.rng.random(),
         }
     }
 
@@ -261,7 +261,7 @@ impl World {
             process.clock_layer.set(host.faults.clock, now);
             process.network_layer.set(host.faults.network, now);
         }
-        self.judge.time.note_clock_faults(host.faults.clock);
+        self.checker.time.note_clock_faults(host.faults.clock);
         // A pause or a jump happens once, and must not be repeated with the next change.
         (host.faults.network.pause_millis, host.faults.clock.monotonic_jump_millis) = (0, 0);
     }
@@ -280,16 +280,16 @@ impl World {
         let at = at.max(self.now);
         let Some(process) = self.process(pid) else { return };
         let at = at.max(process.busy_until);
-        if at < process.next_turn {
-            process.next_turn = at;
-            self.agenda.add(at, Happening::Turn(pid));
+        if at < process.next_iteration {
+            process.next_iteration = at;
+            self.event_queue.add(at, WorldEvent::Iteration(pid));
         }
     }
 
     /// Stops the process for `span` from now, in place of any earlier pause.
     pub fn pause(&mut self, node: NodeId, span: Duration) {
         if let Some(process) = &mut self.hosts[node.index()].process {
-            (process.busy_until, process.next_turn) = (self.now + span, Duration::MAX);
+            (process.busy_until, process.next_iteration) = (self.now + span, Duration::MAX);
             let pid = process.pid;
             self.wake(pid, self.now);
         }

@@ -6,27 +6,27 @@ use protocol::{CallId, Now, TransferReply, TransferRequest};
 use types::NodeId;
 
 use super::host::{Input, Pid};
-use super::{Happening, World};
+use super::{World, WorldEvent};
 use crate::Trace;
 use crate::failure::{Step, demand, fail};
 
 impl World {
     /// The time that one message takes from one machine to another.
     pub(super) fn latency(&mut self) -> Duration {
-        self.dice.about(self.scenario.machines.latency)
+        self.rng.about(self.parameters.machines.latency)
     }
 
     pub(super) fn send_datagram(&mut self, pid: Pid, clocks: Now, to: NodeId, datagram: &[u8]) -> Step {
-        let (bytes, most) = (datagram.len(), self.scenario.machines.datagram_bytes);
+        let (bytes, most) = (datagram.len(), self.parameters.machines.datagram_bytes);
         demand!(bytes <= most, Messages, "a datagram has {bytes} bytes, where {most} fit");
         self.fingerprint = self.fingerprint.then(datagram);
         let host = &mut self.hosts[pid.node.index()];
         if host.black_hole.is_some_and(|least| bytes >= least) || host.links[to.index()].drops(bytes) {
             return Ok(());
         }
-        if host.sends_stragglers && self.dice.one_in(20) {
-            let delay = self.dice.span(self.scenario.slots(1), self.scenario.weather.longest);
-            self.after(delay, Happening::Straggler { from: pid.node, to, datagram: datagram.to_vec() });
+        if host.sends_stragglers && self.rng.one_in(20) {
+            let delay = self.rng.span(self.parameters.slots(1), self.parameters.fault_schedule.longest);
+            self.after(delay, WorldEvent::Straggler { from: pid.node, to, datagram: datagram.to_vec() });
         }
         if self.running(pid).network_layer.send(clocks.monotonic, to, datagram) {
             self.deliver_datagram(pid.node, to, datagram.to_vec());
@@ -38,7 +38,7 @@ impl World {
         if let Some(pid) = self.pid_of(to) {
             // A link that is in good order keeps its datagrams in order, so each has a latency of its own.
             let share = 8 + u32::from(from.0 * 3 % 9 + to.0) % 9;
-            let delay = self.scenario.machines.latency * share / 16 + self.link_faults(from, to).delay;
+            let delay = self.parameters.machines.latency * share / 16 + self.link_faults(from, to).delay;
             self.deliver(pid, delay, Input::Datagram(from, datagram));
         }
     }
@@ -65,7 +65,7 @@ impl World {
         let link = *self.link_faults(pid.node, to);
         let is_open = !link.is_cut && self.running(pid).network_layer.can_send(clocks.monotonic, to);
         match self.pid_of(to).filter(|_| is_open) {
-            Some(source) if let Some(held) = &mut self.held_calls => {
+            Some(source) if let Some(held) = &mut self.stalled_calls => {
                 held.push((source, Input::Call(pid, call, request)));
             }
             Some(source) => {
@@ -77,12 +77,12 @@ impl World {
     }
 
     /// Keeps every call between nodes on its way, as a stream that waits for a retransmission would.
-    pub fn hold_calls(&mut self) {
-        self.held_calls = Some(Vec::new());
+    pub fn stall_calls(&mut self) {
+        self.stalled_calls = Some(Vec::new());
     }
 
     pub fn release_calls(&mut self) {
-        for (source, call) in self.held_calls.take().unwrap_or_default() {
+        for (source, call) in self.stalled_calls.take().unwrap_or_default() {
             self.deliver(source, Duration::ZERO, call);
         }
     }
@@ -133,16 +133,16 @@ impl World {
 
     /// The caller mostly learns that its call has failed, but sometimes never hears of it again.
     fn lose_call(&mut self, caller: Pid, call: CallId) {
-        if !self.dice.one_in(8) {
+        if !self.rng.one_in(8) {
             self.fail_call(caller, call);
         }
     }
 
     /// A stream loses nothing, but now and then it waits long for a retransmission.
     fn stream_latency(&mut self, from: NodeId) -> Duration {
-        let is_troubled = !self.hosts[from.index()].faults.is_none() && self.dice.one_in(4);
+        let is_troubled = !self.hosts[from.index()].faults.is_none() && self.rng.one_in(4);
         if is_troubled {
-            self.dice.span(self.scenario.slots(1), self.scenario.slots(200))
+            self.rng.span(self.parameters.slots(1), self.parameters.slots(200))
         } else {
             self.latency()
         }

@@ -4,42 +4,42 @@
 //! with the time at which it arrives, so a datagram costs no entry in the world's own agenda.
 
 mod arbiter;
-mod blows;
 mod clocks;
 mod controls;
 mod damage;
 mod disk;
-mod door;
+mod faults;
 mod feed;
 mod gateways;
 mod host;
+mod iteration;
 mod links;
 mod nemesis;
-mod turn;
+mod router;
 
 use std::fmt;
 use std::time::Duration;
 
 use rand::Rng;
 use storage::Job;
-use types::{ArbiterRequest, ClusterId, Digest, Grid, HashKey, NodeId, NodeSet, Record};
+use types::{ArbiterRequest, ClusterId, Configuration, Digest, Grid, HashKey, NodeId, NodeSet};
 
 use self::arbiter::Arbiter;
 pub use self::controls::{LinkFaults, Observation};
 use self::feed::FeedReader;
 pub use self::gateways::Purpose;
-use self::gateways::{Gateways, News};
+use self::gateways::{GatewayEvent, Gateways};
 pub use self::host::Death;
 use self::host::{Host, Input, Pid, Process};
 use self::nemesis::{Move, Nemesis};
 use crate::Trace;
-use crate::agenda::Agenda;
-use crate::dice::Dice;
+use crate::checker::Checker;
+use crate::event_queue::EventQueue;
 use crate::failure::{Step, demand};
 use crate::fault::Fault;
-use crate::judge::Judge;
+use crate::parameters::Parameters;
 use crate::probe::{Probe, Tally};
-use crate::scenario::Scenario;
+use crate::random_source::RandomSource;
 use crate::workload::Workload;
 
 const CLUSTER: ClusterId = ClusterId(0x51b);
@@ -49,8 +49,8 @@ pub const HASH_KEY: HashKey = HashKey::new(*b"only simulated..");
 const PATROL_SLOTS: u32 = 16;
 
 /// Something in the world's agenda.
-enum Happening {
-    Turn(Pid),
+enum WorldEvent {
+    Iteration(Pid),
     DiskJob(Pid, Box<Job>),
     /// A request reaches the arbiter. It has an asker and a deadline unless that has given up already.
     AtArbiter(Option<(Pid, Duration)>, Box<ArbiterRequest>),
@@ -59,7 +59,7 @@ enum Happening {
         to: NodeId,
         datagram: Vec<u8>,
     },
-    AtGateway(u32, News),
+    AtGateway(u32, GatewayEvent),
     NewRequest,
     /// A move of the nemesis, which is void if the world has been healed since.
     Nemesis {
@@ -71,50 +71,50 @@ enum Happening {
 
 /// A cluster, its arbiter and its gateways.
 pub struct World {
-    pub scenario: Scenario,
-    pub dice: Dice,
-    pub judge: Judge,
+    pub parameters: Parameters,
+    pub rng: RandomSource,
+    pub checker: Checker,
     pub workload: Workload,
     pub tally: Tally,
-    /// Every record and every event so far, in order.
+    /// Every configuration and every event so far, in order.
     pub observations: Vec<Observation>,
     /// Covers everything that any node has sent or answered, and when.
     pub fingerprint: Digest,
     now: Duration,
-    agenda: Agenda<Happening>,
+    event_queue: EventQueue<WorldEvent>,
     hosts: Vec<Host>,
     arbiter: Arbiter,
     gateways: Gateways,
     reader: FeedReader,
     nemesis: Nemesis,
-    /// The calls that a story keeps on their way, each with whom it is for.
-    held_calls: Option<Vec<(Pid, Input)>>,
+    /// The calls that a scenario keeps on their way, each with whom it is for.
+    stalled_calls: Option<Vec<(Pid, Input)>>,
     trace: Trace,
 }
 
 impl World {
     /// A world in which no process runs yet.
-    pub fn new(scenario: Scenario, mut dice: Dice, trace: Trace) -> Self {
+    pub fn new(parameters: Parameters, mut rng: RandomSource, trace: Trace) -> Self {
         let mut world = Self {
-            judge: Judge::new(&scenario),
-            workload: Workload::new(&scenario, Dice::new(dice.random())),
+            checker: Checker::new(&parameters),
+            workload: Workload::new(&parameters, RandomSource::new(rng.random())),
             tally: Tally::default(),
             observations: Vec::new(),
             fingerprint: Digest::default(),
             now: Duration::ZERO,
-            agenda: Agenda::new(),
-            hosts: scenario.grid.nodes().iter().map(|_| Host::new(&scenario, &mut dice)).collect(),
-            arbiter: Arbiter::new(&scenario, &mut dice),
-            gateways: Gateways::new(&scenario, &mut dice),
-            reader: FeedReader::new(scenario.grid.shards),
+            event_queue: EventQueue::new(),
+            hosts: parameters.grid.nodes().iter().map(|_| Host::new(&parameters, &mut rng)).collect(),
+            arbiter: Arbiter::new(&parameters, &mut rng),
+            gateways: Gateways::new(&parameters, &mut rng),
+            reader: FeedReader::new(parameters.grid.shards),
             nemesis: Nemesis::default(),
-            held_calls: None,
-            scenario,
-            dice,
+            stalled_calls: None,
+            parameters,
+            rng,
             trace,
         };
-        world.after(Duration::ZERO, Happening::Patrol);
-        world.after(Duration::ZERO, Happening::NewRequest);
+        world.after(Duration::ZERO, WorldEvent::Patrol);
+        world.after(Duration::ZERO, WorldEvent::NewRequest);
         world
     }
 
@@ -123,12 +123,12 @@ impl World {
     }
 
     pub fn grid(&self) -> Grid {
-        self.scenario.grid
+        self.parameters.grid
     }
 
     /// What the arbiter holds.
-    pub fn record(&self) -> &Record {
-        &self.arbiter.record
+    pub fn configuration(&self) -> &Configuration {
+        &self.arbiter.configuration
     }
 
     /// The protocol core of a node that is running.
@@ -139,8 +139,9 @@ impl World {
     /// The nodes that serve in the arbiter's epoch.
     pub fn serving(&self) -> NodeSet {
         self.grid().nodes().filter(|node| {
-            let is_current =
-                |core: &protocol::Node| core.record().is_some_and(|it| it.epoch == self.record().epoch);
+            let is_current = |core: &protocol::Node| {
+                core.configuration().is_some_and(|it| it.epoch == self.configuration().epoch)
+            };
             self.node(node).is_some_and(|core| core.is_serving() && is_current(core))
         })
     }
@@ -152,9 +153,9 @@ impl World {
 
     pub fn run_for(&mut self, span: Duration) -> Step {
         let end = self.now + span;
-        while let Some((at, happening)) = self.agenda.take_due(end) {
+        while let Some((at, world_event)) = self.event_queue.take_due(end) {
             self.now = at;
-            self.happen(happening)?;
+            self.happen(world_event)?;
         }
         self.now = end;
         Ok(())
@@ -163,7 +164,7 @@ impl World {
     /// Runs until `is_reached`, and fails if that takes longer than the cluster could ever need.
     pub fn demand(&mut self, goal: &str, is_reached: impl FnMut(&mut Self) -> bool) -> Step {
         // A node that kept failing first waits out a back-off of 3,200 slots, and a gateway a deadline.
-        self.demand_within(goal, self.scenario.slots(10_000) + Duration::from_secs(10), is_reached)
+        self.demand_within(goal, self.parameters.slots(10_000) + Duration::from_secs(10), is_reached)
     }
 
     /// Runs until `is_reached`, and fails if that takes longer than `limit`. It asks less and less often.
@@ -176,7 +177,7 @@ impl World {
         let (start, end) = (self.now, self.now + limit);
         while !is_reached(self) {
             demand!(self.now < end, Progress, "waited {limit:?} in vain until {goal}\n{}", self.describe());
-            self.run_for(self.scenario.slots(1) + (self.now - start) / 16)?;
+            self.run_for(self.parameters.slots(1) + (self.now - start) / 16)?;
         }
         self.say(Trace::Events, format_args!("== {goal}"));
         Ok(())
@@ -195,20 +196,20 @@ impl World {
         }
     }
 
-    fn after(&mut self, delay: Duration, happening: Happening) {
-        self.agenda.add(self.now + delay, happening);
+    fn after(&mut self, delay: Duration, world_event: WorldEvent) {
+        self.event_queue.add(self.now + delay, world_event);
     }
 
-    fn happen(&mut self, happening: Happening) -> Step {
-        match happening {
-            Happening::Turn(pid) => self.take_turn(pid)?,
-            Happening::DiskJob(pid, job) => self.run_job(pid, job)?,
-            Happening::AtArbiter(asker, request) => self.arbitrate(asker, &request)?,
-            Happening::Straggler { from, to, datagram } => self.deliver_datagram(from, to, datagram),
-            Happening::AtGateway(gateway, news) => self.tell_gateway(gateway, news)?,
-            Happening::NewRequest => self.make_request(),
-            Happening::Nemesis { storm, next } => self.make_move(storm, next)?,
-            Happening::Patrol => self.patrol()?,
+    fn happen(&mut self, world_event: WorldEvent) -> Step {
+        match world_event {
+            WorldEvent::Iteration(pid) => self.run_iteration(pid)?,
+            WorldEvent::DiskJob(pid, job) => self.run_job(pid, job)?,
+            WorldEvent::AtArbiter(asker, request) => self.arbitrate(asker, &request)?,
+            WorldEvent::Straggler { from, to, datagram } => self.deliver_datagram(from, to, datagram),
+            WorldEvent::AtGateway(gateway, gateway_event) => self.tell_gateway(gateway, gateway_event)?,
+            WorldEvent::NewRequest => self.make_request(),
+            WorldEvent::Nemesis { storm, next } => self.make_move(storm, next)?,
+            WorldEvent::Patrol => self.patrol()?,
         }
         Ok(())
     }
@@ -228,8 +229,8 @@ impl World {
 
     /// Takes the readings that no event brings, and lets the reader of the feed go on.
     fn patrol(&mut self) -> Step {
-        self.after(self.scenario.slots(PATROL_SLOTS), Happening::Patrol);
-        if self.scenario.weather.has(Fault::Rollback) {
+        self.after(self.parameters.slots(PATROL_SLOTS), WorldEvent::Patrol);
+        if self.parameters.fault_schedule.has(Fault::Rollback) {
             let node = self.any_node();
             self.photograph_disk(node);
         }
@@ -244,17 +245,17 @@ impl World {
 
     /// Where everything stands, for a failure's message.
     pub fn describe(&self) -> String {
-        let Record { epoch, .. } = self.record();
-        let (members, errands) = (self.record().member_set(), self.unfinished_errands());
-        let head =
+        let Configuration { epoch, .. } = self.configuration();
+        let (members, errands) = (self.configuration().member_set(), self.unfinished_errands());
+        let heartbeat =
             format!("  arbiter: epoch {epoch} with {members:?}; gateways: {errands} unfinished requests");
-        self.grid().nodes().iter().fold(head, |text, node| {
+        self.grid().nodes().iter().fold(heartbeat, |text, node| {
             let status = self.status(node).map_or("down".to_owned(), |status| {
-                let protocol::Status { state, epoch, hears, applied, held, unfit, stuck, .. } = status;
+                let protocol::Status { state, epoch, hears, applied, durable, unhealthy, stuck, .. } = status;
                 format!(
                     "{state:?} in epoch {epoch}, hears {hears:?}, applied {}, held {}, log {:.2} full, \
-                     throttle {}, unfit {unfit:?}, stuck {stuck:?}, {:?}",
-                    applied.slot, held.slot, status.log_fullness, status.throttle, status.progress
+                     throttle {}, unhealthy {unhealthy:?}, stuck {stuck:?}, {:?}",
+                    applied.slot, durable.slot, status.log_fullness, status.throttle, status.progress
                 )
             });
             format!("{text}\n  {}: {status}", self.grid().name(node))

@@ -1,7 +1,7 @@
 //! Who strikes, whom and when.
 //!
 //! Faults at random times seldom land inside a change of epoch, which lasts a few slots. So in a storm others
-//! lie in wait for a cue, such as a seal or the start of a copy, and strike the node that gave it or a sibling.
+//! lie in wait for a cue, such as a seal or the start of a replica, and strike the node that gave it or a peer.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use types::fault_injection::{ClockFaults, Faults};
 use types::{NodeId, NodeSet};
 
 use super::disk::DiskTrouble;
-use super::{Death, Happening, LinkFaults, World};
+use super::{Death, LinkFaults, World, WorldEvent};
 use crate::Trace;
 use crate::failure::Step;
 use crate::fault::Fault;
@@ -35,8 +35,8 @@ pub enum Move {
     Rage,
     Strike(Fault, NodeId),
     /// Strike without waiting for the victim's next outputs.
-    Blow(Fault, NodeId),
-    Mend(Fault, NodeId),
+    Inject(Fault, NodeId),
+    EndFault(Fault, NodeId),
     Restart(NodeId),
     /// Cut or restore the node's links, and do the opposite after the period.
     Flap {
@@ -48,12 +48,12 @@ pub enum Move {
 
 /// A fault that strikes a process once it has given so many more outputs.
 #[derive(Clone, Copy, Debug)]
-pub struct Fuse {
+pub struct FaultTrigger {
     outputs: u32,
     pub fault: Fault,
 }
 
-impl Fuse {
+impl FaultTrigger {
     /// Counts one output, and tells whether the fault is due.
     pub fn burn(&mut self) -> bool {
         self.outputs -= 1;
@@ -65,7 +65,7 @@ impl World {
     /// Lets the run's faults loose, until the world is healed.
     pub fn begin_storm(&mut self) {
         self.nemesis.ambushes_left = AMBUSHES;
-        self.plan(self.scenario.weather.gap / 2, Move::Rage);
+        self.plan(self.parameters.fault_schedule.gap / 2, Move::Rage);
     }
 
     /// Strikes with a fault that lasts until the world is healed.
@@ -94,7 +94,7 @@ impl World {
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
             (host.starvation, host.stall_at_epochs, host.reaches_arbiter) = (None, None, true);
             host.links.fill(LinkFaults::default());
-            host.process.iter_mut().for_each(|process| process.fuse = None);
+            host.process.iter_mut().for_each(|process| process.fault_trigger = None);
             self.start(node)?;
         }
         Ok(())
@@ -104,21 +104,21 @@ impl World {
     pub(super) fn reach(&mut self, probe: Probe, node: NodeId) {
         self.tally.reach(probe);
         if self.nemesis.ambushes_left == 0
-            || !self.scenario.weather.cues.contains(&probe)
-            || self.dice.one_in(2)
+            || !self.parameters.fault_schedule.cues.contains(&probe)
+            || self.rng.one_in(2)
         {
             return;
         }
         self.nemesis.ambushes_left -= 1;
         self.tally.reach(Probe::Ambushed);
-        let (grid, fault) = (self.grid(), self.dice.weighted(&self.scenario.weather.faults));
-        let siblings = grid.copies_of(grid.shard_of(node)).without(node);
-        let victims = self.dice.weighted(&[(3, NodeSet::only(node)), (2, siblings), (1, grid.nodes())]);
-        let victim = self.dice.node(victims).unwrap_or(node);
-        if self.dice.one_in(2) {
+        let (grid, fault) = (self.grid(), self.rng.weighted(&self.parameters.fault_schedule.faults));
+        let peers = grid.replicas_of(grid.shard_of(node)).without(node);
+        let victims = self.rng.weighted(&[(3, NodeSet::only(node)), (2, peers), (1, grid.nodes())]);
+        let victim = self.rng.node(victims).unwrap_or(node);
+        if self.rng.one_in(2) {
             return self.strike(fault, victim);
         }
-        let delay = self.dice.span(self.scenario.slots(1) / 8, self.scenario.slots(8));
+        let delay = self.rng.span(self.parameters.slots(1) / 8, self.parameters.slots(8));
         self.plan(delay, Move::Strike(fault, victim));
     }
 
@@ -126,15 +126,15 @@ impl World {
         match next {
             _ if storm != self.nemesis.storm => {}
             Move::Rage => {
-                let gap = self.scenario.weather.gap.mul_f64(self.dice.random_range(0.0..2.0));
+                let gap = self.parameters.fault_schedule.gap.mul_f64(self.rng.random_range(0.0..2.0));
                 self.plan(gap, Move::Rage);
                 let victim = self.any_node();
-                let fault = self.dice.weighted(&self.scenario.weather.faults);
+                let fault = self.rng.weighted(&self.parameters.fault_schedule.faults);
                 self.strike(fault, victim);
             }
             Move::Strike(fault, node) => self.strike(fault, node),
-            Move::Blow(fault, node) => self.blow(node, fault)?,
-            Move::Mend(fault, node) => self.mend(fault, node),
+            Move::Inject(fault, node) => self.inject(node, fault)?,
+            Move::EndFault(fault, node) => self.end_fault(fault, node),
             Move::Restart(node) => self.start(node)?,
             Move::Flap { node, period, until } => self.flap(node, period, until),
         }
@@ -142,38 +142,42 @@ impl World {
     }
 
     pub fn any_node(&mut self) -> NodeId {
-        self.dice.node(self.scenario.grid.nodes()).expect("a grid has nodes")
+        self.rng.node(self.parameters.grid.nodes()).expect("a grid has nodes")
     }
 
     pub(super) fn plan(&mut self, delay: Duration, next: Move) {
-        self.after(delay, Happening::Nemesis { storm: self.nemesis.storm, next });
+        self.after(delay, WorldEvent::Nemesis { storm: self.nemesis.storm, next });
     }
 
     /// Strikes between two of the victim's next outputs, or at once if it is down, paused or already marked.
     fn strike(&mut self, fault: Fault, node: NodeId) {
-        let fuse = Fuse { outputs: self.dice.spread(1..=2 * self.scenario.grid.size() as u64) as u32, fault };
+        let fault_trigger = FaultTrigger {
+            outputs: self.rng.spread(1..=2 * self.parameters.grid.size() as u64) as u32,
+            fault,
+        };
         match &mut self.hosts[node.index()].process {
             Some(process)
-                if process.busy_until <= self.now + self.scenario.machines.turn && process.fuse.is_none() =>
+                if process.busy_until <= self.now + self.parameters.machines.iteration
+                    && process.fault_trigger.is_none() =>
             {
-                process.fuse = Some(fuse);
+                process.fault_trigger = Some(fault_trigger);
             }
-            _ => self.plan(Duration::ZERO, Move::Blow(fault, node)),
+            _ => self.plan(Duration::ZERO, Move::Inject(fault, node)),
         }
     }
 
-    pub(super) fn blow(&mut self, node: NodeId, fault: Fault) -> Step {
+    pub(super) fn inject(&mut self, node: NodeId, fault: Fault) -> Step {
         let span = self.draw_span();
         self.inflict(fault, node, span)
     }
 
     /// How long a fault lasts. Just around `crash_after` is where most can go wrong.
     fn draw_span(&mut self) -> Duration {
-        let crash = self.scenario.slots(self.scenario.tuning.crash_after);
-        match self.dice.random_range(0..4) {
-            0 => self.dice.span(self.scenario.slots(1) / 4, crash),
-            1 => crash.mul_f64(self.dice.random_range(0.8..1.5)),
-            _ => self.dice.span(crash, self.scenario.weather.longest),
+        let crash = self.parameters.slots(self.parameters.tuning.crash_after);
+        match self.rng.random_range(0..4) {
+            0 => self.rng.span(self.parameters.slots(1) / 4, crash),
+            1 => crash.mul_f64(self.rng.random_range(0.8..1.5)),
+            _ => self.rng.span(crash, self.parameters.fault_schedule.longest),
         }
     }
 
@@ -193,7 +197,7 @@ impl World {
         let cut = if is_cut || is_over { NodeSet::EMPTY } else { self.grid().nodes() };
         self.set_layers(node, |faults| (faults.network.cut_to, faults.network.cut_from) = (cut, cut));
         if !is_over {
-            let wait = self.dice.about(period);
+            let wait = self.rng.about(period);
             self.plan(wait, Move::Flap { node, period, until });
         }
     }
@@ -201,13 +205,13 @@ impl World {
     /// If two wrong clocks have carried ledger time ahead, Rule 5 stops the cluster until the clocks have got there. So
     /// they are all set to it, as an operator who cannot wait would do.
     fn set_wall_clocks_right(&mut self) {
-        let step = self.judge.time.lead_beyond_limit();
+        let step = self.checker.time.lead_beyond_limit();
         let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain([&mut self.arbiter.clock]);
         clocks.for_each(|clock| clock.wall_step = step);
     }
 
-    fn mend(&mut self, fault: Fault, node: NodeId) {
-        self.say_of(Trace::Events, node, format_args!("MENDED: {fault:?}"));
+    fn end_fault(&mut self, fault: Fault, node: NodeId) {
+        self.say_of(Trace::Events, node, format_args!("REPAIRED: {fault:?}"));
         let host = &mut self.hosts[node.index()];
         match fault {
             Fault::Stragglers => host.sends_stragglers = false,

@@ -14,7 +14,7 @@ fn demand_passes(run: Run) {
     }
 }
 
-fn demand_story_passes(profile: Profile, seeds: Range<u64>) {
+fn demand_scenario_passes(profile: Profile, seeds: Range<u64>) {
     seeds.for_each(|seed| demand_passes(Run { seed, profile: Some(profile), is_plain: true }));
 }
 
@@ -36,34 +36,34 @@ fn sixty_four_nodes_with_two_thousand_gateways_weather_a_storm() {
 }
 
 #[test]
-fn a_rolled_back_disk_does_not_pass_for_good_by_fetching_from_a_stale_sibling() {
-    demand_story_passes(Profile::StaleSibling, 0..20);
+fn a_rolled_back_disk_does_not_pass_for_good_by_fetching_from_a_stale_peer() {
+    demand_scenario_passes(Profile::StalePeer, 0..20);
 }
 
 #[test]
 fn a_joiner_installs_no_checkpoint_of_an_epoch_that_it_does_not_know() {
-    demand_story_passes(Profile::LaterCheckpoint, 0..20);
+    demand_scenario_passes(Profile::LaterCheckpoint, 0..20);
 }
 
 #[test]
 fn no_request_is_decided_at_the_time_before_an_outage() {
-    demand_story_passes(Profile::LongOutage, 0..200);
+    demand_scenario_passes(Profile::LongOutage, 0..200);
 }
 
 #[test]
 fn a_monotonic_clock_that_jumps_or_drifts_neither_moves_ledger_time_nor_stops_the_cluster() {
-    demand_story_passes(Profile::BadClock, 0..80);
+    demand_scenario_passes(Profile::BadClock, 0..80);
 }
 
 #[test]
 fn a_lone_survivor_serves_only_while_a_second_clock_agrees() {
-    demand_story_passes(Profile::SecondClock, 0..12);
+    demand_scenario_passes(Profile::SecondClock, 0..12);
 }
 
 #[test]
-fn a_starved_node_does_not_make_its_sibling_look_skewed() {
+fn a_starved_node_does_not_make_its_peer_look_skewed() {
     // About one run in twenty shows it.
-    demand_story_passes(Profile::Starvation, 0..60);
+    demand_scenario_passes(Profile::Starvation, 0..60);
 }
 
 #[test]

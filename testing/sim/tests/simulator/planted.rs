@@ -30,8 +30,8 @@ fn demand_caught_among(mut runs: impl Iterator<Item = Run>, bug: Bug, checks: &[
     assert_eq!(run.run(Trace::Off).failure, None, "it fails without the bug too; replay: {run}");
 }
 
-/// Lost or forked entries show in the copies first, or else in the answers.
-const LOSS: &[Check] = &[Check::Copies, Check::History];
+/// Lost or forked entries show in the replicas first, or else in the answers.
+const LOSS: &[Check] = &[Check::Replicas, Check::History];
 
 #[test]
 fn rule_1_taking_silence_for_an_empty_slot_is_caught() {
@@ -80,12 +80,12 @@ fn rule_8_keeping_membership_through_a_restart_is_caught() {
 
 #[test]
 fn rule_9_joining_without_trimming_is_caught() {
-    demand_caught(Bug::NoTrimming, Profile::Storm, &[Check::Copies, Check::Alarms]);
+    demand_caught(Bug::NoTrimming, Profile::Storm, &[Check::Replicas, Check::Alarms]);
 }
 
 #[test]
 fn rule_9_trimming_without_undoing_is_caught() {
-    demand_caught(Bug::NoUndo, Profile::Storm, &[Check::Alarms, Check::Copies, Check::History]);
+    demand_caught(Bug::NoUndo, Profile::Storm, &[Check::Alarms, Check::Replicas, Check::History]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Copying one shard: a checkpoint, and the log behind it.
 //!
-//! The log is the same on every copy, so any of them can go on with it. A checkpoint's parts may differ between
-//! copies, and are not kept for ever. When something is gone, the copier starts again from the newest checkpoint,
+//! The log is the same on every replica, so any of them can go on with it. A checkpoint's parts may differ between
+//! replicas, and are not kept for ever. When something is gone, the copier starts again from the newest checkpoint,
 //! and keeps the parts that it has.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use ledger::PartKey;
 use storage::{Checkpoint, PartId};
 use types::{Entry, Point, Slot, UnixTime};
 
-use super::lenders::{Lenders, Stretch};
+use super::backup_sources::{BackupSources, Stretch};
 use super::{PATIENCE, PAUSE};
 use crate::backup::files::Writer;
 use crate::backup::{BackupError, ShardFiles};
@@ -24,7 +24,7 @@ const MOST_STARTS: u32 = 10;
 const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
 
 pub(super) struct Copier {
-    lenders: Lenders,
+    backup_sources: BackupSources,
     writer: Writer,
     draft: Option<Draft>,
     starts: u32,
@@ -44,8 +44,8 @@ struct Draft {
 }
 
 impl Copier {
-    pub fn new(lenders: Lenders, writer: Writer) -> Self {
-        Self { lenders, writer, draft: None, starts: 0, next_report: Instant::now() }
+    pub fn new(backup_sources: BackupSources, writer: Writer) -> Self {
+        Self { backup_sources, writer, draft: None, starts: 0, next_report: Instant::now() }
     }
 
     pub fn has_checkpoint(&self) -> bool {
@@ -61,12 +61,13 @@ impl Copier {
     /// the draft is dropped, and the next step starts again.
     pub fn step(&mut self) -> Result<(), BackupError> {
         let mut draft = self.draft.take().map_or_else(|| self.start(), Ok)?;
-        let Some(Stretch { entries, is_level }) = self.lenders.entries_after(draft.files.end.slot)? else {
+        let Some(Stretch { entries, is_level }) = self.backup_sources.entries_after(draft.files.end.slot)?
+        else {
             return Ok(());
         };
         self.append(&mut draft, entries)?;
         if is_level && let Some(id) = draft.missing.pop() {
-            let Some(part) = self.lenders.part(id)? else { return Ok(()) };
+            let Some(part) = self.backup_sources.part(id)? else { return Ok(()) };
             self.writer.write(part)?;
             if draft.missing.is_empty() {
                 draft.files.witness = self.find_witness(&draft.files.checkpoint)?;
@@ -82,11 +83,11 @@ impl Copier {
     fn start(&mut self) -> Result<Draft, BackupError> {
         self.starts += 1;
         if self.starts > MOST_STARTS {
-            return Err(BackupError::TooSlow(self.lenders.shard()));
+            return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
-        let checkpoint = Arc::unwrap_or_clone(self.lenders.checkpoint()?);
+        let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
         let end = checkpoint.image.applied;
-        tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.lenders.name());
+        tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());
         // Profiles go last, as the next checkpoint will have most of them too.
         let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
         parts.sort_by_key(|(key, _)| matches!(key, PartKey::Profiles(_)));
@@ -98,7 +99,7 @@ impl Copier {
 
     /// A newer checkpoint's digest lets a replay of the log be compared with what the cluster made of it.
     fn find_witness(&mut self, copied: &Checkpoint) -> Result<Option<Point>, BackupError> {
-        let newest = &self.lenders.checkpoint()?.image;
+        let newest = &self.backup_sources.checkpoint()?.image;
         let slot = newest.applied.slot;
         Ok((slot > copied.image.applied.slot).then_some(Point { slot, digest: newest.digest }))
     }
@@ -106,7 +107,7 @@ impl Copier {
     fn append(&mut self, draft: &mut Draft, entries: Vec<Entry>) -> Result<(), BackupError> {
         for entry in entries {
             if !entry.follows(draft.files.end) {
-                return Err(BackupError::Forked(self.lenders.shard(), draft.files.end.slot));
+                return Err(BackupError::Forked(self.backup_sources.shard(), draft.files.end.slot));
             }
             (draft.files.end, draft.time) = (entry.point, Some(entry.time));
             draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
@@ -122,7 +123,7 @@ impl Copier {
         if !draft.missing.is_empty() && self.next_report <= Instant::now() {
             self.next_report = Instant::now() + BETWEEN_REPORTS;
             let left = draft.missing.iter().map(|id| id.bytes()).sum::<u64>().next_multiple_of(1 << 20);
-            tracing::info!("{} are left to copy from {}", Size(left), self.lenders.name());
+            tracing::info!("{} are left to copy from {}", Size(left), self.backup_sources.name());
         }
     }
 
@@ -131,13 +132,18 @@ impl Copier {
     pub fn end_at(&mut self, slot: Slot) -> Result<bool, BackupError> {
         let Some(mut draft) = self.draft.take_if(|draft| draft.missing.is_empty()) else { return Ok(false) };
         let mut moved = Instant::now();
-        while let Some(Stretch { mut entries, .. }) = self.lenders.entries_after(draft.files.end.slot)? {
+        while let Some(Stretch { mut entries, .. }) =
+            self.backup_sources.entries_after(draft.files.end.slot)?
+        {
             let Some(last) = entries.last().map(|last| last.point.slot) else {
                 if moved.elapsed() > PATIENCE {
-                    return Err(BackupError::ShardDown(self.lenders.shard(), "its log stands still".into()));
+                    return Err(BackupError::ShardDown(
+                        self.backup_sources.shard(),
+                        "its log stands still".into(),
+                    ));
                 }
-                // This copy may be cut off from the others, and not know it.
-                self.lenders.turn_to_next();
+                // This replica may be cut off from the others, and not know it.
+                self.backup_sources.turn_to_next();
                 thread::sleep(PAUSE);
                 continue;
             };

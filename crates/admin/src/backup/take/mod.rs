@@ -8,8 +8,8 @@
 //! entry at or after that slot, which proves that nothing before it is still to come. And whatever was answered
 //! before the reads were sent lies before it, as positions respect real time.
 
+mod backup_sources;
 mod copier;
-mod lenders;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -20,8 +20,8 @@ use config::Cluster;
 use tls::Role;
 use types::{Grid, HashKey, ShardId, ShardMap, Slot};
 
+use self::backup_sources::BackupSources;
 use self::copier::Copier;
-use self::lenders::Lenders;
 use crate::backup::files::Writer;
 use crate::backup::{BackupError, Manifest, Place};
 
@@ -43,9 +43,12 @@ pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manife
         Options::default(),
     )?;
     let copier = |shard| {
-        Copier::new(Lenders::of(cluster, shard, &credentials, bytes_per_s), Writer::new(place.clone(), shard))
+        Copier::new(
+            BackupSources::of(cluster, shard, &credentials, bytes_per_s),
+            Writer::new(place.clone(), shard),
+        )
     };
-    let hash_key = Lenders::of(cluster, ShardId(0), &credentials, bytes_per_s).hash_key()?;
+    let hash_key = BackupSources::of(cluster, ShardId(0), &credentials, bytes_per_s).hash_key()?;
     let mut copiers: Vec<Copier> = cluster.grid.shard_ids().map(copier).collect();
 
     let slot = loop {

@@ -15,7 +15,7 @@ use crate::output::one_sentence;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct OlderFeed {
-    /// Go on even if no copy that stays has the older part of the feed
+    /// Go on even if no replica that stays has the older part of the feed
     #[arg(long)]
     lose_older_feed: bool,
 }
@@ -28,7 +28,7 @@ impl OlderFeed {
         }
         let sources = sources(cluster)
             .context("nothing was changed; --lose-older-feed goes on without a look at the feed")?;
-        let staying_with = |node| cluster.grid.copies_of(cluster.grid.shard_of(node)) - leaving;
+        let staying_with = |node| cluster.grid.replicas_of(cluster.grid.shard_of(node)) - leaving;
         let relied_on = leaving.iter().flat_map(|node| staying_with(node).iter()).collect();
         let survey = FeedSurvey::take(cluster, &sources, relied_on);
         for (node, reach) in survey.0.iter().filter(|(node, _)| leaving.contains(*node)) {
@@ -46,7 +46,7 @@ impl OlderFeed {
                     reach,
                     cluster.tuning.feed_bytes
                 )),
-                "{name} has the feed from slot {}, and no other copy that serves reaches back as far without a gap; \
+                "{name} has the feed from slot {}, and no other replica that serves reaches back as far without a gap; \
                  nothing was changed, so run `clockwork wait` first, or add --lose-older-feed",
                 reach.oldest
             );
@@ -54,7 +54,7 @@ impl OlderFeed {
         Ok(())
     }
 
-    /// Returns once each copy has read its whole feed, has no gap, and has as much as the others of its shard.
+    /// Returns once each replica has read its whole feed, has no gap, and has as much as the others of its shard.
     pub fn wait_until_whole(self, cluster: &Cluster, patience: Patience) -> anyhow::Result<()> {
         if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
             return Ok(());
@@ -87,13 +87,13 @@ fn expect_whole(cluster: &Cluster, survey: &FeedSurvey) -> anyhow::Result<()> {
         ensure!(
             !survey.has_gap(cluster, *node),
             "every node serves, but {name} has a gap in its feed before slot {}; erase no disk yet, and if no other \
-             copy can fill it, see ClockworkFeedHasGap in docs/runbook.md",
+             replica can fill it, see ClockworkFeedHasGap in docs/runbook.md",
             reach.oldest
         );
-        for other in survey.among(cluster.grid.copies_of(cluster.grid.shard_of(*node))) {
+        for other in survey.among(cluster.grid.replicas_of(cluster.grid.shard_of(*node))) {
             ensure!(
                 is_level(reach, other, cluster.tuning.feed_bytes),
-                "every node serves, but {name} has the feed only from slot {}, and another copy from slot {}; \
+                "every node serves, but {name} has the feed only from slot {}, and another replica from slot {}; \
                  erase no disk yet",
                 reach.oldest,
                 other.oldest
@@ -114,7 +114,7 @@ fn can_replace(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
     is_level(ours, theirs, feed_bytes) && !ours.has_gap && (!theirs.has_gap || ours.oldest < theirs.oldest)
 }
 
-/// Whether `ours` reaches back as far as `theirs`, or nearly so and has no room for more. Full copies never agree
+/// Whether `ours` reaches back as far as `theirs`, or nearly so and has no room for more. Full replicas never agree
 /// exactly, since each drops up to a sixteenth at a moment of its own.
 fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
     let lacking = ours.oldest.0.saturating_sub(theirs.oldest.0);
@@ -149,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_with_a_gap_is_given_up_only_for_one_that_reaches_across_it() {
+    fn a_replica_with_a_gap_is_given_up_only_for_one_that_reaches_across_it() {
         let frontier = Frontier { applied: Slot(2_000), idle_through: Stamp::default() };
         let whole = |oldest| Reach {
             oldest: Slot(oldest),

@@ -14,7 +14,7 @@ use types::{Grid, NodeSet};
 
 use super::drain::{drain, expect_spare};
 use super::feed::OlderFeed;
-use super::voice::{Voice, name_list};
+use super::output_mode::{OutputMode, name_list};
 use super::wait::Patience;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
@@ -38,7 +38,7 @@ pub struct MoveArgs {
     #[command(flatten)]
     older_feed: OlderFeed,
     #[command(flatten)]
-    voice: Voice,
+    output_mode: OutputMode,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -54,7 +54,7 @@ pub enum ReplicaCommand {
         #[arg(long, default_value_t = FIRST_PORT)]
         port: u16,
         #[command(flatten)]
-        voice: Voice,
+        output_mode: OutputMode,
     },
     /// Drain the replica with the highest number, take it out of the cluster file, and revoke its certificates
     Remove {
@@ -65,7 +65,7 @@ pub enum ReplicaCommand {
         #[command(flatten)]
         older_feed: OlderFeed,
         #[command(flatten)]
-        voice: Voice,
+        output_mode: OutputMode,
     },
 }
 
@@ -78,25 +78,25 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     draft()?.check(path)?;
     expect_spare(&before, moved)?;
     args.older_feed.expect_kept_without(&before, moved)?;
-    drain(&before, moved, args.patience, args.voice)?;
+    drain(&before, moved, args.patience, args.output_mode)?;
     // Two processes with one name would keep taking each other's keys for frames.
-    let revoked = revoke(&before, moved, args.voice)?;
-    let after = write(&draft()?, &args.cluster, args.voice)?;
-    let issued = issue(&after, moved, args.voice)?;
-    Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.voice);
+    let revoked = revoke(&before, moved, args.output_mode)?;
+    let after = write(&draft()?, &args.cluster, args.output_mode)?;
+    let issued = issue(&after, moved, args.output_mode)?;
+    Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.output_mode);
     Ok(())
 }
 
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
     match command {
-        ReplicaCommand::Add { cluster, hosts, port, voice } => add(cluster, hosts, *port, *voice),
-        ReplicaCommand::Remove { cluster, patience, older_feed, voice } => {
-            remove(cluster, *patience, *older_feed, *voice)
+        ReplicaCommand::Add { cluster, hosts, port, output_mode } => add(cluster, hosts, *port, *output_mode),
+        ReplicaCommand::Remove { cluster, patience, older_feed, output_mode } => {
+            remove(cluster, *patience, *older_feed, *output_mode)
         }
     }
 }
 
-fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow::Result<()> {
+fn add(file: &ClusterFile, hosts: &[String], port: u16, output_mode: OutputMode) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
     let Grid { replicas, shards } = before.grid;
     ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
@@ -104,8 +104,8 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow:
     let added = grid.nodes() - before.grid.nodes();
     let mut draft = with_replicas(file, &before, grid.replicas)?;
     for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
-        let (name, sibling) = (grid.name(node), grid.name(grid.node(0, grid.shard_of(node))));
-        draft = draft.with_node(&name, &addresses).with_folder_like(&name, &sibling);
+        let (name, peer) = (grid.name(node), grid.name(grid.node(0, grid.shard_of(node))));
+        draft = draft.with_node(&name, &addresses).with_folder_like(&name, &peer);
     }
     draft.check(&file.path).with_context(|| {
         format!(
@@ -113,13 +113,18 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16, voice: Voice) -> anyhow:
             grid.replicas
         )
     })?;
-    let after = write(&draft, file, voice)?;
-    let issued = issue(&after, added, voice)?;
-    Change { new: added, issued, ..Change::default() }.tell(&after, file, voice);
+    let after = write(&draft, file, output_mode)?;
+    let issued = issue(&after, added, output_mode)?;
+    Change { new: added, issued, ..Change::default() }.tell(&after, file, output_mode);
     Ok(())
 }
 
-fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed, voice: Voice) -> anyhow::Result<()> {
+fn remove(
+    file: &ClusterFile,
+    patience: Patience,
+    older_feed: OlderFeed,
+    output_mode: OutputMode,
+) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
     let grid = Grid { replicas: before.grid.replicas - 1, ..before.grid };
     let removed = before.grid.nodes() - grid.nodes();
@@ -131,15 +136,15 @@ fn remove(file: &ClusterFile, patience: Patience, older_feed: OlderFeed, voice: 
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_spare(&before, removed)?;
     older_feed.expect_kept_without(&before, removed)?;
-    drain(&before, removed, patience, voice)?;
-    let revoked = revoke(&before, removed, voice)?;
-    let after = write(&draft()?, file, voice)?;
+    drain(&before, removed, patience, output_mode)?;
+    let revoked = revoke(&before, removed, output_mode)?;
+    let after = write(&draft()?, file, output_mode)?;
     if grid.replicas == 1 {
         eprintln!(
             "warning: one replica is left, so any failure stops payments, and a lost disk loses accounts"
         );
     }
-    Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, voice);
+    Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);
     Ok(())
 }
 
@@ -158,15 +163,15 @@ fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
     }
 }
 
-/// `frame_bytes` is in the record, and its default depends on the number of nodes, so it is written down.
+/// `frame_bytes` is in the configuration, and its default depends on the number of nodes, so it is written down.
 fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow::Result<Draft> {
     let frame_bytes = Override::new("frame_bytes", Size(cluster.settings.frame_bytes.into()));
     Ok(Draft::read(&file.path)?.with(&[Override::new("replicas", replicas), frame_bytes]))
 }
 
-fn write(draft: &Draft, file: &ClusterFile, voice: Voice) -> anyhow::Result<Cluster> {
+fn write(draft: &Draft, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Result<Cluster> {
     let cluster = draft.write(&file.path)?;
-    voice.say(format!("Wrote {}.", file.path.display()));
+    output_mode.say(format!("Wrote {}.", file.path.display()));
     Placement::of(&cluster).warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(cluster)
 }
@@ -184,22 +189,23 @@ fn identities(cluster: &Cluster, nodes: NodeSet) -> Vec<Identity> {
 }
 
 /// Returns the nodes for which it could be done here.
-fn revoke(cluster: &Cluster, nodes: NodeSet, voice: Voice) -> anyhow::Result<NodeSet> {
+fn revoke(cluster: &Cluster, nodes: NodeSet, output_mode: OutputMode) -> anyhow::Result<NodeSet> {
     let (holders, names) = (identities(cluster, nodes), names(cluster, nodes));
     let Some(mut authority) = authority(cluster)? else {
-        voice.say(format!("The authority is not here. Have it revoke the certificates that {names} had."));
+        output_mode
+            .say(format!("The authority is not here. Have it revoke the certificates that {names} had."));
         return Ok(NodeSet::EMPTY);
     };
     authority.revoke(|issued| holders.contains(&issued.certificate.identity))?;
-    voice.say(format!("Revoked the certificates that {names} had."));
+    output_mode.say(format!("Revoked the certificates that {names} had."));
     Ok(nodes)
 }
 
 /// Returns the nodes for which it could be done here.
-fn issue(cluster: &Cluster, nodes: NodeSet, voice: Voice) -> anyhow::Result<NodeSet> {
+fn issue(cluster: &Cluster, nodes: NodeSet, output_mode: OutputMode) -> anyhow::Result<NodeSet> {
     let holders = identities(cluster, nodes);
     let Some(mut authority) = authority(cluster)? else {
-        voice.say(format!(
+        output_mode.say(format!(
             "The authority is not here. Have it issue certificates for {}.",
             names(cluster, nodes)
         ));
@@ -207,7 +213,7 @@ fn issue(cluster: &Cluster, nodes: NodeSet, voice: Voice) -> anyhow::Result<Node
     };
     authority.issue(&holders, SystemTime::now() + DEFAULT_LIFETIME)?;
     for holder in holders {
-        voice.say(format!("Wrote {}.", cluster.certificates.folder.holder(holder.name()).display()));
+        output_mode.say(format!("Wrote {}.", cluster.certificates.folder.holder(holder.name()).display()));
     }
     Ok(nodes)
 }
@@ -223,9 +229,9 @@ struct Change {
 }
 
 impl Change {
-    fn tell(&self, cluster: &Cluster, file: &ClusterFile, voice: Voice) {
+    fn tell(&self, cluster: &Cluster, file: &ClusterFile, output_mode: OutputMode) {
         let new = || self.new.iter().map(|node| cluster.node(node));
-        voice.report(&json!({
+        output_mode.report(&json!({
             "replicas": cluster.grid.replicas,
             "drained": name_list(cluster, self.drained),
             "revoked": name_list(cluster, self.revoked),
@@ -233,7 +239,7 @@ impl Change {
             "start": new().map(|node| json!({ "name": node.name, "host": node.frames.host() })).collect::<Vec<_>>(),
         }));
         let list = if self.revoked.is_empty() { "" } else { " and revoked.pem" };
-        voice.say(format!(
+        output_mode.say(format!(
             "Copy the cluster file{list} to every host, gateways and edges too. Nothing needs a restart."
         ));
         if !self.new.is_empty() {
@@ -242,8 +248,8 @@ impl Change {
                     format!("clockwork node --name {} --cluster {}", node.name, file.path.display());
                 [node.frames.host().to_owned(), command]
             });
-            voice.say("Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:");
-            voice.say(format!(
+            output_mode.say("Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:");
+            output_mode.say(format!(
                 "\n{}\n\n`clockwork wait` ends when they serve.",
                 table(["HOST", "COMMAND"], steps)
             ));

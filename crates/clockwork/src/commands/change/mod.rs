@@ -3,15 +3,15 @@
 mod drain;
 mod feed;
 mod layout;
+mod output_mode;
 mod restart;
-mod voice;
 mod wait;
 
 use std::process::ExitCode;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Have nodes hand over and exit. Refuses if a shard would be short of copies
+    /// Have nodes hand over and exit. Refuses if a shard would be short of replicas
     Drain(drain::Args),
     /// Restart nodes in place and in turn, each once the cluster is whole again
     Restart(restart::Args),

@@ -6,11 +6,11 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use config::Cluster;
 use serde_json::json;
-use server::admin::{self, Afterward};
+use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
-use super::drain::{expect_spare, read_record};
-use super::voice::Voice;
+use super::drain::{expect_spare, read_configuration};
+use super::output_mode::OutputMode;
 use super::wait::{Patience, expect_whole};
 use crate::cluster_file::{ClusterFile, select};
 
@@ -27,14 +27,14 @@ pub struct Args {
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
-    voice: Voice,
+    output_mode: OutputMode,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
     if expect_whole(&cluster).is_err() {
-        args.voice.say("Waiting until every node serves.");
+        args.output_mode.say("Waiting until every node serves.");
         args.patience.until_whole(&cluster).context("no node was restarted")?;
     }
     for node in nodes.iter() {
@@ -42,20 +42,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         restart(&cluster, node, args.patience).with_context(|| format!("stopped at {name}"))?;
         let version = admin::status(&cluster, node)?.version;
         let seconds = started.elapsed().as_secs_f64();
-        args.voice.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
-        args.voice.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
+        args.output_mode.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
+        args.output_mode.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
     }
     Ok(())
 }
 
 fn restart(cluster: &Cluster, node: NodeId, patience: Patience) -> anyhow::Result<()> {
     let before = expect_spare(cluster, NodeSet::only(node))?;
-    admin::drain(cluster, node, Afterward::Restart)?;
+    admin::drain(cluster, node, AfterDrain::Restart)?;
     patience.until(|| {
         if let Some(stage) = admin::status(cluster, node)?.status.drain {
             anyhow::bail!("it is still draining: {stage}");
         }
-        ensure!(read_record(cluster)?.members.get(&node) != before.members.get(&node), "it has yet to leave");
+        ensure!(
+            read_configuration(cluster)?.members.get(&node) != before.members.get(&node),
+            "it has yet to leave"
+        );
         Ok(())
     })?;
     patience.until_whole(cluster)

@@ -10,7 +10,7 @@ use serde_json::json;
 use server::admin::{self, NodeReport};
 
 use super::feed::OlderFeed;
-use super::voice::{Voice, name_list};
+use super::output_mode::{OutputMode, name_list};
 use crate::cluster_file::{ClusterFile, names};
 use crate::survey::survey;
 
@@ -25,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     older_feed: OlderFeed,
     #[command(flatten)]
-    voice: Voice,
+    output_mode: OutputMode,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -39,8 +39,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.patience.until_whole(&cluster)?;
     args.older_feed.wait_until_whole(&cluster, args.patience)?;
-    args.voice.say(format!("All {} nodes serve.", cluster.grid.size()));
-    args.voice.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
+    args.output_mode.say(format!("All {} nodes serve.", cluster.grid.size()));
+    args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
     Ok(())
 }
 

@@ -51,7 +51,7 @@ pub struct Args {
     /// Close a Parquet file when it is this old
     #[arg(long, value_name = "S", default_value_t = 60)]
     file_seconds: u64,
-    /// Give up when a shard has had no serving copy for this long
+    /// Give up when a shard has had no serving replica for this long
     #[arg(long, value_name = "S", default_value_t = 60)]
     patience_seconds: u64,
     /// Only show how far back each node's feed reaches, after each has read all of it in search of damage

@@ -35,12 +35,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let answers = survey(cluster.grid.nodes(), |node| admin::testify(cluster, node));
     let testimonies: Testimonies =
         answers.into_iter().filter_map(|(node, it)| Some((node, it.ok()?))).collect();
-    let (consent, stuck) = accept_loss(shard, cluster.grid.copies_of(shard), &testimonies)
+    let (consent, stuck) = accept_loss(shard, cluster.grid.replicas_of(shard), &testimonies)
         .map_err(|why| explain_refusal(cluster, shard, why))?;
     explain_loss(cluster, consent, stuck, &testimonies);
     ensure!(
         args.lose_acknowledged_answers,
-        "nothing was changed; if no better copy can be brought back, add --lose-acknowledged-answers"
+        "nothing was changed; if no better replica can be brought back, add --lose-acknowledged-answers"
     );
 
     let running = testimonies.keys().copied().collect();
@@ -70,23 +70,23 @@ fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> a
             anyhow!("no node answers; start every node that can be started, and try again")
         }
         LossRefusal::NotWaiting => {
-            anyhow!("shard {number} is not waiting for a lost copy, so there is no loss to accept")
+            anyhow!("shard {number} is not waiting for a lost replica, so there is no loss to accept")
         }
         LossRefusal::WaitingForOther(other) => {
             anyhow!("the cluster is not waiting for shard {number}; deal with this first: {other}")
         }
         LossRefusal::NotReady(nodes) => anyhow!(
-            "{} is still reading its disk or the arbiter's record, and may have everything; wait for it",
+            "{} is still reading its disk or the arbiter's configuration, and may have everything; wait for it",
             names(cluster, nodes)
         ),
         LossRefusal::NotLost(nodes) => anyhow!(
-            "{} is not lost: it runs, but another node does not hear it; nothing was changed, so mend the network \
+            "{} is not lost: it runs, but another node does not hear it; nothing was changed, so repair the network \
              between them, at the `frames` and `transfer` ports",
             names(cluster, nodes)
         ),
         LossRefusal::NoLog => anyhow!(
             "shard {number} has nothing to go on from; start one of {} with an intact data folder, however old",
-            names(cluster, cluster.grid.copies_of(shard))
+            names(cluster, cluster.grid.replicas_of(shard))
         ),
     }
 }
@@ -96,7 +96,7 @@ fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: 
     say!("In epoch {epoch}, {stuck}.");
     for (&node, testimony) in testimonies.iter().filter(|(node, _)| cluster.grid.shard_of(**node) == shard) {
         let name = cluster.grid.name(node);
-        match testimony.standing.held() {
+        match testimony.standing.durable() {
             Some(end) => say!("  {name} has the log up to slot {}.", end.slot),
             None => say!("  {name} has an empty or damaged folder."),
         }

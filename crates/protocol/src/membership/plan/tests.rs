@@ -12,21 +12,21 @@ fn at(slot: u64) -> Point {
 }
 
 fn sealed(slot: u64) -> Option<Standing> {
-    Some(Standing::Sealed { held: at(slot) })
+    Some(Standing::Sealed { durable: at(slot) })
 }
 
 fn restarted(slot: u64) -> Option<Standing> {
-    Some(Standing::Joining { held: at(slot), ready: false, believable: true })
+    Some(Standing::Joining { durable: at(slot), ready: false, trusted: true })
 }
 
 fn caught_up(slot: u64) -> Option<Standing> {
-    Some(Standing::Joining { held: at(slot), ready: true, believable: true })
+    Some(Standing::Joining { durable: at(slot), ready: true, trusted: true })
 }
 
 /// Epoch 5 began after slot 100. Everyone who is heard hears everyone.
 struct Scene {
     grid: Grid,
-    record: Record,
+    configuration: Configuration,
     heard: Vec<Option<Heard>>,
     loss_accepted: Vec<Consent>,
 }
@@ -34,13 +34,13 @@ struct Scene {
 impl Scene {
     fn new(shards: u8, members: &[u8], standings: &[Option<Standing>]) -> Self {
         let grid = Grid { replicas: standings.len() as u8 / shards, shards };
-        let record = Record {
+        let configuration = Configuration {
             epoch: Epoch(5),
             members: members.iter().map(|&node| (NodeId(node), NAMED)).collect(),
             first_slot: Slot(101),
             first_time: UnixTime(1_000_000_000),
             ended: vec![Ended { epoch: Epoch(4), cuts: vec![at(100); shards.into()] }],
-            ..Record::genesis(
+            ..Configuration::genesis(
                 ClusterId(7),
                 Settings { shards, ..Settings::default() },
                 types::HashKey::new([1; 16]),
@@ -48,11 +48,11 @@ impl Scene {
         };
         let word = |standing: Standing| Heard {
             incarnation: if standing.is_member() { NAMED } else { RESTARTED },
-            epoch: record.epoch,
+            epoch: configuration.epoch,
             report: Report { standing, hears: grid.nodes(), ..Report::default() },
         };
         let heard = standings.iter().map(|standing| standing.map(word)).collect();
-        Self { grid, record, heard, loss_accepted: Vec::new() }
+        Self { grid, configuration, heard, loss_accepted: Vec::new() }
     }
 
     fn heard(&mut self, node: usize) -> &mut Heard {
@@ -60,24 +60,27 @@ impl Scene {
     }
 
     fn plan(&self) -> Result<Plan, Stuck> {
-        let Self { grid, record, heard, loss_accepted } = self;
-        plan(View { grid: *grid, record, heard, loss_accepted, time: UnixTime(0) })
+        let Self { grid, configuration, heard, loss_accepted } = self;
+        plan(View { grid: *grid, configuration, heard, loss_accepted, time: UnixTime(0) })
     }
 
     /// The next members, and each shard's cut.
     fn outcome(&self) -> (Vec<u8>, Vec<u64>) {
-        let record = self.plan().unwrap().record;
-        let cuts = self.grid.shard_ids().map(|shard| record.last_cut(shard).slot.0);
-        (record.members.keys().map(|node| node.0).collect(), cuts.collect())
+        let configuration = self.plan().unwrap().configuration;
+        let cuts = self.grid.shard_ids().map(|shard| configuration.last_cut(shard).slot.0);
+        (configuration.members.keys().map(|node| node.0).collect(), cuts.collect())
     }
 }
 
 #[test]
-fn each_cut_is_the_least_that_the_sealed_copies_hold() {
+fn each_cut_is_the_least_that_the_sealed_replicas_hold() {
     let scene = Scene::new(2, &[0, 1, 2, 3], &[sealed(110), sealed(120), sealed(108), None]);
     assert_eq!(scene.outcome(), (vec![0, 1, 2], vec![108, 120]));
-    let record = scene.plan().unwrap().record;
-    assert_eq!((record.first_slot, record.first_time), (Slot(121), scene.record.time_of(Slot(121))));
+    let configuration = scene.plan().unwrap().configuration;
+    assert_eq!(
+        (configuration.first_slot, configuration.first_time),
+        (Slot(121), scene.configuration.time_of(Slot(121)))
+    );
 }
 
 #[test]
@@ -101,19 +104,19 @@ fn a_report_from_another_epoch_counts_for_nothing() {
 }
 
 #[test]
-fn a_cold_start_waits_for_every_copy_and_takes_the_longest_log() {
+fn a_cold_start_waits_for_every_replica_and_takes_the_longest_log() {
     let waiting = Scene::new(1, &[0, 1], &[restarted(110), Some(Standing::Recovering)]);
     assert!(matches!(waiting.plan(), Err(Stuck::Missing { .. })));
     assert_eq!(Scene::new(1, &[0, 1], &[restarted(110), restarted(112)]).outcome(), (vec![1], vec![112]));
     assert_eq!(
-        Scene::new(1, &[0, 1], &[restarted(110), Some(Standing::Bare)]).outcome(),
+        Scene::new(1, &[0, 1], &[restarted(110), Some(Standing::Empty)]).outcome(),
         (vec![0], vec![110])
     );
 }
 
 #[test]
 fn an_empty_disk_or_one_short_of_the_last_cut_is_never_the_truth() {
-    let scene = Scene::new(1, &[0, 1], &[restarted(99), Some(Standing::Bare)]);
+    let scene = Scene::new(1, &[0, 1], &[restarted(99), Some(Standing::Empty)]);
     assert_eq!(scene.plan(), Err(Stuck::NoGoodDisk { shard: ShardId(0) }));
 }
 
@@ -121,9 +124,9 @@ fn an_empty_disk_or_one_short_of_the_last_cut_is_never_the_truth() {
 fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
     let mut scene = Scene::new(1, &[0], &[None, restarted(60)]);
     scene.loss_accepted.push(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
-    let record = scene.plan().unwrap().record;
-    assert!(record.ended.iter().all(|ended| ended.cuts == [at(60)]));
-    assert!(record.first_slot > scene.record.first_slot);
+    let configuration = scene.plan().unwrap().configuration;
+    assert!(configuration.ended.iter().all(|ended| ended.cuts == [at(60)]));
+    assert!(configuration.first_slot > scene.configuration.first_slot);
 }
 
 #[test]
@@ -141,24 +144,24 @@ fn a_node_that_sends_but_cannot_hear_is_the_one_left_out() {
 }
 
 #[test]
-fn an_unfit_node_is_kept_only_if_its_shard_has_no_other_copy() {
+fn an_unhealthy_node_is_kept_only_if_its_shard_has_no_other_replica() {
     let mut scene = Scene::new(2, &[0, 1, 2], &[sealed(110), sealed(110), sealed(110), None]);
-    (0..2).for_each(|node| scene.heard(node).report.unfit = Some(Unfit::Clock));
+    (0..2).for_each(|node| scene.heard(node).report.unhealthy = Some(Unhealthy::Clock));
     assert_eq!(scene.outcome().0, [1, 2]);
 }
 
 #[test]
 fn nobody_chooses_between_logs_that_disagree() {
-    let other = Some(Standing::Sealed { held: Point { digest: Digest(666), ..at(110) } });
+    let other = Some(Standing::Sealed { durable: Point { digest: Digest(666), ..at(110) } });
     let scene = Scene::new(1, &[0, 1], &[sealed(110), other]);
     assert_eq!(scene.plan(), Err(Stuck::Diverged { shard: ShardId(0) }));
 }
 
 #[test]
-fn copies_that_drain_at_once_leave_their_shard_its_min_copies() {
+fn replicas_that_drain_at_once_leave_their_shard_its_min_replicas() {
     for (min_copies, members) in [(1, vec![0]), (2, vec![0, 1]), (3, vec![0, 1, 2])] {
         let mut scene = Scene::new(1, &[0, 1, 2], &[sealed(110), sealed(110), sealed(110)]);
-        scene.record.settings.min_copies = min_copies;
+        scene.configuration.settings.min_copies = min_copies;
         (0..3).for_each(|node| scene.heard(node).report.is_draining = true);
         assert_eq!(scene.outcome().0, members);
     }
@@ -172,7 +175,7 @@ fn a_draining_copy_stays_for_the_epoch_that_admits_its_successor() {
 }
 
 #[test]
-fn a_cold_start_waits_for_a_copy_in_a_replica_that_the_proposer_does_not_know() {
+fn a_cold_start_waits_for_a_replica_in_a_replica_that_the_proposer_does_not_know() {
     let scene = Scene::new(1, &[0, 1, 2], &[restarted(110), restarted(110)]);
     let missing = Names::one(scene.grid, NodeId(2));
     assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));

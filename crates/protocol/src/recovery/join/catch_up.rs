@@ -8,20 +8,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Entry, Moment, NodeId, NodeSet, Point, Record, Slot};
+use types::{Configuration, Entry, Moment, NodeId, NodeSet, Point, Slot};
 
 use super::pipeline::{Arrival, Pipeline};
 use super::{choose_source, time_left};
 use crate::context::Context;
 use crate::membership::trim::{Mark, still_counts};
-use crate::ordering::copy::{MAX_THROTTLE, ShardCopy};
+use crate::ordering::replica::{MAX_THROTTLE, Replica};
 use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply};
 
 /// How often the joiner checks that it is gaining on its source.
 const REVIEW: Duration = Duration::from_millis(250);
 
 /// Why following the log cannot work.
-pub enum Setback {
+pub enum CatchUpFailure {
     /// The source's log does not reach back far enough.
     TooFarBehind(NodeId),
     Fatal(Fatal),
@@ -32,7 +32,7 @@ pub enum Setback {
 struct Fetched {
     entries: VecDeque<Entry>,
     committed: Slot,
-    source_held: Slot,
+    source_durable: Slot,
     lag_bytes: u64,
 }
 
@@ -99,14 +99,14 @@ impl CatchUp {
         self.applied_level_at.is_some_and(|at| cx.since(at) < cx.limits.settle)
     }
 
-    fn has_little_to_apply(cx: &Context, copy: &ShardCopy) -> bool {
-        !copy.has_more_to_apply() || copy.tail_bytes() <= cx.stretch_bytes() / 2
+    fn has_little_to_apply(cx: &Context, replica: &Replica) -> bool {
+        !replica.has_more_to_apply() || replica.tail_bytes() <= cx.stretch_bytes() / 2
     }
 
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
     /// That much is kept, or a joiner would get nowhere while epochs change faster than its calls return.
-    pub fn handle_new_epoch(&mut self, copy: &ShardCopy) {
-        self.fetched.keep_committed(copy.end());
+    pub fn handle_new_epoch(&mut self, replica: &Replica) {
+        self.fetched.keep_committed(replica.end());
         if Bug::DiscardFetchedAtNewEpoch.is_planted() {
             self.fetched.entries.clear();
             self.pipeline.clear();
@@ -117,21 +117,21 @@ impl CatchUp {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        copy: &mut ShardCopy,
-        record: &Record,
+        replica: &mut Replica,
+        configuration: &Configuration,
         sources: NodeSet,
-    ) -> Result<(), Setback> {
-        let epoch = record.epoch;
-        self.append_fetched(cx, copy, record);
+    ) -> Result<(), CatchUpFailure> {
+        let epoch = configuration.epoch;
+        self.append_fetched(cx, replica, configuration);
         // One stretch is applied while the next goes into the log. The others wait in the pipeline.
-        let is_behind = copy.has_more_to_apply() && copy.tail_bytes() > 2 * cx.stretch_bytes();
+        let is_behind = replica.has_more_to_apply() && replica.tail_bytes() > 2 * cx.stretch_bytes();
         if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
-            && let Some(arrival) = self.pipeline.take(cx, epoch, copy.end().slot)
+            && let Some(arrival) = self.pipeline.take(cx, epoch, replica.end().slot)
         {
-            self.handle_arrival(cx, copy, source, arrival)?;
-            self.append_fetched(cx, copy, record);
+            self.handle_arrival(cx, replica, source, arrival)?;
+            self.append_fetched(cx, replica, configuration);
         }
-        if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, copy) {
+        if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, replica) {
             self.applied_level_at = self.level_at;
         } else if Bug::BusyJoinerNotReady.is_planted() {
             self.applied_level_at = None;
@@ -145,24 +145,25 @@ impl CatchUp {
         if let Some(source) = self.source.filter(|&source| sources.contains(source)) {
             self.source_seen = cx.awake;
             if self.fetched.entries.is_empty() && self.next_call <= cx.awake {
-                self.pipeline.ask_next(cx, source, epoch, copy.end().slot);
+                self.pipeline.ask_next(cx, source, epoch, replica.end().slot);
             }
-            self.pipeline.ask_ahead(cx, source, epoch, copy.end().slot);
+            self.pipeline.ask_ahead(cx, source, epoch, replica.end().slot);
         }
         self.review(cx);
         Ok(())
     }
 
-    fn append_fetched(&mut self, cx: &mut Context, copy: &mut ShardCopy, record: &Record) {
-        let counts =
-            |entry: &Entry| still_counts(record, cx.shard(), Mark { epoch: entry.epoch, point: entry.point });
+    fn append_fetched(&mut self, cx: &mut Context, replica: &mut Replica, configuration: &Configuration) {
+        let counts = |entry: &Entry| {
+            still_counts(configuration, cx.shard(), Mark { epoch: entry.epoch, point: entry.point })
+        };
         if !self.fetched.entries.iter().all(counts) {
             self.fetched = Fetched::default();
         }
-        while let Some(entry) = self.fetched.entries.pop_front_if(|entry| copy.admits(entry.body.len())) {
-            copy.append(cx, entry);
+        while let Some(entry) = self.fetched.entries.pop_front_if(|entry| replica.admits(entry.body.len())) {
+            replica.append(cx, entry);
         }
-        copy.commit(self.fetched.committed);
+        replica.commit(self.fetched.committed);
     }
 
     fn leave_source(&mut self, cx: &Context) {
@@ -172,7 +173,7 @@ impl CatchUp {
         self.pipeline.clear();
     }
 
-    /// Catching up must converge, so a joiner that works and still gains too little slows the lanes down.
+    /// Catching up must converge, so a joiner that works and still gains too little slows the sequencers down.
     fn review(&mut self, cx: &Context) {
         let (at, lag_before, fetched_before) = self.review;
         if cx.since(at) < REVIEW {
@@ -200,18 +201,18 @@ impl CatchUp {
     fn handle_arrival(
         &mut self,
         cx: &mut Context,
-        copy: &ShardCopy,
+        replica: &Replica,
         source: NodeId,
         Arrival { reply, at, is_stale }: Arrival,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), CatchUpFailure> {
         match reply {
             Some(TransferReply::Entries(stretch)) => {
-                self.handle_stretch(cx, copy, source, stretch, (at, is_stale))
+                self.handle_stretch(cx, replica, source, stretch, (at, is_stale))
             }
             _ if is_stale => Ok(()),
             Some(TransferReply::Gone) => {
                 self.leave_source(cx);
-                Err(Setback::TooFarBehind(source))
+                Err(CatchUpFailure::TooFarBehind(source))
             }
             _ => {
                 self.leave_source(cx);
@@ -223,25 +224,28 @@ impl CatchUp {
     fn handle_stretch(
         &mut self,
         cx: &mut Context,
-        copy: &ShardCopy,
+        replica: &Replica,
         source: NodeId,
-        Stretch { entries, committed, held, lag_bytes, covered_bytes, .. }: Stretch,
+        Stretch { entries, committed, durable, lag_bytes, covered_bytes, .. }: Stretch,
         (arrived, is_stale): (Moment, bool),
-    ) -> Result<(), Setback> {
-        let mut fetched = Fetched { entries: entries.into(), committed, source_held: held.slot, lag_bytes };
+    ) -> Result<(), CatchUpFailure> {
+        let mut fetched =
+            Fetched { entries: entries.into(), committed, source_durable: durable.slot, lag_bytes };
         if is_stale {
-            fetched.keep_committed(copy.end());
+            fetched.keep_committed(replica.end());
         }
         let mut entries = fetched.entries.iter();
-        let chain = entries.try_fold(copy.end(), |end, entry| entry.follows(end).then_some(entry.point));
-        let forked = Setback::Fatal(Fatal::Forked { slot: copy.end().slot });
-        let Some(end) = chain.filter(|end| end.slot != held.slot || *end == held) else { return Err(forked) };
+        let chain = entries.try_fold(replica.end(), |end, entry| entry.follows(end).then_some(entry.point));
+        let forked = CatchUpFailure::Fatal(Fatal::Forked { slot: replica.end().slot });
+        let Some(end) = chain.filter(|end| end.slot != durable.slot || *end == durable) else {
+            return Err(forked);
+        };
 
         let bytes: u64 = fetched.entries.iter().map(|entry| entry.body.len() as u64).sum();
         let covered_bytes = if Bug::EaseThrottleOnAnyGain.is_planted() { bytes } else { covered_bytes };
         self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
         cx.counters.fetched_bytes += bytes;
-        if end.slot >= held.slot {
+        if end.slot >= durable.slot {
             if self.level_at.replace(arrived).is_none() {
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
@@ -251,7 +255,7 @@ impl CatchUp {
         Ok(())
     }
 
-    pub fn progress(&self, cx: &Context, copy: &ShardCopy) -> Progress {
+    pub fn progress(&self, cx: &Context, replica: &Replica) -> Progress {
         let stage = match self.source {
             None => Stage::Waiting,
             Some(_) if self.is_ready(cx) => Stage::Ready,
@@ -262,7 +266,7 @@ impl CatchUp {
             source: self.source,
             bytes_done: self.fetched_bytes,
             bytes_left: self.fetched.lag_bytes,
-            lag_slots: self.fetched.source_held.0.saturating_sub(copy.ledger.applied().slot.0),
+            lag_slots: self.fetched.source_durable.0.saturating_sub(replica.ledger.applied().slot.0),
             time_left: self.time_left,
         }
     }

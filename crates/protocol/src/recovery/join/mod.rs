@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use types::{NodeId, NodeSet};
 
-pub use catch_up::{CatchUp, Setback};
+pub use catch_up::{CatchUp, CatchUpFailure};
 pub use rebuild::Rebuild;
 pub use source::Source;
 

@@ -1,7 +1,7 @@
 //! Filling an empty, damaged or outdated disk from a member's checkpoint.
 //!
 //! The old files are given up only once a member has offered its checkpoint, so damage is never answered by
-//! throwing away what might be the last copy (Rule 11). Parts are named by their contents. Those that are
+//! throwing away what might be the last replica (Rule 11). Parts are named by their contents. Those that are
 //! here already are kept, whether they come from this disk's past or from a source that died halfway.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use storage::{Checkpoint, Done, Job, PartId};
 use types::planted::Bug;
-use types::{Epoch, Moment, NodeId, NodeSet, Record};
+use types::{Configuration, Epoch, Moment, NodeId, NodeSet};
 
 use super::{choose_source, time_left};
 use crate::context::{Context, Pace};
-use crate::ordering::copy::MAX_THROTTLE;
+use crate::ordering::replica::MAX_THROTTLE;
 use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
 
 enum Step {
@@ -45,7 +45,7 @@ pub struct Rebuild {
     /// When the disk last had nothing to do, or finished something.
     disk_moved: Moment,
     /// How often a source let go of its checkpoint before all of it was here.
-    copies_lost: u8,
+    replicas_lost: u8,
 }
 
 impl Rebuild {
@@ -58,7 +58,7 @@ impl Rebuild {
             next_call: cx.awake,
             pace,
             disk_moved: cx.awake,
-            copies_lost: 0,
+            replicas_lost: 0,
         }
     }
 
@@ -66,12 +66,12 @@ impl Rebuild {
         self.source
     }
 
-    /// Copying must converge, so a joiner that keeps outlasting its source's log slows the lanes down.
+    /// Copying must converge, so a joiner that keeps outlasting its source's log slows the sequencers down.
     pub fn throttle(&self) -> u8 {
-        if Bug::NoThrottleForLostCopies.is_planted() {
+        if Bug::NoThrottleForLostReplicas.is_planted() {
             return 0;
         }
-        self.copies_lost.saturating_sub(1).min(MAX_THROTTLE)
+        self.replicas_lost.saturating_sub(1).min(MAX_THROTTLE)
     }
 
     /// Whether a part has long been on its way to the disk.
@@ -80,7 +80,7 @@ impl Rebuild {
     }
 
     /// `sources` are the members that hold this node's shard.
-    pub fn advance(&mut self, cx: &mut Context, record: &Record, sources: NodeSet) {
+    pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: NodeSet) {
         if cx.jobs_in_flight == 0 {
             self.disk_moved = cx.awake;
         }
@@ -88,7 +88,7 @@ impl Rebuild {
         let is_overdue = |made: Moment| cx.since(made) > cx.limits.hung * 5;
         match &mut self.step {
             // A new cluster has nothing to copy.
-            Step::Asking(_) if record.epoch == Epoch(0) => {
+            Step::Asking(_) if configuration.epoch == Epoch(0) => {
                 self.step = Step::Offered(Arc::new(Checkpoint::empty()))
             }
             Step::Asking(Some((_, made))) if !has_source || is_overdue(*made) => self.start_over(cx),
@@ -98,7 +98,7 @@ impl Rebuild {
             }
             // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
             Step::Offered(checkpoint)
-                if checkpoint.image.applied_epoch > record.epoch
+                if checkpoint.image.applied_epoch > configuration.epoch
                     && !Bug::InstallLaterCheckpoint.is_planted() =>
             {
                 self.start_over(cx)
@@ -108,13 +108,16 @@ impl Rebuild {
                 self.step = Step::Clearing(checkpoint.clone());
             }
             Step::Copying(copying) if copying.missing.is_empty() => {
-                cx.run(Job::Install { checkpoint: copying.checkpoint.clone(), record: record.clone() });
+                cx.run(Job::Install {
+                    checkpoint: copying.checkpoint.clone(),
+                    configuration: configuration.clone(),
+                });
                 self.step = Step::Loading;
             }
             Step::Copying(copying) if copying.calls.values().any(|(_, made)| is_overdue(*made)) => {
                 self.start_over(cx)
             }
-            // A source that falls silent is only left for another. If it was merely paused, the copy goes on.
+            // A source that falls silent is only left for another. If it was merely paused, the replica goes on.
             Step::Copying(_) if !has_source && !sources.is_empty() => self.start_over(cx),
             Step::Copying(copying) => {
                 let Some(source) = self.source.filter(|_| has_source) else { return };
@@ -154,8 +157,8 @@ impl Rebuild {
                     self.pace.rest_until(cx.awake + cx.limits.slot * 10);
                 }
                 (Some(_), Some(reply)) => {
-                    self.copies_lost =
-                        self.copies_lost.saturating_add(u8::from(reply == TransferReply::Gone));
+                    self.replicas_lost =
+                        self.replicas_lost.saturating_add(u8::from(reply == TransferReply::Gone));
                     self.start_over(cx);
                 }
                 (None, _) => {}
@@ -164,7 +167,7 @@ impl Rebuild {
         }
     }
 
-    /// Whatever else the disk finishes was begun for a copy or an attempt that is gone.
+    /// Whatever else the disk finishes was begun for a replica or an attempt that is gone.
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         self.disk_moved = cx.awake;
         match (done, &mut self.step) {

@@ -9,8 +9,8 @@ use types::{Entry, Epoch, Moment, NodeId, NodeSet, Slot};
 
 use crate::context::Context;
 use crate::membership::peers::Peers;
-use crate::ordering::copy::ShardCopy;
-use crate::{Action, CallId, Event, Stretch, TransferReply, TransferRequest, Unfit};
+use crate::ordering::replica::Replica;
+use crate::{Action, CallId, Event, Stretch, TransferReply, TransferRequest, Unhealthy};
 
 /// What one joiner needs kept.
 struct Pin {
@@ -42,38 +42,38 @@ impl Source {
 
     /// Once a slot: lets go of what no working joiner needs. A joiner can always start again, so it is also
     /// let go before the log stops for its sake.
-    pub fn tick(&mut self, cx: &mut Context, copy: &ShardCopy, peers: &Peers) {
+    pub fn tick(&mut self, cx: &mut Context, replica: &Replica, peers: &Peers) {
         self.pins.retain(|&joiner, pin| {
             let report = peers.heard(joiner).map(|heard| heard.report);
-            if report
-                .is_some_and(|report| report.source == Some(cx.me()) && report.unfit != Some(Unfit::Disk))
-            {
+            if report.is_some_and(|report| {
+                report.source == Some(cx.me()) && report.unhealthy != Some(Unhealthy::Disk)
+            }) {
                 pin.renewed = cx.awake;
             }
             cx.since(pin.renewed) < cx.limits.hung / 2
         });
-        let holds_log_back = |pin: &Pin| pin.position < copy.checkpoints.replay_from();
-        if copy.is_out_of_room() && copy.stalled_for(cx) > cx.limits.settle.min(cx.limits.hung / 2) {
+        let pins_log = |pin: &Pin| pin.position < replica.checkpoints.replay_from();
+        if replica.is_out_of_room() && replica.stalled_for(cx) > cx.limits.settle.min(cx.limits.hung / 2) {
             let joiners: NodeSet =
-                self.pins.extract_if(.., |_, pin| holds_log_back(pin)).map(|pin| pin.0).collect();
+                self.pins.extract_if(.., |_, pin| pins_log(pin)).map(|pin| pin.0).collect();
             if !joiners.is_empty() {
                 cx.tell(Event::Unpinned(cx.names(joiners)));
             }
         }
     }
 
-    /// Serves a call from `copy`, which is trimmed for `epoch`.
+    /// Serves a call from `replica`, which is trimmed for `epoch`.
     pub fn handle_call(
         &mut self,
         cx: &mut Context,
-        (copy, epoch): (&ShardCopy, Epoch),
+        (replica, epoch): (&Replica, Epoch),
         (from, call): (NodeId, CallId),
         request: TransferRequest,
     ) {
         let reply = match request {
             TransferRequest::Checkpoint => {
                 let (position, checkpoint) =
-                    (copy.checkpoints.replay_from(), copy.checkpoints.published().clone());
+                    (replica.checkpoints.replay_from(), replica.checkpoints.published().clone());
                 self.pins
                     .insert(from, Pin { position, checkpoint: Some(checkpoint.clone()), renewed: cx.awake });
                 TransferReply::Checkpoint(checkpoint)
@@ -82,21 +82,21 @@ impl Source {
             TransferRequest::Feed(gap) => return cx.run(Job::ReadFeed { reader: call.0, gap }),
             TransferRequest::Entries { epoch: theirs, .. } if theirs != epoch => TransferReply::NotNow,
             TransferRequest::Entries { has, after, .. } => {
-                let read = copy.log.plan_read(after, cx.stretch_bytes());
-                let Some((read, position)) = read.zip(copy.log.position_after(after)) else {
+                let read = replica.log.plan_read(after, cx.stretch_bytes());
+                let Some((read, position)) = read.zip(replica.log.position_after(after)) else {
                     return cx.act(Action::Reply { call, reply: TransferReply::Gone });
                 };
                 // Calls overtake each other, so a later one may have let go of what this one says the joiner has.
-                let needed = copy.log.position_after(has).unwrap_or(position);
+                let needed = replica.log.position_after(has).unwrap_or(position);
                 self.pins.insert(from, Pin { position: needed, checkpoint: None, renewed: cx.awake });
-                let (committed, held, lag_bytes) =
-                    (copy.committed(), copy.held(), copy.log.bytes_after(position));
-                let ends = copy.log.ends_of_reads(after, cx.stretch_bytes());
+                let (committed, durable, lag_bytes) =
+                    (replica.committed(), replica.durable(), replica.log.bytes_after(position));
+                let ends = replica.log.ends_of_reads(after, cx.stretch_bytes());
                 let next_starts = ends.take(cx.config.tuning.copy_streams.into()).collect();
                 let stretch = Stretch {
                     entries: Vec::new(),
                     committed,
-                    held,
+                    durable,
                     lag_bytes,
                     covered_bytes: read.bytes(),
                     next_starts,
@@ -118,15 +118,15 @@ impl Source {
     pub fn handle_log_read(
         &mut self,
         cx: &mut Context,
-        copy: Option<&mut ShardCopy>,
+        replica: Option<&mut Replica>,
         call: CallId,
         entries: Option<Vec<Entry>>,
     ) {
         let (after, stretch) = self.reading.remove(&call).expect("a read follows a call");
-        if let Some(copy) =
-            copy.filter(|copy| entries.is_none() && after >= copy.checkpoints.fingerprint().slot)
+        if let Some(replica) =
+            replica.filter(|replica| entries.is_none() && after >= replica.checkpoints.fingerprint().slot)
         {
-            copy.checkpoints.handle_rot(cx, "the log".to_owned());
+            replica.checkpoints.handle_corruption(cx, "the log".to_owned());
         }
         let reply = entries
             .map_or(TransferReply::Gone, |entries| TransferReply::Entries(Stretch { entries, ..stretch }));

@@ -49,7 +49,7 @@ impl Incoming {
         }
     }
 
-    /// Takes in a head's word on what has been sent and closed.
+    /// Takes in a heartbeat's word on what has been sent and closed.
     pub fn expect(&mut self, sent: u64, closed: Closed) {
         self.sent = self.sent.max(sent);
         let full = self.waiting.len() == MAX_WAITING;
@@ -72,7 +72,7 @@ impl Incoming {
         let mut delivered = 0;
         while let Some((message, length)) = Message::decode(&self.ready[delivered..])? {
             if let Message::Commands(slot, _) = message {
-                // A lane sends a slot's commands only as it closes it.
+                // A sequencer sends a slot's commands only as it closes it.
                 self.closed = self.closed.max(slot);
             }
             handle(message);

@@ -5,13 +5,14 @@ use types::{Digest, Malformed, Point, Reader, Slot};
 /// One message of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Message<'a> {
-    /// From a lane to a copy: all its commands for that shard in the slot.
+    /// From a sequencer to a replica: all its commands for that shard in the slot.
     Commands(Slot, &'a [u8]),
-    /// From a copy to the shard's copies: the entry is on its disk.
-    Held(Point),
-    /// From one copy to a lane: the entry is on its disk, and these are the answers to the lane's commands.
+    /// From a replica to the shard's replicas: the entry is on its disk.
+    Durable(Point),
+    /// From one replica to a sequencer: the entry is on its disk, and these are the answers to the sequencer's
+    /// commands.
     Results(Point, &'a [u8]),
-    /// From the other copies to that lane: the digest of their logs there, followed by their answers.
+    /// From the other replicas to that sequencer: the digest of their logs there, followed by their answers.
     ResultsDigest(Slot, Digest),
 }
 
@@ -21,14 +22,14 @@ impl<'a> Message<'a> {
     pub(super) fn encode(self, mut write: impl FnMut(&[u8])) {
         let (tag, slot, digest, rest): (u8, _, &[u8], &[u8]) = match self {
             Self::Commands(slot, commands) => (1, slot, &[], commands),
-            Self::Held(point) => (2, point.slot, &point.digest.0.to_le_bytes(), &[]),
+            Self::Durable(point) => (2, point.slot, &point.digest.0.to_le_bytes(), &[]),
             Self::Results(point, results) => (3, point.slot, &point.digest.0.to_le_bytes(), results),
             Self::ResultsDigest(slot, digest) => (4, slot, &digest.0.to_le_bytes(), &[]),
         };
-        let mut head = [tag; Message::HEAD_BYTES];
-        head[1..9].copy_from_slice(&slot.0.to_le_bytes());
-        head[9..].copy_from_slice(&((digest.len() + rest.len()) as u32).to_le_bytes());
-        write(&head);
+        let mut header = [tag; Message::HEAD_BYTES];
+        header[1..9].copy_from_slice(&slot.0.to_le_bytes());
+        header[9..].copy_from_slice(&((digest.len() + rest.len()) as u32).to_le_bytes());
+        write(&header);
         write(digest);
         write(rest);
     }
@@ -43,7 +44,7 @@ impl<'a> Message<'a> {
         let mut digest = || fields.u64().map(Digest);
         let message = match tag {
             1 => Self::Commands(slot, body),
-            2 => Self::Held(Point { slot, digest: digest()? }),
+            2 => Self::Durable(Point { slot, digest: digest()? }),
             3 => Self::Results(Point { slot, digest: digest()? }, fields.rest()),
             4 => Self::ResultsDigest(slot, digest()?),
             _ => return Err(Malformed("a link carries a message of an unknown kind")),

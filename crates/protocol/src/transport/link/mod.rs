@@ -2,13 +2,13 @@
 //!
 //! Commands, confirmations and results must all arrive, once and in order, so each direction is a stream of
 //! bytes that is cut into pieces to fit the path. There are no timers, because the schedule is the timer:
-//! a head goes out in every slot, says how far the stream has been sent, and lists the gaps in the opposite
+//! a heartbeat goes out in every slot, says how far the stream has been sent, and lists the gaps in the opposite
 //! direction. A loss is thus noticed with the next frame that arrives, and asked for until it is repaired.
 //!
 //! Only commands wait for a slot boundary. A confirmation, a result, a new gap or a repair is *news*: some
 //! request is waiting for it, so in a narrow grid it gets a frame of its own at once.
 //!
-//! That a slot is closed is not in the stream but in the head: "once you have the stream up to here, you
+//! That a slot is closed is not in the stream but in the heartbeat: "once you have the stream up to here, you
 //! have everything for the slots up to there". A lost frame that was empty therefore needs no repair, and
 //! silence still never stands for an empty slot (Rule 1).
 
@@ -28,7 +28,7 @@ pub use message::Message;
 use outgoing::Outgoing;
 pub use outgoing::Piece;
 
-/// The most gaps that one head lists. Later ones are asked for as the first are repaired.
+/// The most gaps that one heartbeat lists. Later ones are asked for as the first are repaired.
 const MAX_GAPS: usize = 8;
 /// No receiver lets more than this be in flight, and no sender assumes less.
 const WINDOWS: Range<u64> = 16 * 1024..16 * 1024 * 1024;
@@ -40,7 +40,7 @@ struct Closed {
     offset: u64,
 }
 
-/// One end of a link, as a head describes it.
+/// One end of a link, as a heartbeat describes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkState {
     closed: Closed,
@@ -52,9 +52,9 @@ pub struct LinkState {
     window: u64,
     /// What it lacks.
     gaps: Vec<Range<u64>>,
-    /// The number of the newest head that this link had taken in when it looked for gaps. That is not always
-    /// [`Head::newest_head`](crate::transport::datagram::Head::newest_head), which also counts heads of another epoch or
-    /// incarnation, and so proves nothing about repairs.
+    /// The number of the newest heartbeat that this link had taken in when it looked for gaps. That is not always
+    /// [`Heartbeat::newest_heartbeat`](crate::transport::datagram::Heartbeat::newest_heartbeat), which also counts
+    /// heartbeats of another epoch or incarnation, and so proves nothing about repairs.
     as_of: u64,
 }
 
@@ -72,8 +72,8 @@ pub struct Link {
     incoming: Incoming,
     closed: Closed,
     window: u64,
-    newest_head: u64,
-    /// Where the last gap that a head has listed ends.
+    newest_heartbeat: u64,
+    /// Where the last gap that a heartbeat has listed ends.
     asked_to: u64,
 }
 
@@ -85,7 +85,7 @@ impl Link {
             incoming: Incoming::default(),
             closed: Closed::default(),
             window: window as u64,
-            newest_head: 0,
+            newest_heartbeat: 0,
             asked_to: 0,
         }
     }
@@ -115,7 +115,7 @@ impl Link {
     }
 
     /// Whether a frame sent now would carry anything that the other end is waiting for.
-    pub fn has_news(&self) -> bool {
+    pub fn has_urgent_messages(&self) -> bool {
         self.has_more_to_send() || self.gaps().any(|gap| gap.end > self.asked_to)
     }
 
@@ -127,7 +127,7 @@ impl Link {
         self.outgoing.bytes_of(piece)
     }
 
-    /// What the next head says.
+    /// What the next heartbeat says.
     pub fn state(&mut self) -> LinkState {
         let gaps: Vec<_> = self.gaps().collect();
         self.asked_to = self.asked_to.max(gaps.last().map_or(0, |gap| gap.end));
@@ -137,7 +137,7 @@ impl Link {
             received: self.incoming.received(),
             window: self.window,
             gaps,
-            as_of: self.newest_head,
+            as_of: self.newest_heartbeat,
         }
     }
 
@@ -149,15 +149,15 @@ impl Link {
         Ok(())
     }
 
-    /// Takes in the head of datagram `number`.
+    /// Takes in the heartbeat of datagram `number`.
     pub fn handle_state(&mut self, number: u64, state: &LinkState) -> Result<(), Malformed> {
-        if number <= self.newest_head {
+        if number <= self.newest_heartbeat {
             return Ok(());
         }
         if state.received > self.outgoing.sent() || state.gaps.len() > MAX_GAPS {
-            return Err(Malformed("a head speaks of bytes that were never sent"));
+            return Err(Malformed("a heartbeat speaks of bytes that were never sent"));
         }
-        self.newest_head = number;
+        self.newest_heartbeat = number;
         self.outgoing.handle_received(state.received, state.window.clamp(WINDOWS.start, WINDOWS.end));
         self.outgoing.handle_gaps(&state.gaps, state.as_of);
         self.incoming.expect(state.sent, state.closed);

@@ -12,10 +12,10 @@ const DOUBTFUL_ROUNDS: u32 = 8;
 #[derive(Clone, Debug, Default)]
 pub struct Piece {
     pub range: Range<u64>,
-    pub is_repair: bool,
+    pub is_retransmission: bool,
 }
 
-/// Its size is bounded by the lanes, which frame only so much before they get answers.
+/// Its size is bounded by the sequencers, which frame only so much before they get answers.
 pub struct Outgoing {
     /// The stream from `received` on.
     bytes: VecDeque<u8>,
@@ -26,7 +26,7 @@ pub struct Outgoing {
     asked: VecDeque<Range<u64>>,
     /// Repairs under way, each with the number of its datagram. The receiver asks in every frame, so without
     /// this a gap would be sent once for each slot of the round trip.
-    repairing: Vec<(u64, Range<u64>)>,
+    retransmitting: Vec<(u64, Range<u64>)>,
     loss_bound: u32,
     /// How many more times the next piece of a repair is sent.
     repeats: u32,
@@ -42,7 +42,7 @@ impl Outgoing {
             sent: 0,
             window,
             asked: VecDeque::new(),
-            repairing: vec![],
+            retransmitting: vec![],
             loss_bound,
             repeats: 0,
             rounds_lost: 0,
@@ -82,12 +82,12 @@ impl Outgoing {
             } else if range.end < gap.end {
                 self.asked.push_front(range.end..gap.end);
             }
-            self.repairing.push((number, range.clone()));
-            return Piece { range, is_repair: true };
+            self.retransmitting.push((number, range.clone()));
+            return Piece { range, is_retransmission: true };
         }
         let range = cut(self.sent..self.may_send_to());
         self.sent = range.end;
-        Piece { range, is_repair: false }
+        Piece { range, is_retransmission: false }
     }
 
     pub fn bytes_of(&self, piece: &Piece) -> [&[u8]; 2] {
@@ -115,17 +115,17 @@ impl Outgoing {
     pub fn handle_gaps(&mut self, gaps: &[Range<u64>], as_of: u64) {
         // Losses that come in step with the requests could take every repair. So once the repair that holds up
         // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
-        let lost = self.repairing.iter().filter(|(_, range)| range.contains(&self.received));
+        let lost = self.retransmitting.iter().filter(|(_, range)| range.contains(&self.received));
         let is_lost = lost.map(|(number, _)| *number).max().is_some_and(|last| last <= as_of);
         if is_lost {
             (self.repeats, self.rounds_lost) = (self.loss_bound, self.rounds_lost + 1);
         }
-        self.repairing.retain(|(number, range)| *number > as_of && range.end > self.received);
-        self.repairing.sort_unstable_by_key(|(_, range)| range.start);
+        self.retransmitting.retain(|(number, range)| *number > as_of && range.end > self.received);
+        self.retransmitting.sort_unstable_by_key(|(_, range)| range.start);
         self.asked.clear();
         for gap in gaps {
             let (mut start, end) = (gap.start.max(self.received), gap.end.min(self.sent));
-            for (_, under_way) in self.repairing.iter().take_while(|(_, range)| range.start < end) {
+            for (_, under_way) in self.retransmitting.iter().take_while(|(_, range)| range.start < end) {
                 if start < under_way.start {
                     self.asked.push_back(start..under_way.start);
                 }

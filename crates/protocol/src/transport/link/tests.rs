@@ -13,7 +13,7 @@ struct Datagram {
 struct End {
     link: Link,
     number: u64,
-    repairs: usize,
+    retransmissions: usize,
     commands: Vec<(Slot, Vec<u8>)>,
     closed: Slot,
 }
@@ -23,7 +23,7 @@ impl End {
         Self {
             link: Link::new(Link::window(0, 1), 3),
             number: 0,
-            repairs: 0,
+            retransmissions: 0,
             commands: Vec::new(),
             closed: Slot(0),
         }
@@ -38,7 +38,7 @@ impl End {
         while frame.last().is_none_or(|datagram| datagram.state.is_none()) {
             self.number += 1;
             let piece = self.link.next_piece(self.number, 1000);
-            self.repairs += usize::from(piece.is_repair);
+            self.retransmissions += usize::from(piece.is_retransmission);
             let state = (!self.link.has_more_to_send()).then(|| self.link.state());
             let bytes = self.link.bytes_of(&piece).concat();
             frame.push(Datagram { number: self.number, offset: piece.range.start, piece: bytes, state });
@@ -65,27 +65,27 @@ impl End {
 
 #[test]
 fn lost_empty_frames_need_no_repair() {
-    let (mut lane, mut copy) = (End::new(), End::new());
-    (1..=3).for_each(|slot| drop(lane.frame(Slot(slot), &[])));
-    copy.receive_all(lane.frame(Slot(4), &[]));
-    assert_eq!((copy.closed, copy.link.state().gaps), (Slot(4), vec![]));
+    let (mut sequencer, mut replica) = (End::new(), End::new());
+    (1..=3).for_each(|slot| drop(sequencer.frame(Slot(slot), &[])));
+    replica.receive_all(sequencer.frame(Slot(4), &[]));
+    assert_eq!((replica.closed, replica.link.state().gaps), (Slot(4), vec![]));
 }
 
 #[test]
 fn a_slot_whose_commands_were_lost_stays_open_until_one_repair_arrives() {
-    let (mut lane, mut copy) = (End::new(), End::new());
-    drop(lane.frame(Slot(1), b"lost"));
-    copy.receive_all(lane.frame(Slot(2), &[]));
-    assert_eq!(copy.closed, Slot(0));
+    let (mut sequencer, mut replica) = (End::new(), End::new());
+    drop(sequencer.frame(Slot(1), b"lost"));
+    replica.receive_all(sequencer.frame(Slot(2), &[]));
+    assert_eq!(replica.closed, Slot(0));
 
-    // The copy asks twice before the repair reaches it.
-    lane.receive_all(copy.frame(Slot(2), &[]));
-    let repair = lane.frame(Slot(3), &[]);
-    lane.receive_all(copy.frame(Slot(3), &[]));
-    drop(lane.frame(Slot(4), &[]));
-    copy.receive_all(repair);
-    assert_eq!((copy.closed, lane.repairs), (Slot(3), 1));
-    assert_eq!(copy.commands, [(Slot(1), b"lost".to_vec())]);
+    // The replica asks twice before the repair reaches it.
+    sequencer.receive_all(replica.frame(Slot(2), &[]));
+    let retransmit = sequencer.frame(Slot(3), &[]);
+    sequencer.receive_all(replica.frame(Slot(3), &[]));
+    drop(sequencer.frame(Slot(4), &[]));
+    replica.receive_all(retransmit);
+    assert_eq!((replica.closed, sequencer.retransmissions), (Slot(3), 1));
+    assert_eq!(replica.commands, [(Slot(1), b"lost".to_vec())]);
 }
 
 proptest! {

@@ -23,7 +23,7 @@ pub(super) fn get(path: &str, cluster: &Cluster) -> Option<Response> {
 
 fn grid(cluster: &Cluster) -> String {
     let describe = |id| {
-        let (node, replica) = (cluster.node(id), cluster.grid.replica_of(id));
+        let (node, replica) = (cluster.node(id), cluster.grid.replica_set_of(id));
         json!({ "name": node.name, "replica": replica, "address": node.metrics.to_string() })
     };
     let nodes: Vec<_> = cluster.grid.nodes().iter().map(describe).collect();

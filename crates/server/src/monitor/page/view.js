@@ -9,7 +9,7 @@ const MOST_LARGE_CARDS = 3;
 const TONES = { serving: "good", joining: "busy", sealed: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
-  waiting: () => "Looking for a copy to fetch from",
+  waiting: () => "Looking for a replica to fetch from",
   copying: (source) => `Copying a checkpoint from ${source}`,
   loading: () => "Loading the checkpoint",
   "catching up": (source) => `Catching up with ${source}`,
@@ -46,7 +46,7 @@ function stateOf(node, scrapes) {
 function verdict(states, scrapes) {
   const serving = states.filter((state) => state === "serving").length;
   if (!scrapes.length) return ["No node answers", "bad"];
-  if (states.includes("diverged")) return ["Copies disagree", "bad"];
+  if (states.includes("diverged")) return ["Replicas disagree", "bad"];
   if (scrapes.some((scrape) => scrape.value("stuck"))) return ["No epoch can begin", "bad"];
   if (!scrapes.some((scrape) => scrape.value("ready"))) return ["Not serving", "bad"];
   const unseen = states.filter((state) => state === "out of reach").length;
@@ -98,12 +98,12 @@ function showMember(card, scrape, interval) {
 }
 
 function showNode({ name, address, scrape, interval }, state) {
-  const [card, joining, unfit] = [find(`#${name}`), scrape?.chosen("join_stage"), scrape?.chosen("unfit")];
+  const [card, joining, unhealthy] = [find(`#${name}`), scrape?.chosen("join_stage"), scrape?.chosen("unhealthy")];
   card.dataset.tone = TONES[state] ?? "bad";
   find(".state", card).textContent = state;
   find("dl", card).hidden = !scrape || Boolean(joining);
   find(".join", card).hidden = !joining;
-  const notes = [unfit && `Unfit: ${unfit.reason}`, scrape?.value("faults_injected") && "Faults injected"];
+  const notes = [unhealthy && `Unhealthy: ${unhealthy.reason}`, scrape?.value("faults_injected") && "Faults injected"];
   if (joining) notes.push(...showJoining(card, scrape, joining));
   else if (scrape) notes.push(...showMember(card, scrape, interval));
   else notes.push(`No answer from ${address}`, state === "out of reach" && "its peers hear it");

@@ -14,8 +14,8 @@ const LEFT: f64 = 60.0;
 const RIGHT: f64 = WIDTH - 10.0;
 const PANEL: f64 = 130.0;
 const THROUGHPUT_TOP: f64 = 70.0;
-const WAITS_TOP: f64 = THROUGHPUT_TOP + PANEL + 40.0;
-const NODES_TOP: f64 = WAITS_TOP + PANEL + 40.0;
+const LATENCY_TOP: f64 = THROUGHPUT_TOP + PANEL + 40.0;
+const NODES_TOP: f64 = LATENCY_TOP + PANEL + 40.0;
 const ROW: f64 = 20.0;
 /// Waits are drawn from 10^-1 to 10^4 ms.
 const DECADES: std::ops::RangeInclusive<i32> = -1..=4;
@@ -63,13 +63,14 @@ impl<'a> Chart<'a> {
         self.curve(f, "decided", |figures| Some(y(figures.answered_per_s)))
     }
 
-    fn waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    fn latencies(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (least, most) = (f64::from(*DECADES.start()), f64::from(*DECADES.end()));
-        let y = |millis: f64| WAITS_TOP + PANEL * (most - millis.log10().clamp(least, most)) / (most - least);
+        let y =
+            |millis: f64| LATENCY_TOP + PANEL * (most - millis.log10().clamp(least, most)) / (most - least);
         let point = |millis: f64| (millis > 0.0 && millis < load::MISSED_MS).then(|| y(millis));
         title(
             f,
-            WAITS_TOP,
+            LATENCY_TOP,
             "Wait in ms, by when the request was due",
             &[("median", "p50"), ("tail", "p99")],
         )?;
@@ -144,7 +145,7 @@ impl Display for Chart<'_> {
         writeln!(f, "<svg viewBox='0 0 {WIDTH} {}' role='img'>", self.bottom + 24.0)?;
         self.time_axis(f)?;
         self.throughput(f)?;
-        self.waits(f)?;
+        self.latencies(f)?;
         self.nodes(f)?;
         self.faults(f)?;
         writeln!(f, "</svg>")

@@ -1,12 +1,12 @@
 //! What an operator changes while the cluster serves.
 
 use anyhow::{Result, ensure};
-use protocol::{Drain, Hindrance};
+use protocol::{Drain, DrainBlocker};
 
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
+scenarios! {
     /// SIGTERM hands a node over without waiting for `crash_after`, and no request is refused or left unknown.
     drain(harness: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).set("crash_after", 100_000).set("hung_after", 100_000)) {
         let before = harness.counts();
@@ -20,32 +20,32 @@ stories! {
         harness.expect_no_miss_since(before)
     }
 
-    /// Both copies get SIGTERM at once. One stays until the other is back, and a second signal ends a last copy.
-    drain_the_last_copy(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
+    /// Both replicas get SIGTERM at once. One stays until the other is back, and a second signal ends a last replica.
+    drain_the_last_replica(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = harness.counts();
-        ensure!(harness.operate(&["drain", "all"]).is_err(), "every copy was told to leave");
+        ensure!(harness.operate(&["drain", "all"]).is_err(), "every replica was told to leave");
         harness.terminate("r0s0");
         harness.terminate("r1s0");
         harness.expect_drained("r1s0")?;
-        expect_last_copy(harness, "r0s0")?;
+        expect_last_replica(harness, "r0s0")?;
         harness.start("r1s0")?;
         harness.expect_drained("r0s0")?;
-        ensure!(harness.operate(&["drain", "r1s0"]).is_err(), "the last copy was told to leave");
+        ensure!(harness.operate(&["drain", "r1s0"]).is_err(), "the last replica was told to leave");
         harness.terminate("r1s0");
-        expect_last_copy(harness, "r1s0")?;
+        expect_last_replica(harness, "r1s0")?;
         harness.expect_no_miss_since(before)?;
         harness.terminate("r1s0");
         harness.wait_until_ended("r1s0").map(drop)
     }
 
-    /// With `min_copies = 2`, only one of three copies that get SIGTERM at once leaves.
+    /// With `min_copies = 2`, only one of three replicas that get SIGTERM at once leaves.
     drain_keeps_min_copies(harness: grid(3, 1).relaxed(Because::NothingMayBeDisturbed).set("min_copies", 2)) {
         let before = harness.counts();
         harness.nodes().iter().for_each(|node| harness.terminate(node));
         harness.expect_drained("r2s0")?;
         harness.expect_log("r1s0", "fewer than min_copies")?;
         harness.let_run(2_000)?;
-        ensure!(harness.members().is_some_and(|members| members.len() == 2), "a second copy has left");
+        ensure!(harness.members().is_some_and(|members| members.len() == 2), "a second replica has left");
         harness.expect_no_miss_since(before)
     }
 
@@ -92,7 +92,7 @@ stories! {
         three_and_back(harness)
     }
 
-    /// The same with the record in etcd.
+    /// The same with the configuration in etcd.
     three_replicas_and_back_with_etcd(harness: grid(2, 2).relaxed(Because::NothingMayBeDisturbed).with_etcd()) {
         three_and_back(harness)
     }
@@ -107,11 +107,12 @@ stories! {
     }
 }
 
-fn expect_last_copy(harness: &mut Harness, node: &str) -> Result<()> {
-    harness.wait_until(node, "stays as the last copy", |status| {
-        status.members.len() == 1 && matches!(status.drain, Some(Drain::Staying(Hindrance::LastCopy { .. })))
+fn expect_last_replica(harness: &mut Harness, node: &str) -> Result<()> {
+    harness.wait_until(node, "stays as the last replica", |status| {
+        status.members.len() == 1
+            && matches!(status.drain, Some(Drain::Staying(DrainBlocker::LastReplica { .. })))
     })?;
-    harness.expect_log(node, "it is the last copy of shard 0")?;
+    harness.expect_log(node, "it is the last replica of shard 0")?;
     harness.expect_service()
 }
 

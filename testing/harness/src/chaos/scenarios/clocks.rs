@@ -13,7 +13,7 @@ const EIGHT_DAYS: Duration = Duration::from_secs(8 * 86_400);
 /// What Rule 5 allows.
 const MAX_LEAD: Duration = Duration::from_secs(5);
 
-stories! {
+scenarios! {
     /// A machine's clocks jump eight days ahead: just after a rejoin, and again when it is the lone survivor.
     monotonic_clock_jumps(harness: grid(2, 1).with_cards()) {
         harness.kill_and_fail_over(&["r1s0"])?;
@@ -34,9 +34,9 @@ stories! {
         expect_service_on_time(harness, "r0s0")
     }
 
-    /// A lone survivor stops without the arbiter's clock. An arbiter that has lost its record still tells the time.
+    /// A lone survivor stops without the arbiter's clock. An arbiter that has lost its configuration still tells the time.
     lone_survivor_needs_a_second_clock(trial: grid(2, 1)) {
-        trial.allow_alarm("has no record");
+        trial.allow_alarm("has no configuration");
         trial.kill_and_fail_over(&["r1s0"])?;
         trial.expect_service()?;
         trial.wipe("arbiter")?;
@@ -46,7 +46,7 @@ stories! {
         trial.expect_service()?;
         trial.start("r1s0")?;
         trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-        trial.operate(&["recover", "rebuild-record"])
+        trial.operate(&["recover", "rebuild-configuration"])
     }
 }
 

@@ -5,7 +5,7 @@ use anyhow::Result;
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
+scenarios! {
     /// Each node of two replicas is killed in turn, and the other serves without it.
     kill_each_node_of_2x1(harness: grid(2, 1)) {
         kill_each_node(harness)

@@ -1,22 +1,22 @@
-//! Disks fail. Each fault is repaired from another copy or stops its node, and none changes an answer.
+//! Disks fail. Each fault is repaired from another replica or stops its node, and none changes an answer.
 
 use anyhow::{Result, ensure};
 use storage::DiskFault;
 
-use super::rejoining::expect_no_copy;
+use super::rejoining::expect_no_replica;
 use crate::chaos::setup::{Because, Setup, grid};
 use crate::rig::{DataFile, Harness};
 
 const DISK_BUDGET: u64 = 8 << 20;
 
-stories! {
+scenarios! {
     /// A torn tail is dropped, and is not taken for damage.
     torn_tail(harness: grid(2, 1).long_log()) {
         harness.kill_and_fail_over(&["r1s0"])?;
         harness.tear_log("r1s0")?;
         harness.expect_service()?;
         harness.start("r1s0")?;
-        expect_no_copy(harness, "r1s0")?;
+        expect_no_replica(harness, "r1s0")?;
         harness.prove_alone("r1s0")
     }
 
@@ -84,16 +84,16 @@ stories! {
         harness.prove_alone("r0s0")
     }
 
-    /// The scrub finds rot under a running node and repairs it, before a restart needs the file.
-    scrub_finds_rot(harness: grid(2, 1)) {
+    /// The scrub finds corruption under a running node and repairs it, before a restart needs the file.
+    scrub_finds_corruption(harness: grid(2, 1)) {
         harness.wait_for_checkpoint("r1s0")?;
         harness.wait_for_checkpoint("r1s0")?;
         harness.flip_bit("r1s0", DataFile::Part)?;
-        harness.wait_until("r1s0", "has found the rot", |status| status.counters.rot_found > 0)?;
+        harness.wait_until("r1s0", "has found the corruption", |status| status.counters.corruption_found > 0)?;
         harness.wait_for_checkpoint("r1s0")?;
         harness.kill("r1s0");
         let damage = harness.inspect("r1s0")?.damage;
-        ensure!(damage.is_empty(), "the rot is still there: {damage:?}");
+        ensure!(damage.is_empty(), "the corruption is still there: {damage:?}");
         harness.start("r1s0")?;
         harness.prove_alone("r1s0")
     }

@@ -5,7 +5,7 @@ use storage::DiskFault;
 
 use crate::chaos::setup::{Because, grid};
 
-stories! {
+scenarios! {
     /// Kafka, 2013: the members shrank to one, which died, and a stale replica took over.
     kafka_stale_replica_takes_over(harness: grid(2, 1)) {
         harness.kill_and_fail_over(&["r1s0"])?;
@@ -33,13 +33,13 @@ stories! {
 
     /// Kafka, KIP-101 and KIP-279: a replica kept slots that were never committed, through two quick failovers.
     kafka_forked_logs(harness: grid(3, 1)) {
-        // Only r2s0 now gets every lane's frames, so it logs slots that the others never hold.
+        // Only r2s0 now gets every sequencer's frames, so it logs slots that the others never hold.
         harness.kill_arbiter_while_all_serve()?;
         harness.cut("r2s0", "r0s0")?;
         harness.cut("r2s0", "r1s0")?;
         harness.let_run(100)?;
-        let shared = harness.status("r0s0")?.held.slot;
-        harness.wait_until("r2s0", "holds more than r0s0", |status| status.held.slot > shared)?;
+        let shared = harness.status("r0s0")?.durable.slot;
+        harness.wait_until("r2s0", "holds more than r0s0", |status| status.durable.slot > shared)?;
         harness.kill("r2s0");
         harness.start("arbiter")?;
         harness.expect_service()?;

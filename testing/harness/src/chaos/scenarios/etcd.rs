@@ -1,14 +1,14 @@
-//! Three replicas, with the record in three members of etcd: any two machines may fail.
+//! Three replicas, with the configuration in three members of etcd: any two machines may fail.
 
 use anyhow::Result;
 
-use super::operators::outlive_a_lost_record;
+use super::operators::outlive_a_lost_configuration;
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
 const MEMBERS: [&str; 3] = ["etcd0", "etcd1", "etcd2"];
 
-stories! {
+scenarios! {
     /// Two replicas of three are killed at once, and the third serves alone.
     etcd_and_two_of_three_killed(harness: grid(3, 2).with_etcd()) {
         harness.kill_and_fail_over(&["r0s0", "r0s1", "r2s0", "r2s1"])?;
@@ -49,18 +49,18 @@ stories! {
         harness.expect_service()
     }
 
-    /// etcd loses every disk. Service goes on until a tie needs breaking, and again once the record is rebuilt.
-    etcd_loses_the_record(harness: grid(2, 1).with_etcd()) {
-        harness.allow_alarm("has no record");
+    /// etcd loses every disk. Service goes on until a tie needs breaking, and again once the configuration is rebuilt.
+    etcd_loses_the_configuration(harness: grid(2, 1).with_etcd()) {
+        harness.allow_alarm("has no configuration");
         harness.kill_arbiter_while_all_serve()?;
         MEMBERS.iter().try_for_each(|member| harness.wipe(member))?;
         MEMBERS.iter().try_for_each(|member| harness.start(member))?;
-        outlive_a_lost_record(harness)
+        outlive_a_lost_configuration(harness)
     }
 
-    /// All of etcd is put back to an older state. A node that saw a newer record raises the alarm, and waits.
+    /// All of etcd is put back to an older state. A node that saw a newer configuration raises the alarm, and waits.
     etcd_rolled_back(harness: grid(2, 1).with_etcd()) {
-        harness.allow_alarm("has no record");
+        harness.allow_alarm("has no configuration");
         harness.kill_together(MEMBERS);
         MEMBERS.iter().try_for_each(|member| harness.save_disk(member))?;
         MEMBERS.iter().try_for_each(|member| harness.start(member))?;
@@ -70,16 +70,16 @@ stories! {
         MEMBERS.iter().try_for_each(|member| harness.roll_back(member))?;
         MEMBERS.iter().try_for_each(|member| harness.start(member))?;
         harness.kill("r1s0");
-        harness.expect_log("r0s0", "the arbiter has no record of epoch")?;
+        harness.expect_log("r0s0", "the arbiter has no configuration of epoch")?;
         harness.expect_no_service("r0s0")?;
 
         harness.start("r1s0")?;
-        harness.expect_log("r1s0", "the arbiter has no record of epoch")?;
+        harness.expect_log("r1s0", "the arbiter has no configuration of epoch")?;
         harness.kill_together(MEMBERS);
         MEMBERS.iter().try_for_each(|member| harness.wipe(member))?;
         MEMBERS.iter().try_for_each(|member| harness.start(member))?;
         harness.etcd_leader()?;
-        harness.operate(&["recover", "rebuild-record"])?;
+        harness.operate(&["recover", "rebuild-configuration"])?;
         harness.prove_alone("r1s0")
     }
 }

@@ -1,18 +1,18 @@
-//! The stories, by subject.
+//! The scenarios, by subject.
 
 use anyhow::{Result, bail};
 
 use crate::chaos::setup::{Because, Setup, grid};
 use crate::rig::Harness;
 
-/// Declares a module's stories: for each, one sentence, a name, its setup and its steps.
-macro_rules! stories {
+/// Declares a module's scenarios: for each, one sentence, a name, its setup and its steps.
+macro_rules! scenarios {
     ($(#[doc = $about:literal] $name:ident($harness:ident: $setup:expr) $steps:block)+) => {
-        pub(super) const STORIES: &[$crate::chaos::Scenario] = &[$($crate::chaos::Scenario {
+        pub(super) const SCENARIOS: &[$crate::chaos::Scenario] = &[$($crate::chaos::Scenario {
             name: stringify!($name),
             about: $about.trim_ascii(),
             setup: |_| $setup,
-            story: |$harness| $steps,
+            script: |$harness| $steps,
         }),+];
     };
 }
@@ -20,6 +20,7 @@ macro_rules! stories {
 mod changes;
 mod clocks;
 mod crashes;
+mod datagram_transport;
 mod disks;
 mod elsewhere;
 mod etcd;
@@ -30,9 +31,8 @@ mod pauses;
 mod random;
 mod rejoining;
 mod security;
-mod shortcut;
 
-/// A story of faults, with the cluster that it is told on.
+/// A script of faults, with the cluster that it is told on.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     /// What `--scenario` takes.
@@ -41,7 +41,7 @@ pub struct Scenario {
     pub about: &'static str,
     /// Takes the seed.
     pub(crate) setup: fn(u64) -> Setup,
-    pub(crate) story: fn(&mut Harness) -> Result<()>,
+    pub(crate) script: fn(&mut Harness) -> Result<()>,
 }
 
 impl Scenario {
@@ -53,15 +53,15 @@ impl Scenario {
         name: "lone_survivor_rolled_back",
         about: "The disk of a lone survivor is rolled back within its epoch, which no node can see.",
         setup: |_| grid(2, 1),
-        story: lose_answers,
+        script: lose_answers,
     };
 
     /// Fails with unknowns unsettled and no wrong answer, so that a test can see the harness say so.
     pub const STUCK: Self = Self {
         name: "stuck",
-        about: "Every node is frozen, and the story gives up.",
+        about: "Every node is frozen, and the script gives up.",
         setup: |_| grid(2, 1),
-        story: |harness| {
+        script: |harness| {
             harness.nodes().iter().for_each(|node| harness.freeze(node));
             harness.let_run(200)?;
             bail!("nothing is decided")
@@ -71,9 +71,9 @@ impl Scenario {
     /// Loses answers and then fails for another reason, which must not hide the loss.
     pub const STUCK_BEYOND_THE_PROMISE: Self = Self {
         name: "stuck_after_losing_answers",
-        about: "A lone survivor loses answers and serves on, and the story gives up.",
+        about: "A lone survivor loses answers and serves on, and the script gives up.",
         setup: |_| grid(2, 1),
-        story: |harness| {
+        script: |harness| {
             lose_answers(harness)?;
             harness.start("r0s0")?;
             harness.expect_service()?;
@@ -84,19 +84,19 @@ impl Scenario {
     /// Every scenario that must pass.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         let subjects = [
-            crashes::STORIES,
-            pauses::STORIES,
-            network::STORIES,
-            clocks::STORIES,
-            overload::STORIES,
-            rejoining::STORIES,
-            disks::STORIES,
-            operators::STORIES,
-            changes::STORIES,
-            etcd::STORIES,
-            security::STORIES,
-            shortcut::STORIES,
-            elsewhere::STORIES,
+            crashes::SCENARIOS,
+            pauses::SCENARIOS,
+            network::SCENARIOS,
+            clocks::SCENARIOS,
+            overload::SCENARIOS,
+            rejoining::SCENARIOS,
+            disks::SCENARIOS,
+            operators::SCENARIOS,
+            changes::SCENARIOS,
+            etcd::SCENARIOS,
+            security::SCENARIOS,
+            datagram_transport::SCENARIOS,
+            elsewhere::SCENARIOS,
             &[random::MIX_WITH_DRAINS, Self::RANDOM],
         ];
         subjects.into_iter().flatten()

@@ -6,7 +6,7 @@ use protocol::Counters;
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
+scenarios! {
     /// Two replicas lose each other, while both still reach gateways and the arbiter. Just one goes on.
     partition_between_replicas(harness: grid(2, 1)) {
         harness.partition("r1s0")?;
@@ -102,6 +102,6 @@ fn lose_bursts(harness: &mut Harness, length: u32) -> Result<Counters> {
     harness.lose_bursts("r0s0", length)?;
     harness.wait_until("r1s0", "has missed 200 datagrams", |status| status.counters.datagrams_lost >= 200)?;
     harness.expect_undisturbed(before)?;
-    ensure!(harness.status("r0s0")?.counters.repairs_sent > 0, "nothing needed repair");
+    ensure!(harness.status("r0s0")?.counters.retransmissions_sent > 0, "nothing needed repair");
     Ok(harness.status("r1s0")?.counters)
 }

@@ -6,8 +6,8 @@ use protocol::Stuck;
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
-    /// A copy never comes back after everything has died. The rest wait until the operator lets them go on.
+scenarios! {
+    /// A replica never comes back after everything has died. The rest wait until the operator lets them go on.
     accept_loss(harness: grid(2, 1)) {
         harness.kill_arbiter_while_all_serve()?;
         harness.kill_everything();
@@ -22,21 +22,21 @@ stories! {
         harness.prove_alone("r1s0")
     }
 
-    /// The arbiter loses its record. Service goes on until a tie needs breaking, and again once it is rebuilt.
-    rebuild_the_record(harness: grid(2, 1)) {
-        harness.allow_alarm("has no record");
+    /// The arbiter loses its configuration. Service goes on until a tie needs breaking, and again once it is rebuilt.
+    rebuild_the_configuration(harness: grid(2, 1)) {
+        harness.allow_alarm("has no configuration");
         harness.kill_arbiter_while_all_serve()?;
         harness.wipe("arbiter")?;
         harness.start("arbiter")?;
-        harness.expect_log("arbiter", "has no record")?;
-        outlive_a_lost_record(harness)
+        harness.expect_log("arbiter", "has no configuration")?;
+        outlive_a_lost_configuration(harness)
     }
 
-    /// The arbiter's record is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
-    record_rolled_back(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
-        const ALARM: &str = "the arbiter has no record of epoch";
-        harness.allow_alarm("has no record");
-        let old = harness.record().context("the arbiter has no record to save")?;
+    /// The arbiter's configuration is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
+    configuration_rolled_back(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
+        const ALARM: &str = "the arbiter has no configuration of epoch";
+        harness.allow_alarm("has no configuration");
+        let old = harness.configuration().context("the arbiter has no configuration to save")?;
         harness.save_disk("arbiter")?;
         harness.kill("r1s0");
         harness.wait_until_left_out("r1s0")?;
@@ -46,7 +46,7 @@ stories! {
         harness.start("arbiter")?;
         harness.expect_service()?;
         let seen = harness.calm()?.epoch;
-        ensure!(seen > old.epoch, "the saved record is still the newest");
+        ensure!(seen > old.epoch, "the saved configuration is still the newest");
 
         harness.kill("r1s0");
         harness.expect_log("r0s0", ALARM)?;
@@ -57,13 +57,13 @@ stories! {
         for node in harness.nodes() {
             ensure!(harness.status(&node)?.epoch == seen, "{node} has left epoch {seen}");
         }
-        ensure!(harness.record() == Some(old), "a node has replaced the old record");
-        ensure!(harness.operate(&["recover", "rebuild-record"]).is_err(), "a record was rebuilt over another");
+        ensure!(harness.configuration() == Some(old), "a node has replaced the old configuration");
+        ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt over another");
 
         harness.wipe("arbiter")?;
         harness.start("arbiter")?;
-        harness.expect_log("arbiter", "has no record")?;
-        harness.operate(&["recover", "rebuild-record"])?;
+        harness.expect_log("arbiter", "has no configuration")?;
+        harness.operate(&["recover", "rebuild-configuration"])?;
         harness.prove_alone("r1s0")
     }
 
@@ -105,14 +105,14 @@ fn expect_the_same_commands(harness: &mut Harness, nodes: [&str; 2]) -> Result<(
     Ok(())
 }
 
-/// For a 2x1 whose arbiter has no record: it serves until a tie needs breaking, and again once the record is rebuilt.
-pub(super) fn outlive_a_lost_record(harness: &mut Harness) -> Result<()> {
+/// For a 2x1 whose arbiter has no configuration: it serves until a tie needs breaking, and again once the configuration is rebuilt.
+pub(super) fn outlive_a_lost_configuration(harness: &mut Harness) -> Result<()> {
     harness.expect_service()?;
     harness.kill("r1s0");
-    harness.expect_log("r0s0", "the arbiter has no record")?;
+    harness.expect_log("r0s0", "the arbiter has no configuration")?;
     harness.expect_no_service("r0s0")?;
     harness.start("r1s0")?;
     harness.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-    harness.operate(&["recover", "rebuild-record"])?;
+    harness.operate(&["recover", "rebuild-configuration"])?;
     harness.prove_alone("r1s0")
 }

@@ -10,7 +10,7 @@ use types::{Settings, Tuning};
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
+scenarios! {
     /// A pause well within `crash_after` disturbs nothing.
     short_pause(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = harness.calm()?;

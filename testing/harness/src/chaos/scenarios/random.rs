@@ -1,9 +1,9 @@
 //! A mix of faults drawn from the seed.
 //!
 //! Faults that only stop or delay are piled up freely, far beyond f: the cluster may then refuse, but never be
-//! wrong. A disk is destroyed only once its node is dead and the arbiter's record has left it out, which is the
-//! one moment when it is sure to hold no answer's only copy. What is drawn never depends on what the cluster does,
-//! so a seed always tells the same story.
+//! wrong. A disk is destroyed only once its node is dead and the arbiter's configuration has left it out, which is the
+//! one moment when it is sure to hold no answer's only replica. What is drawn never depends on what the cluster does,
+//! so a seed always tells the same scenario.
 
 use std::time::{Duration, Instant};
 
@@ -21,23 +21,23 @@ pub(super) const MIX: Scenario = Scenario {
     name: "random",
     about: "The seed draws a grid, its settings and rounds of faults.",
     setup,
-    story: |harness| story(harness, strike),
+    script: |harness| script(harness, strike),
 };
 
 pub(super) const MIX_WITH_DRAINS: Scenario = Scenario {
     name: "random_with_drains",
     about: "The same, but half of the blows are SIGTERM.",
     setup,
-    story: |harness| story(harness, strike_or_drain),
+    script: |harness| script(harness, strike_or_drain),
 };
 
 const ROUNDS: usize = 6;
 /// Other faults may keep the epoch from changing, so the wait for an eviction has to end.
 const EVICTION_WAIT: Duration = Duration::from_millis(800);
 
-struct Dice(Xoshiro256PlusPlus);
+struct RandomSource(Xoshiro256PlusPlus);
 
-impl Dice {
+impl RandomSource {
     fn new(seed: u64) -> Self {
         Self(Xoshiro256PlusPlus::seed_from_u64(seed))
     }
@@ -56,55 +56,55 @@ enum Ruin {
 }
 
 fn setup(seed: u64) -> Setup {
-    let mut dice = Dice::new(!seed);
-    let (replicas, shards) = dice.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
+    let mut rng = RandomSource::new(!seed);
+    let (replicas, shards) = rng.pick(&[(2, 1), (2, 1), (2, 2), (3, 1), (3, 2), (2, 3)]);
     grid(replicas, shards)
-        .deadline(dice.pick(&[30, 150, 2_000]))
-        .set("crash_after", dice.pick(&[4, 20, 50, 50, 200]))
-        .set("mtu", dice.pick(&[1_500, 65_536]))
-        .set("part_bytes", dice.pick(&["16 KiB", "2 MiB"]))
-        .set("min_copies", dice.pick(&[1, 1, 1, 2]))
+        .deadline(rng.pick(&[30, 150, 2_000]))
+        .set("crash_after", rng.pick(&[4, 20, 50, 50, 200]))
+        .set("mtu", rng.pick(&[1_500, 65_536]))
+        .set("part_bytes", rng.pick(&["16 KiB", "2 MiB"]))
+        .set("min_copies", rng.pick(&[1, 1, 1, 2]))
 }
 
-fn story(harness: &mut Harness, strike: fn(&mut Harness, &mut Dice) -> Result<()>) -> Result<()> {
-    let mut dice = Dice::new(harness.seed);
+fn script(harness: &mut Harness, strike: fn(&mut Harness, &mut RandomSource) -> Result<()>) -> Result<()> {
+    let mut rng = RandomSource::new(harness.seed);
     harness.nodes().iter().try_for_each(|node| harness.save_disk(node))?;
     for _ in 0..ROUNDS {
-        for _ in 0..dice.pick(&[1, 2, 3, 4]) {
-            strike(harness, &mut dice)?;
-            harness.let_run(dice.pick(&[0, 5, 30, 60, 150, 400]))?;
+        for _ in 0..rng.pick(&[1, 2, 3, 4]) {
+            strike(harness, &mut rng)?;
+            harness.let_run(rng.pick(&[0, 5, 30, 60, 150, 400]))?;
         }
         harness.heal()?;
         // Otherwise the next round falls on a cluster that is still failing over or rejoining.
-        if dice.0.random_bool(0.5) {
+        if rng.0.random_bool(0.5) {
             harness.wait_until_all_serve()?;
             harness.expect_service()?;
             // Amid other faults a disk is often spared, so a healthy cluster gets this one more often.
-            if dice.0.random_bool(0.5) {
-                let node = dice.pick(&harness.nodes());
-                ruin_disk(harness, &mut dice, &node)?;
+            if rng.0.random_bool(0.5) {
+                let node = rng.pick(&harness.nodes());
+                ruin_disk(harness, &mut rng, &node)?;
             }
         } else {
-            harness.let_run(dice.pick(&[10, 50, 200]))?;
+            harness.let_run(rng.pick(&[10, 50, 200]))?;
         }
     }
     Ok(())
 }
 
-fn strike_or_drain(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
-    if dice.0.random_bool(0.5) {
-        return strike(harness, dice);
+fn strike_or_drain(harness: &mut Harness, rng: &mut RandomSource) -> Result<()> {
+    if rng.0.random_bool(0.5) {
+        return strike(harness, rng);
     }
     // No node leaves soon after an admission, and each round ends in some.
-    harness.let_run(dice.pick(&[0, 1_600]))?;
-    harness.terminate(dice.pick(&harness.nodes()));
-    harness.let_run(dice.pick(&[0, 10, 15, 100]))
+    harness.let_run(rng.pick(&[0, 1_600]))?;
+    harness.terminate(rng.pick(&harness.nodes()));
+    harness.let_run(rng.pick(&[0, 10, 15, 100]))
 }
 
-fn strike(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
+fn strike(harness: &mut Harness, rng: &mut RandomSource) -> Result<()> {
     use DiskFault::{FailSync, Full, HangSync, Slow};
-    let (node, other) = (&dice.pick(&harness.nodes()), &dice.pick(&harness.nodes()));
-    match dice.0.random_range(0..19) {
+    let (node, other) = (&rng.pick(&harness.nodes()), &rng.pick(&harness.nodes()));
+    match rng.0.random_range(0..19) {
         0 | 1 => harness.kill(node),
         2 => {
             harness.kill(node);
@@ -112,25 +112,25 @@ fn strike(harness: &mut Harness, dice: &mut Dice) -> Result<()> {
         }
         3 => harness.kill("arbiter"),
         4 => harness.kill_everything(),
-        5 | 6 => harness.pause(node, dice.pick(&[5, 40, 40, 60, 300])),
-        7 => harness.freeze(dice.pick(&[node, "arbiter"])),
+        5 | 6 => harness.pause(node, rng.pick(&[5, 40, 40, 60, 300])),
+        7 => harness.freeze(rng.pick(&[node, "arbiter"])),
         8 => harness.partition(node)?,
         9 => harness.cut(node, other)?,
         10 => harness.cut_from_arbiter(node)?,
-        11 => harness.lose_bursts(node, dice.pick(&[3, 4, 30]))?,
-        12 => harness.add_noise(node, dice.pick(&[1, 5, 30]))?,
-        13 | 14 => harness.skew(node, dice.pick(&[1, -1, 10, -10, 300, -300]))?,
+        11 => harness.lose_bursts(node, rng.pick(&[3, 4, 30]))?,
+        12 => harness.add_noise(node, rng.pick(&[1, 5, 30]))?,
+        13 | 14 => harness.skew(node, rng.pick(&[1, -1, 10, -10, 300, -300]))?,
         15 | 16 => {
-            harness.break_disk(node, dice.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?
+            harness.break_disk(node, rng.pick(&[FailSync, Full, HangSync, Slow { micros: 20_000 }]))?
         }
-        _ => ruin_disk(harness, dice, node)?,
+        _ => ruin_disk(harness, rng, node)?,
     }
     Ok(())
 }
 
-fn ruin_disk(harness: &mut Harness, dice: &mut Dice, node: &str) -> Result<()> {
-    let flip = Ruin::Flip(dice.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
-    let ruin = dice.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]);
+fn ruin_disk(harness: &mut Harness, rng: &mut RandomSource, node: &str) -> Result<()> {
+    let flip = Ruin::Flip(rng.pick(&[DataFile::Log, DataFile::Part, DataFile::Manifest]));
+    let ruin = rng.pick(&[Ruin::Wipe, Ruin::RollBack, Ruin::Tear, flip]);
     harness.kill(node);
     let killed = Instant::now();
     harness

@@ -6,7 +6,7 @@ use protocol::Counters;
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
 
-stories! {
+scenarios! {
     /// A node that was evicted for a pause keeps its memory, and fetches only the slots that it missed.
     paused_node_keeps_its_memory(harness: grid(2, 1).long_log()) {
         harness.wait_for_checkpoint("r1s0")?;
@@ -16,18 +16,18 @@ stories! {
         harness.expect_service()?;
         harness.thaw("r1s0");
         harness.wait_until("r1s0", "knows of its eviction", |status| status.counters.evictions > evictions)?;
-        expect_no_copy(harness, "r1s0")?;
+        expect_no_replica(harness, "r1s0")?;
         ensure!(harness.count_in_log("r1s0", "recovered from disk") == recoveries, "it read its disk again");
         harness.prove_alone("r1s0")
     }
 
-    /// A restarted node loads its own checkpoint and log, and copies nothing.
+    /// A restarted node loads its own checkpoint and log, and replicas nothing.
     restart_from_own_checkpoint(harness: grid(2, 1).long_log()) {
         harness.wait_for_checkpoint("r1s0")?;
         harness.kill_and_fail_over(&["r1s0"])?;
         harness.expect_service()?;
         harness.start("r1s0")?;
-        expect_no_copy(harness, "r1s0")?;
+        expect_no_replica(harness, "r1s0")?;
         harness.prove_alone("r1s0")
     }
 
@@ -51,7 +51,7 @@ stories! {
         harness.kill_and_fail_over(&["r1s0"])?;
         harness.expect_service()?;
         harness.start("r1s0")?;
-        expect_no_copy(harness, "r1s0")?;
+        expect_no_replica(harness, "r1s0")?;
         harness.prove_alone("r1s0")?;
         harness.wipe("r0s0")?;
         harness.heal()?;
@@ -125,7 +125,7 @@ stories! {
         harness.prove_alone("r1s0")
     }
 
-    /// After everything has died, nothing is served until every copy is back (Rule 10).
+    /// After everything has died, nothing is served until every replica is back (Rule 10).
     cold_start(harness: grid(3, 1)) {
         harness.wait_for_checkpoint("r0s0")?;
         harness.kill_arbiter_while_all_serve()?;
@@ -158,7 +158,7 @@ fn begin_copy(harness: &mut Harness, node: &str) -> Result<String> {
 }
 
 /// Waits until the node serves, and demands that the log was enough for that.
-pub(super) fn expect_no_copy(harness: &mut Harness, node: &str) -> Result<()> {
+pub(super) fn expect_no_replica(harness: &mut Harness, node: &str) -> Result<()> {
     harness.wait_until_serving(node)?;
     let Counters { copied_bytes, fetched_bytes, .. } = harness.status(node)?.counters;
     ensure!(

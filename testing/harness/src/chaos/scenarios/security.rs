@@ -9,7 +9,7 @@ use client::{AccountId, Client, Outcome, Reply};
 use net::{Connection, NetError};
 use server::admin::{self, DatagramStats};
 use tls::{Credentials, DEFAULT_LIFETIME};
-use types::{ArbiterRequest, ClusterId, NodeId, Record};
+use types::{ArbiterRequest, ClusterId, Configuration, NodeId};
 
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
@@ -21,7 +21,7 @@ const HUNG_UP: &str = "peer closed connection";
 const CROWD: usize = 5_000;
 const PROCESSES: [&str; 3] = ["arbiter", "r0s0", "r1s0"];
 
-stories! {
+scenarios! {
     /// A caller with no certificate is turned away at every port.
     no_certificate(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let before = harness.calm()?;
@@ -75,7 +75,7 @@ stories! {
         expect_only_payments(harness, "till-7")?;
         for name in ["operator", "r1s0", "arbiter"] {
             let refusal = harness.connect(credentials(harness, name)?).err().map(|error| error.to_string());
-            ensure!(refusal.is_some_and(|it| it.contains("may not send requests")), "{name} reached a door");
+            ensure!(refusal.is_some_and(|it| it.contains("may not send requests")), "{name} reached a router");
         }
         ["till-7", "issuer", "r1s0", "arbiter"].iter().try_for_each(|name| expect_no_operator(harness, name))?;
         ["till-7", "issuer", "operator", "arbiter"].iter().try_for_each(|name| expect_no_node(harness, name))?;
@@ -110,7 +110,7 @@ stories! {
             Ok(datagrams(harness, "r1s0")?.from_strangers >= start.from_strangers + 100)
         })?;
         harness.expect_undisturbed(before)?;
-        // The wiretap ends with the story, so the node must come back with the true cluster file.
+        // The wiretap ends with the scenario, so the node must come back with the true cluster file.
         harness.kill("r0s0");
         Ok(())
     }
@@ -213,7 +213,7 @@ fn expect_only_payments(harness: &mut Harness, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// The holder can neither inject a fault nor create the record.
+/// The holder can neither inject a fault nor create the configuration.
 fn expect_no_operator(harness: &mut Harness, name: &str) -> Result<()> {
     let cluster =
         harness.cluster().clone().speaking_as(Some(harness.cluster().certificates.folder.holder(name)));
@@ -222,25 +222,25 @@ fn expect_no_operator(harness: &mut Harness, name: &str) -> Result<()> {
         ensure!(outcome.is_err(), "{name} injected a fault");
         Ok(matches!(outcome, Err(admin::AdminError::Unreachable { cause: NetError::WrongRole(_), .. })))
     })?;
-    let created = arbiter::connect(&cluster, credentials(harness, name)?).create(&record(harness)?);
-    ensure!(created.is_err(), "the arbiter took a record from {name}");
+    let created = arbiter::connect(&cluster, credentials(harness, name)?).create(&configuration(harness)?);
+    ensure!(created.is_err(), "the arbiter took a configuration from {name}");
     Ok(())
 }
 
-/// The holder can neither call a node for keys or state, nor swap the record.
+/// The holder can neither call a node for keys or state, nor swap the configuration.
 fn expect_no_node(harness: &mut Harness, name: &str) -> Result<()> {
     let (cluster, holder) = (harness.cluster().clone(), credentials(harness, name)?);
     let (address, server) = (cluster.node(NodeId(0)).transfer.resolve()?, cluster.identity_of(NodeId(0)));
     let dialled = Connection::dial(address, &server, server::PEER_TERMS, &holder);
     ensure!(matches!(dialled, Err(NetError::WrongRole(_))), "{name} called a node: {dialled:?}");
 
-    let stored = record(harness)?;
-    let swap = ArbiterRequest::Swap(Record { epoch: stored.epoch.next(), ..stored.clone() });
+    let stored = configuration(harness)?;
+    let swap = ArbiterRequest::Swap(Configuration { epoch: stored.epoch.next(), ..stored.clone() });
     let reply = arbiter::connect(&cluster, holder).ask(&swap);
-    ensure!(reply.is_err() && record(harness)? == stored, "{name} swapped the record");
+    ensure!(reply.is_err() && configuration(harness)? == stored, "{name} swapped the configuration");
     Ok(())
 }
 
-fn record(harness: &mut Harness) -> Result<Record> {
-    harness.wait_for("the arbiter shows its record", |harness| Ok(harness.record()))
+fn configuration(harness: &mut Harness) -> Result<Configuration> {
+    harness.wait_for("the arbiter shows its configuration", |harness| Ok(harness.configuration()))
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use types::{Grid, Record};
+use types::{Configuration, Grid};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -16,7 +16,7 @@ pub struct Bounds {
     pub restarts: u8,
     /// How many of those may begin with a disk that is empty, rolled back or given up.
     pub bad_disks: u8,
-    /// Stands in for [`Record::ENDED_KEPT`], which no search could reach.
+    /// Stands in for [`Configuration::ENDED_KEPT`], which no search could reach.
     pub cuts_kept: u8,
     /// The step that an operator may take, once.
     pub recover: Option<Recovery>,
@@ -26,8 +26,8 @@ pub struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recovery {
     AcceptLoss,
-    /// The arbiter may lose its record.
-    RebuildRecord,
+    /// The arbiter may lose its configuration.
+    RebuildConfiguration,
 }
 
 impl FromStr for Bounds {
@@ -39,7 +39,7 @@ impl FromStr for Bounds {
         let grid = fields.next().and_then(|grid| grid.split_once('x'));
         let (replicas, shards) = grid.ok_or("begin with the grid, such as 2x1")?;
         let grid = Grid { replicas: number(replicas)?, shards: number(shards)? };
-        let cuts_kept = Record::ENDED_KEPT as u8;
+        let cuts_kept = Configuration::ENDED_KEPT as u8;
         let mut bounds =
             Self { grid, entries: 2, epochs: 2, restarts: 0, bad_disks: 0, cuts_kept, recover: None };
         for field in fields {
@@ -50,7 +50,9 @@ impl FromStr for Bounds {
                 Some(("bad_disks", value)) => bounds.bad_disks = number(value)?,
                 Some(("cuts_kept", value)) => bounds.cuts_kept = number(value)?,
                 Some(("recover", "accept-loss")) => bounds.recover = Some(Recovery::AcceptLoss),
-                Some(("recover", "rebuild-record")) => bounds.recover = Some(Recovery::RebuildRecord),
+                Some(("recover", "rebuild-configuration")) => {
+                    bounds.recover = Some(Recovery::RebuildConfiguration)
+                }
                 _ => return Err(format!("`{field}` is no bound; --help lists them")),
             }
         }
@@ -70,7 +72,7 @@ impl fmt::Display for Bounds {
         f.write_str(match self.recover {
             None => "",
             Some(Recovery::AcceptLoss) => ",recover=accept-loss",
-            Some(Recovery::RebuildRecord) => ",recover=rebuild-record",
+            Some(Recovery::RebuildConfiguration) => ",recover=rebuild-configuration",
         })
     }
 }

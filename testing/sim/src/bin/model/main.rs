@@ -6,9 +6,9 @@
 //!
 //! The decisions are the shipped code: [`protocol::plan::plan`], [`protocol::trim::trim`], [`protocol::recover`]
 //! and [`arbiter::decide`]. What surrounds them is written again here, so **a change to what a node reports, whom it
-//! fetches from or how it takes up a record must be made here too**.
+//! fetches from or how it takes up a configuration must be made here too**.
 //!
-//! Within an epoch, Rules 1 and 2 are taken as given: all copies of a shard merge the same entries. Every
+//! Within an epoch, Rules 1 and 2 are taken as given: all replicas of a shard merge the same entries. Every
 //! member applies on arrival, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 
@@ -37,7 +37,7 @@ use crate::model::Protocol;
 #[command(bin_name = "cargo xtask model")]
 struct Args {
     /// Such as 2x1,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1. Add recover=accept-loss or
-    /// recover=rebuild-record for an operator who runs that command. By default, the full suite.
+    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite.
     bounds: Vec<Bounds>,
     /// By default, one for each core.
     #[arg(long)]
@@ -59,9 +59,9 @@ const SUITE: [&str; 16] = [
     "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss",
     "3x1,entries=1,epochs=2,restarts=3,bad_disks=1,recover=accept-loss",
     "2x2,entries=1,epochs=2,restarts=2,recover=accept-loss",
-    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-record",
-    "2x1,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-record",
-    "3x1,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-record",
+    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-configuration",
+    "2x1,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-configuration",
+    "3x1,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-configuration",
 ];
 
 fn main() -> ExitCode {
@@ -77,8 +77,8 @@ fn main() -> ExitCode {
         let (states, seconds) = (checker.unique_state_count(), began.elapsed().as_secs_f32());
         let witnessed = promises::witnessed(&checker).join(", ");
         println!("{bounds}: {states} states in {seconds:.1} s; seen: {witnessed}");
-        if let Some((promise, story)) = promises::broken(&checker) {
-            println!("It is not true that {promise}:\n{story}");
+        if let Some((promise, trace)) = promises::broken(&checker) {
+            println!("It is not true that {promise}:\n{trace}");
             return ExitCode::FAILURE;
         }
     }

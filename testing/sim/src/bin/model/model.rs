@@ -4,12 +4,12 @@ use protocol::datagram::Standing;
 use protocol::trim::{Mark, still_counts};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use types::planted::Bug;
-use types::{ClusterId, Epoch, Incarnation, NodeId, NodeSet, Point, Record, Settings, Slot};
+use types::{ClusterId, Configuration, Epoch, Incarnation, NodeId, NodeSet, Point, Settings, Slot};
 
 use crate::bounds::{Bounds, Recovery};
 use crate::promises;
 use crate::proposals::Proposals;
-use crate::steps::{Deed, Step};
+use crate::steps::{NodeStep, Step};
 use crate::tree::{Log, Tree};
 use crate::world::{Arbiter, Contents, Node, Role, Word, World};
 
@@ -19,9 +19,9 @@ const SLOTS: u64 = 2;
 /// A mistake in the part that is modelled, beside those that [`Bug`] can plant. Each must break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A sealed copy goes on confirming.
+    /// A sealed replica goes on confirming.
     ConfirmAfterSeal,
-    /// A copy returns the results that it worked out on arrival before the entry is on its disk.
+    /// A replica returns the results that it worked out on arrival before the entry is on its disk.
     ResultsBeforeSync,
     /// A joiner that is short of the cut is admitted, and the cut made to fit it.
     JoinerLowersCut,
@@ -30,11 +30,11 @@ pub enum Flaw {
     /// A joiner applies whatever it fetches.
     JoinerAppliesAll,
     /// A restarted node fetches under its disk's record, before it has read the arbiter's.
-    FetchBeforeReadingRecord,
+    FetchBeforeReadingConfiguration,
     /// A member's disk that is short of the last cut catches up within the epoch.
     OldDiskCatchesUp,
     /// A disk that was filled during the epoch counts in a cold start.
-    NewDiskIsBelievable,
+    NewDiskIsTrusted,
     /// A joiner installs a checkpoint of a later epoch than it knows.
     CheckpointFromAnyEpoch,
     /// A node that gives up its disk keeps its incarnation.
@@ -71,115 +71,119 @@ impl Protocol {
         self.flaw == Some(flaw)
     }
 
-    fn member_deeds(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
-        let Node { role, memory: Contents { record, log, committed }, .. } = world.nodes[me.index()];
+    fn member_node_steps(&self, world: &World, me: NodeId, offer: &mut impl FnMut(NodeStep)) {
+        let Node { role, memory: Contents { configuration, log, committed }, .. } = world.nodes[me.index()];
         let (tree, shard) = (&world.tree, self.bounds.grid.shard_of(me));
         if role == Role::Open {
-            offer(Deed::Seal);
+            offer(NodeStep::Seal);
             let next = tree.first_after(log, tree.slot(committed)).and_then(|next| tree.last_of(next));
             if next.is_some_and(|entry| entry.is_answered() || Bug::AnswerBeforeCommit.is_planted()) {
-                offer(Deed::Commit);
+                offer(NodeStep::Commit);
             }
         } else if !self.has(Flaw::ConfirmAfterSeal) {
             return;
         }
-        let copies = record.member_set() & self.bounds.grid.copies_of(shard);
-        let merged =
-            tree.iter().find(|(_, it)| (it.follows, it.epoch, it.copies) == (log, record.epoch, copies));
+        let replicas = configuration.member_set() & self.bounds.grid.replicas_of(shard);
+        let merged = tree
+            .iter()
+            .find(|(_, it)| (it.follows, it.epoch, it.replicas) == (log, configuration.epoch, replicas));
         if let Some((longer, _)) = merged {
-            offer(Deed::Hold(longer));
+            offer(NodeStep::MakeDurable(longer));
         } else if tree.len() < self.bounds.entries.into() {
-            let slots = record.first_slot.0.max(tree.slot(log).0 + 1)..record.first_slot.0 + SLOTS;
-            slots.for_each(|slot| offer(Deed::Merge(Slot(slot))));
+            let slots =
+                configuration.first_slot.0.max(tree.slot(log).0 + 1)..configuration.first_slot.0 + SLOTS;
+            slots.for_each(|slot| offer(NodeStep::Merge(Slot(slot))));
         }
     }
 
     /// A source is chosen by a report that may be stale, and answers as whatever it has since become.
-    /// So here any sibling will do.
-    fn joiner_deeds(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+    /// So here any peer will do.
+    fn joiner_node_steps(&self, world: &World, me: NodeId, offer: &mut impl FnMut(NodeStep)) {
         let (node, grid) = (&world.nodes[me.index()], self.bounds.grid);
-        for from in grid.copies_of(grid.shard_of(me)).without(me).iter() {
+        for from in grid.replicas_of(grid.shard_of(me)).without(me).iter() {
             let source = &world.nodes[from.index()];
-            if source.role == Role::Bare || world.forked.contains(from) || node.is_blind() {
+            if source.role == Role::Empty || world.forked.contains(from) || node.is_blind() {
                 continue;
             }
-            if node.role == Role::Bare {
+            if node.role == Role::Empty {
                 let is_known = |&log: &Log| {
-                    world.tree.epoch(log) <= node.memory.record.epoch
+                    world.tree.epoch(log) <= node.memory.configuration.epoch
                         || self.has(Flaw::CheckpointFromAnyEpoch)
                 };
-                // A checkpoint is published together with its record, which matters if the arbiter can forget that.
-                let may_forget = self.bounds.recover == Some(Recovery::RebuildRecord);
-                let is_unsynced = may_forget && source.disk.record != source.memory.record;
+                // A checkpoint is published together with its configuration, which matters if the arbiter can forget
+                // that.
+                let may_forget = self.bounds.recover == Some(Recovery::RebuildConfiguration);
+                let is_unsynced = may_forget && source.disk.configuration != source.memory.configuration;
                 let newest = if is_unsynced { source.disk.committed } else { source.memory.committed };
                 let checkpoints = world.tree.beginnings(newest).filter(is_known);
-                checkpoints.for_each(|log| offer(Deed::Install(log)));
-            } else if source.memory.record.epoch == node.memory.record.epoch
+                checkpoints.for_each(|log| offer(NodeStep::Install(log)));
+            } else if source.memory.configuration.epoch == node.memory.configuration.epoch
                 && !self.may_be_too_old(world, me)
             {
-                offer(Deed::Fetch(from));
+                offer(NodeStep::Fetch(from));
             }
         }
     }
 
     /// `Fetched::keep_committed`. The call was made by this process, before the epoch that it now knows.
-    fn late_replies(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+    fn late_replies(&self, world: &World, me: NodeId, offer: &mut impl FnMut(NodeStep)) {
         let (node, shard) = (&world.nodes[me.index()], self.bounds.grid.shard_of(me));
         if node.role == Role::Joiner && node.has_yet_to_see.is_none() && !world.damaged.contains(me) {
-            let Contents { record, log, .. } = node.memory;
-            let committed = world.tree.iter().filter(|(_, it)| it.was_applied && it.epoch < record.epoch);
+            let Contents { configuration, log, .. } = node.memory;
+            let committed =
+                world.tree.iter().filter(|(_, it)| it.was_applied && it.epoch < configuration.epoch);
             let next = committed.filter(|(_, it)| (it.shard, it.follows) == (shard, log));
             let mark = |log| Mark { epoch: world.tree.epoch(log), point: world.tree.point(log) };
             let counting =
-                next.map(|(longer, _)| longer).filter(|&it| still_counts(&record, shard, mark(it)));
-            counting.for_each(|longer| offer(Deed::FetchLate(longer)));
+                next.map(|(longer, _)| longer).filter(|&it| still_counts(&configuration, shard, mark(it)));
+            counting.for_each(|longer| offer(NodeStep::FetchLate(longer)));
         }
     }
 
     /// `Node::may_be_too_old`.
     fn may_be_too_old(&self, world: &World, me: NodeId) -> bool {
-        let Node { memory: Contents { record, log, .. }, born_in, has_yet_to_see, .. } =
+        let Node { memory: Contents { configuration, log, .. }, born_in, has_yet_to_see, .. } =
             world.nodes[me.index()];
-        let is_short = world.tree.slot(log) < record.last_cut(self.bounds.grid.shard_of(me)).slot;
-        let is_old = record.members.contains_key(&me) && born_in < record.epoch && is_short;
-        (has_yet_to_see.is_some() && !self.has(Flaw::FetchBeforeReadingRecord))
+        let is_short = world.tree.slot(log) < configuration.last_cut(self.bounds.grid.shard_of(me)).slot;
+        let is_old = configuration.members.contains_key(&me) && born_in < configuration.epoch && is_short;
+        (has_yet_to_see.is_some() && !self.has(Flaw::FetchBeforeReadingConfiguration))
             || (is_old && !self.has(Flaw::OldDiskCatchesUp))
     }
 
-    fn faults(&self, world: &World, me: NodeId, offer: &mut impl FnMut(Deed)) {
+    fn faults(&self, world: &World, me: NodeId, offer: &mut impl FnMut(NodeStep)) {
         let (node, shard) = (&world.nodes[me.index()], self.bounds.grid.shard_of(me));
         if world.restarts() >= self.bounds.restarts.into() {
             return;
         }
-        offer(Deed::Restart { has_written: false });
+        offer(NodeStep::Restart { has_written: false });
         if node.disk != node.memory {
-            offer(Deed::Restart { has_written: true });
+            offer(NodeStep::Restart { has_written: true });
         }
-        if world.bad_disks >= self.bounds.bad_disks || node.role == Role::Bare {
+        if world.bad_disks >= self.bounds.bad_disks || node.role == Role::Empty {
             return;
         }
         // The assumption: a shard may lose every disk, but if one hides its loss, some member's must be good.
-        let members = world.record().member_set() & self.bounds.grid.copies_of(shard);
+        let members = world.configuration().member_set() & self.bounds.grid.replicas_of(shard);
         let may_hide = !(members - world.damaged).without(me).is_empty() || self.has(Flaw::NoGoodDisk);
         if !may_hide && !(members & world.rolled_back).without(me).is_empty() {
             return;
         }
-        offer(Deed::Wipe);
+        offer(NodeStep::Wipe);
         if node.role == Role::Joiner && node.has_yet_to_see.is_none() {
-            offer(Deed::GiveUp);
+            offer(NodeStep::GiveUp);
         }
-        // The assumption: no disk hides its loss in a run in which the arbiter loses its record.
-        if self.bounds.recover == Some(Recovery::RebuildRecord) {
+        // The assumption: no disk hides its loss in a run in which the arbiter loses its configuration.
+        if self.bounds.recover == Some(Recovery::RebuildConfiguration) {
             return;
         }
         let logs = world.tree.iter().filter(|(_, entry)| entry.shard == shard).map(|(log, _)| log);
         let logs = logs.chain([Log::EMPTY]).filter(|&log| may_hide || self.is_plainly_old(world, me, log));
-        logs.for_each(|log| offer(Deed::RollBack(log)));
+        logs.for_each(|log| offer(NodeStep::RollBack(log)));
     }
 
     /// Whether a disk that is rolled back to `log` shows it, by being short of the last cut.
     pub fn is_plainly_old(&self, world: &World, node: NodeId, log: Log) -> bool {
-        !world.tree.begins_with(log, Log::at(world.record().last_cut(self.bounds.grid.shard_of(node))))
+        !world.tree.begins_with(log, Log::at(world.configuration().last_cut(self.bounds.grid.shard_of(node))))
     }
 
     /// Stateright calls from threads of its own, and a bug is planted in one thread.
@@ -195,12 +199,12 @@ impl Model for Protocol {
 
     fn init_states(&self) -> Vec<World> {
         let (grid, incarnation) = (self.bounds.grid, Incarnation(0));
-        let genesis = self.proposals.share(Record::genesis(
+        let genesis = self.proposals.share(Configuration::genesis(
             ClusterId(1),
             Settings::default(),
             types::HashKey::new([1; 16]),
         ));
-        let standing = Standing::Joining { held: Point::default(), ready: true, believable: true };
+        let standing = Standing::Joining { durable: Point::default(), ready: true, trusted: true };
         let words = grid.nodes().iter().map(|from| Word { from, incarnation, epoch: Epoch(0), standing });
         let first =
             self.proposals(genesis, words.collect(), None).iter().find(|it| it.member_set() == grid.nodes());
@@ -215,7 +219,7 @@ impl Model for Protocol {
             has_yet_to_see: None,
         };
         vec![World {
-            records: vec![memory.record],
+            records: vec![memory.configuration],
             nodes: vec![node; grid.size()],
             tree: Tree::default(),
             words: Vec::new(),
@@ -234,12 +238,15 @@ impl Model for Protocol {
         let mut proposals: &[_] = &[];
         if self.can_end_epoch(world) {
             let behind = self.bounds.grid.nodes().iter().filter_map(|node| self.word_of(world, node));
-            let words = behind.filter(|word| word.epoch != world.record().epoch).chain(world.words.clone());
-            proposals = self.proposals(world.record(), words.collect(), world.consent);
+            let words =
+                behind.filter(|word| word.epoch != world.configuration().epoch).chain(world.words.clone());
+            proposals = self.proposals(world.configuration(), words.collect(), world.consent);
         }
         // A swap of long ago may be delivered again, or only now.
-        if !world.is_record_lost() {
-            steps.extend(proposals.iter().chain(&world.records).map(|&record| Step::Swap(record)));
+        if !world.is_configuration_lost() {
+            steps.extend(
+                proposals.iter().chain(&world.records).map(|&configuration| Step::Swap(configuration)),
+            );
         }
         self.operator_steps(world, &mut |step| steps.push(Step::Operator(step)));
 
@@ -247,14 +254,14 @@ impl Model for Protocol {
             if world.forked.contains(me) {
                 continue;
             }
-            let mut offer = |deed| steps.push(Step::By(me, deed));
+            let mut offer = |node_step| steps.push(Step::By(me, node_step));
             let lost_swaps = if Bug::AssumeSwapWon.is_planted() { proposals } else { &[] };
-            let oldest = node.has_yet_to_see.unwrap_or(node.memory.record.epoch.next());
+            let oldest = node.has_yet_to_see.unwrap_or(node.memory.configuration.epoch.next());
             let newer = world.records_on_their_way(me).chain(lost_swaps).filter(|it| it.epoch >= oldest);
-            newer.for_each(|&record| offer(Deed::Learn(record)));
+            newer.for_each(|&configuration| offer(NodeStep::Learn(configuration)));
             match node.role {
-                Role::Open | Role::Sealed => self.member_deeds(world, me, &mut offer),
-                Role::Bare | Role::Joiner => self.joiner_deeds(world, me, &mut offer),
+                Role::Open | Role::Sealed => self.member_node_steps(world, me, &mut offer),
+                Role::Empty | Role::Joiner => self.joiner_node_steps(world, me, &mut offer),
             }
             self.late_replies(world, me, &mut offer);
             self.faults(world, me, &mut offer);

@@ -6,7 +6,7 @@
 use protocol::Stuck;
 use protocol::datagram::{Report, Standing};
 use protocol::plan::{View, plan};
-use protocol::recover::{Consent, Testimonies, Testimony, accept_loss, rebuild_record};
+use protocol::recover::{Consent, Testimonies, Testimony, accept_loss, rebuild_configuration};
 use types::planted::Bug;
 use types::{NodeId, NodeSet, Point, UnixTime};
 
@@ -20,11 +20,11 @@ pub enum OperatorStep {
     /// The consent that was given when these nodes answered.
     AcceptLoss(Consent, NodeSet),
     /// The disaster that calls for the next two.
-    ArbiterLosesRecord,
+    ArbiterLosesConfiguration,
     /// The nodes are asked one by one, and each goes on living afterward.
     Ask(NodeId),
-    /// The operator tries to rebuild the record from the answers so far.
-    RebuildRecord,
+    /// The operator tries to rebuild the configuration from the answers so far.
+    RebuildConfiguration,
 }
 
 impl Protocol {
@@ -33,11 +33,13 @@ impl Protocol {
             (Some(Recovery::AcceptLoss), _) if world.consent.is_none() && self.can_end_epoch(world) => {
                 self.consents(world, offer)
             }
-            (Some(Recovery::RebuildRecord), Arbiter::Intact) => offer(OperatorStep::ArbiterLosesRecord),
+            (Some(Recovery::RebuildConfiguration), Arbiter::Intact) => {
+                offer(OperatorStep::ArbiterLosesConfiguration)
+            }
             (_, Arbiter::Lost(told)) => {
                 let unasked = self.bounds.grid.nodes().filter(|node| told[node.index()].is_none());
                 unasked.iter().for_each(|node| offer(OperatorStep::Ask(node)));
-                offer(OperatorStep::RebuildRecord);
+                offer(OperatorStep::RebuildConfiguration);
             }
             _ => {}
         }
@@ -47,27 +49,27 @@ impl Protocol {
         let mut next = world.clone();
         match (step, &mut next.arbiter) {
             (OperatorStep::AcceptLoss(consent, answering), _) => self.give_up(&mut next, consent, answering),
-            (OperatorStep::ArbiterLosesRecord, arbiter) => {
+            (OperatorStep::ArbiterLosesConfiguration, arbiter) => {
                 *arbiter = Arbiter::Lost(vec![None; world.nodes.len()]);
                 next.awaiting_old_arbiter = self.bounds.grid.nodes();
             }
             // `Node::testify`.
             (OperatorStep::Ask(asked), Arbiter::Lost(told)) => {
                 let node = world.nodes[asked.index()];
-                let (record, is_bare) = (node.memory.record, node.role == Role::Bare);
+                let (configuration, is_bare) = (node.memory.configuration, node.role == Role::Empty);
                 told[asked.index()] =
-                    Some(Statement { record, is_bare, has_read_arbiter: is_bare && !node.is_blind() });
+                    Some(Statement { configuration, is_bare, has_read_arbiter: is_bare && !node.is_blind() });
                 if !Bug::HeedOldArbiter.is_planted() {
                     next.awaiting_old_arbiter = next.awaiting_old_arbiter.without(asked);
                 }
             }
-            (OperatorStep::RebuildRecord, Arbiter::Lost(told)) => {
+            (OperatorStep::RebuildConfiguration, Arbiter::Lost(told)) => {
                 let testimonies =
                     (0..).map(NodeId).zip(told).filter_map(|(node, it)| Some((node, testimony_of((*it)?))));
                 let testimonies = testimonies.collect();
                 self.rebuild(&mut next, &testimonies);
             }
-            _ => unreachable!("only a lost record is rebuilt"),
+            _ => unreachable!("only a lost configuration is rebuilt"),
         }
         next
     }
@@ -76,10 +78,11 @@ impl Protocol {
     /// Those that answer either all hear each other, or are all cut off.
     fn consents(&self, world: &World, offer: &mut impl FnMut(OperatorStep)) {
         let grid = self.bounds.grid;
-        // A process that the record names is a member even before it has learned of that.
+        // A process that the configuration names is a member even before it has learned of that.
         let members = grid.nodes().filter(|it| {
             let node = world.nodes[it.index()];
-            matches!(node.role, Role::Open | Role::Sealed) || world.record().names(it, node.incarnation)
+            matches!(node.role, Role::Open | Role::Sealed)
+                || world.configuration().names(it, node.incarnation)
         });
         for answering in (1..=grid.nodes().0).map(NodeSet).filter(|&nodes| (members - nodes).is_empty()) {
             for is_cut_off in [false, true] {
@@ -87,7 +90,7 @@ impl Protocol {
                 let testimonies =
                     answering.iter().map(|it| (it, self.testify(world, it, hears(it)))).collect();
                 for shard in grid.shard_ids() {
-                    if let Ok((consent, _)) = accept_loss(shard, grid.copies_of(shard), &testimonies) {
+                    if let Ok((consent, _)) = accept_loss(shard, grid.replicas_of(shard), &testimonies) {
                         offer(OperatorStep::AcceptLoss(consent, answering));
                     }
                 }
@@ -99,7 +102,7 @@ impl Protocol {
     fn testify(&self, world: &World, me: NodeId, hears: NodeSet) -> Testimony {
         let (node, word) = (world.nodes[me.index()], self.word_of(world, me));
         Testimony {
-            record: Some(node.memory.record.0.clone()),
+            configuration: Some(node.memory.configuration.0.clone()),
             has_read_arbiter: node.has_yet_to_see.is_none(),
             standing: word.map_or(Standing::Open, |word| word.standing),
             stuck: word.and_then(|_| self.why_stuck(world, me, hears)),
@@ -111,23 +114,24 @@ impl Protocol {
         let (grid, report) = (self.bounds.grid, Report { hears, ..Report::default() });
         let word_of = |node| self.word_of(world, node).filter(|_| hears.contains(node));
         let heard: Vec<_> = grid.nodes().iter().map(|node| Some(word_of(node)?.heard(report))).collect();
-        let record = world.nodes[me.index()].memory.record.0;
-        plan(View { grid, record, heard: &heard, loss_accepted: &[], time: UnixTime(0) }).err()
+        let configuration = world.nodes[me.index()].memory.configuration.0;
+        plan(View { grid, configuration, heard: &heard, loss_accepted: &[], time: UnixTime(0) }).err()
     }
 
     /// Marks the entries that the operator was warned of. The promises hold for all others, and for every one if
     /// a member with a good disk answered, or the consent is for an epoch that has already ended.
     fn give_up(&self, world: &mut World, consent: Consent, answering: NodeSet) {
         world.consent = Some(consent);
-        let record = world.record();
-        let members = (record.member_set() & self.bounds.grid.copies_of(consent.shard)) - world.damaged;
+        let configuration = world.configuration();
+        let members =
+            (configuration.member_set() & self.bounds.grid.replicas_of(consent.shard)) - world.damaged;
         let has_good_disk = (members & answering).iter().any(|member| {
             let node = world.nodes[member.index()];
             let reaches_cut =
-                world.tree.begins_with(node.memory.log, Log::at(record.last_cut(consent.shard)));
-            node.role != Role::Bare && node.born_in < record.epoch && reaches_cut
+                world.tree.begins_with(node.memory.log, Log::at(configuration.last_cut(consent.shard)));
+            node.role != Role::Empty && node.born_in < configuration.epoch && reaches_cut
         });
-        if consent.epoch == record.epoch && !has_good_disk {
+        if consent.epoch == configuration.epoch && !has_good_disk {
             for (_, entry) in world.tree.iter_mut().filter(|(_, entry)| entry.shard == consent.shard) {
                 entry.is_given_up = entry.slot > consent.keep_through;
             }
@@ -136,29 +140,30 @@ impl Protocol {
 
     fn rebuild(&self, world: &mut World, testimonies: &Testimonies) {
         let nodes = self.bounds.grid.nodes();
-        let Ok(record) = rebuild_record(nodes, NodeSet::EMPTY, testimonies) else { return };
-        let forgotten = world.records.split_off(world.records.partition_point(|it| it.epoch <= record.epoch));
+        let Ok(configuration) = rebuild_configuration(nodes, NodeSet::EMPTY, testimonies) else { return };
+        let forgotten =
+            world.records.split_off(world.records.partition_point(|it| it.epoch <= configuration.epoch));
         if !forgotten.is_empty() {
             world.words.clear();
             nodes.iter().for_each(|node| self.speak(world, node));
             // A forgotten cut may have committed an entry that was never answered, in a memory that is gone.
             let tree = world.tree.clone();
             for (log, entry) in world.tree.iter_mut() {
-                let is_kept = tree.begins_with(Log::at(record.last_cut(entry.shard)), log);
+                let is_kept = tree.begins_with(Log::at(configuration.last_cut(entry.shard)), log);
                 let is_applied = world.nodes.iter().any(|node| tree.begins_with(node.memory.committed, log));
                 entry.was_applied &= entry.is_answered() || is_kept || is_applied;
             }
         }
         for node in &mut world.nodes {
-            node.has_yet_to_see = node.has_yet_to_see.map(|epoch| epoch.min(record.epoch));
+            node.has_yet_to_see = node.has_yet_to_see.map(|epoch| epoch.min(configuration.epoch));
         }
         world.arbiter = Arbiter::Rebuilt(forgotten);
     }
 }
 
-/// Of a node's standing, `rebuild_record` looks only at whether it has a log.
-fn testimony_of(Statement { record, is_bare, has_read_arbiter }: Statement) -> Testimony {
-    let with_log = Standing::Joining { held: Point::default(), ready: true, believable: true };
-    let standing = if is_bare { Standing::Bare } else { with_log };
-    Testimony { record: Some(record.0.clone()), has_read_arbiter, standing, stuck: None }
+/// Of a node's standing, `rebuild_configuration` looks only at whether it has a log.
+fn testimony_of(Statement { configuration, is_bare, has_read_arbiter }: Statement) -> Testimony {
+    let with_log = Standing::Joining { durable: Point::default(), ready: true, trusted: true };
+    let standing = if is_bare { Standing::Empty } else { with_log };
+    Testimony { configuration: Some(configuration.0.clone()), has_read_arbiter, standing, stuck: None }
 }

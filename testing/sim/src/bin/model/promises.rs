@@ -1,21 +1,21 @@
 //! What must hold in every state, and what must happen in some, lest the search prove nothing.
 
 use stateright::{Checker, Expectation, Property};
-use types::{Epoch, NodeSet, Record};
+use types::{Configuration, Epoch, NodeSet};
 
 use crate::model::Protocol;
-use crate::steps::{Deed, Step};
+use crate::steps::{NodeStep, Step};
 use crate::tree::{Entry, Log};
 use crate::world::{Arbiter, Node, Role, World};
 
 pub fn all() -> Vec<Property<Protocol>> {
     vec![
-        Property::always("no two copies apply different entries", copies_agree),
+        Property::always("no two replicas apply different entries", replicas_agree),
         Property::always("every later member's log has each answered command", answers_last),
         Property::always("a command sent after an answer has a later position", |_, world: &World| {
             answered(world).all(|(_, entry)| !entry.is_out_of_order)
         }),
-        Property::always("a ledger is at a beginning of its copy's log", |_, world: &World| {
+        Property::always("a ledger is at a beginning of its replica's log", |_, world: &World| {
             world.nodes.iter().all(|node| world.tree.begins_with(node.memory.log, node.ledger))
         }),
         Property::always(
@@ -23,20 +23,22 @@ pub fn all() -> Vec<Property<Protocol>> {
             forks_are_accepted,
         ),
         Property::always("nodes never have two records of one epoch", |_, world: &World| {
-            world.nodes.iter().all(|node| world.records.contains(&node.memory.record))
+            world.nodes.iter().all(|node| world.records.contains(&node.memory.configuration))
         }),
         Property::always("nodes that lost no disk can always agree on another epoch", has_a_way_on),
         Property::sometimes("failover", |_, world| {
-            serves_on(world, |copies, old, _| !(old.member_set() - copies).is_empty() && copies.len() == 1)
+            serves_on(world, |replicas, old, _| {
+                !(old.member_set() - replicas).is_empty() && replicas.len() == 1
+            })
         }),
         Property::sometimes("rejoin", |_, world| {
-            serves_on(world, |copies, old, _| !(copies - old.member_set()).is_empty())
+            serves_on(world, |replicas, old, _| !(replicas - old.member_set()).is_empty())
         }),
         Property::sometimes("cold start", |protocol: &Protocol, world| {
-            serves_on(world, |copies, old, new| {
+            serves_on(world, |replicas, old, new| {
                 let grid = protocol.bounds.grid;
                 let has_stayed = |node| new.members.get(&node).is_some_and(|&life| old.names(node, life));
-                copies.len() == usize::from(grid.replicas) && copies.filter(has_stayed).is_empty()
+                replicas.len() == usize::from(grid.replicas) && replicas.filter(has_stayed).is_empty()
             })
         }),
         Property::sometimes("rebuild", |_, world: &World| {
@@ -68,7 +70,7 @@ fn answered(world: &World) -> impl Iterator<Item = (Log, &Entry)> {
 }
 
 /// All that was ever applied or answered for a shard lies in one log.
-fn copies_agree(_: &Protocol, world: &World) -> bool {
+fn replicas_agree(_: &Protocol, world: &World) -> bool {
     let decided = world.tree.iter().filter(|(_, it)| (it.was_applied || it.is_answered()) && !it.is_given_up);
     decided.clone().all(|(log, entry)| {
         let mut older = decided.clone().filter(|(other, it)| *other < log && it.shard == entry.shard);
@@ -78,12 +80,12 @@ fn copies_agree(_: &Protocol, world: &World) -> bool {
 
 fn answers_last(protocol: &Protocol, world: &World) -> bool {
     answered(world).all(|(log, entry)| {
-        let later = world.records.iter().filter(|record| record.epoch > entry.epoch);
-        let cuts = later.map(|record| Log::at(record.last_cut(entry.shard)));
-        let copies =
-            protocol.bounds.grid.copies_of(entry.shard).iter().map(|node| &world.nodes[node.index()]);
-        let members = copies.filter(|node| {
-            matches!(node.role, Role::Open | Role::Sealed) && node.memory.record.epoch >= entry.epoch
+        let later = world.records.iter().filter(|configuration| configuration.epoch > entry.epoch);
+        let cuts = later.map(|configuration| Log::at(configuration.last_cut(entry.shard)));
+        let replicas =
+            protocol.bounds.grid.replicas_of(entry.shard).iter().map(|node| &world.nodes[node.index()]);
+        let members = replicas.filter(|node| {
+            matches!(node.role, Role::Open | Role::Sealed) && node.memory.configuration.epoch >= entry.epoch
         });
         let logs = members.flat_map(|node| [node.memory.log, node.disk.log]);
         cuts.chain(logs).all(|later| world.tree.begins_with(later, log))
@@ -99,22 +101,22 @@ fn forks_are_accepted(_: &Protocol, world: &World) -> bool {
 
 /// A protocol that refused to go on would keep every other promise.
 fn has_a_way_on(protocol: &Protocol, world: &World) -> bool {
-    let (record, nodes) = (world.record(), protocol.bounds.grid.nodes());
-    let has_stopped = |node: &Node| node.memory.record == record && node.role != Role::Open;
+    let (configuration, nodes) = (world.configuration(), protocol.bounds.grid.nodes());
+    let has_stopped = |node: &Node| node.memory.configuration == configuration && node.role != Role::Open;
     let words = nodes.iter().filter_map(|node| protocol.word_of(world, node));
     world.bad_disks > 0
         || !world.forked.is_empty()
         || !world.nodes.iter().all(has_stopped)
-        || !protocol.proposals(record, words.collect(), None).is_empty()
+        || !protocol.proposals(configuration, words.collect(), None).is_empty()
 }
 
-/// Whether a command is answered behind an earlier one, by copies that pass a test of their record and the last.
-fn serves_on(world: &World, test: impl Fn(NodeSet, &Record, &Record) -> bool) -> bool {
+/// Whether a command is answered behind an earlier one, by replicas that pass a test of their record and the last.
+fn serves_on(world: &World, test: impl Fn(NodeSet, &Configuration, &Configuration) -> bool) -> bool {
     answered(world).filter(|(_, entry)| entry.follows != Log::EMPTY).any(|(_, entry)| {
         world
             .records
             .windows(2)
-            .any(|pair| pair[1].epoch == entry.epoch && test(entry.copies, &pair[0], &pair[1]))
+            .any(|pair| pair[1].epoch == entry.epoch && test(entry.replicas, &pair[0], &pair[1]))
     })
 }
 
@@ -140,18 +142,19 @@ pub fn broken(checker: &impl Checker<Protocol>) -> Option<(&'static str, String)
     let mut promises = all().into_iter().filter(|it| it.expectation == Expectation::Always);
     let (name, path) = promises.find_map(|promise| found.remove_entry(promise.name))?;
     let grid = checker.model().bounds.grid;
-    let describe = |record: &Record| {
-        let cuts: Vec<_> = grid.shard_ids().map(|shard| Log::at(record.last_cut(shard))).collect();
-        let members = record.members.iter().map(|(&node, life)| format!("{}#{}", grid.name(node), life.0));
-        format!("epoch {} of {} after {cuts:?}", record.epoch, members.collect::<Vec<_>>().join(" "))
+    let describe = |configuration: &Configuration| {
+        let cuts: Vec<_> = grid.shard_ids().map(|shard| Log::at(configuration.last_cut(shard))).collect();
+        let members =
+            configuration.members.iter().map(|(&node, life)| format!("{}#{}", grid.name(node), life.0));
+        format!("epoch {} of {} after {cuts:?}", configuration.epoch, members.collect::<Vec<_>>().join(" "))
     };
     let lines = path.into_actions().into_iter().map(|step| match step {
-        Step::Swap(record) => format!("  the arbiter stores {}\n", describe(&record)),
-        Step::By(node, Deed::Learn(record)) => {
-            format!("  {} learns of {}\n", grid.name(node), describe(&record))
+        Step::Swap(configuration) => format!("  the arbiter stores {}\n", describe(&configuration)),
+        Step::By(node, NodeStep::Learn(configuration)) => {
+            format!("  {} learns of {}\n", grid.name(node), describe(&configuration))
         }
         Step::Operator(step) => format!("  {step:?}\n"),
-        Step::By(node, deed) => format!("  {} {deed:?}\n", grid.name(node)),
+        Step::By(node, node_step) => format!("  {} {node_step:?}\n", grid.name(node)),
     });
     Some((name, lines.collect()))
 }

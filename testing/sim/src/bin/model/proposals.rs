@@ -1,11 +1,11 @@
-//! Every record that anyone could propose: the real `plan`, asked about every view that a node could have.
+//! Every configuration that anyone could propose: the real `plan`, asked about every view that a node could have.
 
 use dashmap::DashMap;
 use protocol::datagram::Report;
 use protocol::plan::{Plan, View, plan};
 use protocol::recover::Consent;
-use protocol::{Heard, Unfit};
-use types::{Grid, Record, UnixTime};
+use protocol::{Heard, Unhealthy};
+use types::{Configuration, Grid, UnixTime};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
@@ -17,35 +17,47 @@ type Grounds = (Shared, Vec<Word>, Option<Consent>);
 #[derive(Default)]
 pub struct Proposals {
     by_words: DashMap<Grounds, &'static [Shared]>,
-    records: DashMap<Record, Shared>,
+    records: DashMap<Configuration, Shared>,
 }
 
 impl Proposals {
-    pub fn share(&self, record: Record) -> Shared {
-        *self.records.entry(record.clone()).or_insert_with(|| Shared(Box::leak(Box::new(record))))
+    pub fn share(&self, configuration: Configuration) -> Shared {
+        *self
+            .records
+            .entry(configuration.clone())
+            .or_insert_with(|| Shared(Box::leak(Box::new(configuration))))
     }
 }
 
 impl Protocol {
-    /// The records that could follow `record`, once `words` have been said. A proposer may or may not have the
+    /// The records that could follow `configuration`, once `words` have been said. A proposer may or may not have the
     /// operator's `consent`.
-    pub fn proposals(&self, record: Shared, words: Vec<Word>, consent: Option<Consent>) -> &'static [Shared] {
-        let key = (record, words, consent);
+    pub fn proposals(
+        &self,
+        configuration: Shared,
+        words: Vec<Word>,
+        consent: Option<Consent>,
+    ) -> &'static [Shared] {
+        let key = (configuration, words, consent);
         if let Some(known) = self.proposals.by_words.get(&key) {
             return *known;
         }
-        let without_consent = consent.map_or(&[][..], |_| self.proposals(record, key.1.clone(), None));
-        let mut found: Vec<Record> = without_consent.iter().map(|next| next.0.clone()).collect();
+        let without_consent = consent.map_or(&[][..], |_| self.proposals(configuration, key.1.clone(), None));
+        let mut found: Vec<Configuration> = without_consent.iter().map(|next| next.0.clone()).collect();
         let views = self.views(&key.1);
         for (grid, heard) in views.iter().flat_map(|heard| self.grids(heard).map(move |grid| (grid, heard))) {
             // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
             let time = UnixTime(0);
-            let Ok(plan) =
-                plan(View { grid, record: &record, heard, loss_accepted: consent.as_slice(), time })
-            else {
+            let Ok(plan) = plan(View {
+                grid,
+                configuration: &configuration,
+                heard,
+                loss_accepted: consent.as_slice(),
+                time,
+            }) else {
                 continue;
             };
-            let next = self.record_of(plan, heard);
+            let next = self.configuration_of(plan, heard);
             if !found.contains(&next) {
                 found.push(next);
             }
@@ -61,12 +73,16 @@ impl Protocol {
         grids.filter(|grid| heard[grid.size()..].iter().all(Option::is_none))
     }
 
-    /// Each node is unheard, or was last heard saying any of its words. It is fit, draining, or unfit, which
+    /// Each node is unheard, or was last heard saying any of its words. It is fit, draining, or unhealthy, which
     /// stands for every other reason to leave out a node that was heard.
     fn views(&self, words: &[Word]) -> Vec<Vec<Option<Heard>>> {
         let hears = self.bounds.grid.nodes();
-        let fit = Report { hears, ..Report::default() };
-        let healths = [fit, Report { is_draining: true, ..fit }, Report { unfit: Some(Unfit::Clock), ..fit }];
+        let healthy = Report { hears, ..Report::default() };
+        let healths = [
+            healthy,
+            Report { is_draining: true, ..healthy },
+            Report { unhealthy: Some(Unhealthy::Clock), ..healthy },
+        ];
         hears.iter().fold(vec![Vec::new()], |views, node| {
             let own = words.iter().filter(|word| word.from == node);
             let choices = own.flat_map(|word| healths.map(|health| Some(word.heard(health)))).chain([None]);
@@ -74,20 +90,24 @@ impl Protocol {
         })
     }
 
-    fn record_of(&self, Plan { mut record, fetching, .. }: Plan, heard: &[Option<Heard>]) -> Record {
+    fn configuration_of(
+        &self,
+        Plan { mut configuration, fetching, .. }: Plan,
+        heard: &[Option<Heard>],
+    ) -> Configuration {
         if self.has(Flaw::JoinerLowersCut) {
             for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
-                let ended = record.ended.last_mut().expect("a plan ends an epoch");
+                let ended = configuration.ended.last_mut().expect("a plan ends an epoch");
                 let cut = &mut ended.cuts[self.bounds.grid.shard_of(node).index()];
-                *cut = heard.report.standing.held().map_or(*cut, |held| held.min(*cut));
-                record.members.insert(node, heard.incarnation);
+                *cut = heard.report.standing.durable().map_or(*cut, |durable| durable.min(*cut));
+                configuration.members.insert(node, heard.incarnation);
             }
         }
         if self.has(Flaw::StartAfterLowestCut) {
-            let cuts = self.bounds.grid.shard_ids().map(|shard| record.last_cut(shard).slot);
-            record.first_slot = cuts.min().unwrap_or_default().next();
+            let cuts = self.bounds.grid.shard_ids().map(|shard| configuration.last_cut(shard).slot);
+            configuration.first_slot = cuts.min().unwrap_or_default().next();
         }
-        record.ended.drain(..record.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
-        record
+        configuration.ended.drain(..configuration.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
+        configuration
     }
 }

@@ -14,17 +14,17 @@ use crate::world::{Contents, Node, Role, Shared, Word, World};
 pub enum Step {
     /// A proposal reaches the arbiter, whether or not its proposer still lives.
     Swap(Shared),
-    By(NodeId, Deed),
+    By(NodeId, NodeStep),
     Operator(OperatorStep),
 }
 
 /// What one node does, or suffers.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Deed {
+pub enum NodeStep {
     /// It is the first to merge a slot that has a command. It holds and confirms the entry.
     Merge(Slot),
-    /// It holds and confirms an entry that another copy merged first.
-    Hold(Log),
+    /// It holds and confirms an entry that another replica merged first.
+    MakeDurable(Log),
     Commit,
     Seal,
     /// A reply from the arbiter arrives, perhaps late.
@@ -49,22 +49,24 @@ pub enum Deed {
 impl Protocol {
     pub fn take(&self, world: &World, step: Step) -> Option<World> {
         match step {
-            Step::Swap(record) => {
-                arbiter::decide(&world.record(), &ArbiterRequest::Swap(record.0.clone()))?;
-                let records = [&world.records[..], &[record]].concat();
+            Step::Swap(configuration) => {
+                arbiter::decide(&world.configuration(), &ArbiterRequest::Swap(configuration.0.clone()))?;
+                let records = [&world.records[..], &[configuration]].concat();
                 let (words, damaged, rolled_back) = (Vec::new(), NodeSet::EMPTY, NodeSet::EMPTY);
                 let mut next = World { records, words, damaged, rolled_back, ..world.clone() };
                 for (log, entry) in next.tree.iter_mut() {
-                    entry.is_given_up &= !world.tree.begins_with(Log::at(record.last_cut(entry.shard)), log);
+                    entry.is_given_up &=
+                        !world.tree.begins_with(Log::at(configuration.last_cut(entry.shard)), log);
                 }
                 Some(next)
             }
             Step::Operator(step) => Some(self.operate(world, step)),
-            Step::By(me, deed) => {
+            Step::By(me, node_step) => {
                 let mut next = world.clone();
-                let mut turn = Turn { protocol: self, me, node: world.nodes[me.index()], world: &mut next };
-                turn.act(deed);
-                next.nodes[me.index()] = turn.node;
+                let mut transition =
+                    Transition { protocol: self, me, node: world.nodes[me.index()], world: &mut next };
+                transition.act(node_step);
+                next.nodes[me.index()] = transition.node;
                 self.speak(&mut next, me);
                 Some(next)
             }
@@ -72,7 +74,7 @@ impl Protocol {
     }
 
     pub fn can_end_epoch(&self, world: &World) -> bool {
-        world.record().epoch.0 < self.bounds.epochs.into()
+        world.configuration().epoch.0 < self.bounds.epochs.into()
     }
 
     /// `Node::refresh_report`. An open member's word changes no plan, so it is left out.
@@ -81,19 +83,19 @@ impl Protocol {
             return None;
         }
         let Node { incarnation, role, memory, born_in, .. } = world.nodes[from.index()];
-        let (epoch, held) = (memory.record.epoch, world.tree.point(memory.log));
-        let believable = born_in < epoch || self.has(Flaw::NewDiskIsBelievable);
+        let (epoch, durable) = (memory.configuration.epoch, world.tree.point(memory.log));
+        let trusted = born_in < epoch || self.has(Flaw::NewDiskIsTrusted);
         let standing = match role {
-            Role::Bare => Standing::Bare,
-            Role::Joiner => Standing::Joining { held, ready: true, believable },
+            Role::Empty => Standing::Empty,
+            Role::Joiner => Standing::Joining { durable, ready: true, trusted },
             Role::Open => return None,
-            Role::Sealed => Standing::Sealed { held },
+            Role::Sealed => Standing::Sealed { durable },
         };
         Some(Word { from, incarnation, epoch, standing })
     }
 
     pub fn speak(&self, world: &mut World, me: NodeId) {
-        let matters = |word: &Word| word.epoch == world.record().epoch && !world.words.contains(word);
+        let matters = |word: &Word| word.epoch == world.configuration().epoch && !world.words.contains(word);
         if let Some(word) = self.word_of(world, me).filter(matters).filter(|_| self.can_end_epoch(world)) {
             world.words.insert(world.words.partition_point(|earlier| earlier.from <= me), word);
         }
@@ -101,91 +103,95 @@ impl Protocol {
 }
 
 /// One node in the middle of a deed.
-struct Turn<'a> {
+struct Transition<'a> {
     protocol: &'a Protocol,
     world: &'a mut World,
     me: NodeId,
     node: Node,
 }
 
-impl Turn<'_> {
-    fn act(&mut self, deed: Deed) {
+impl Transition<'_> {
+    fn act(&mut self, node_step: NodeStep) {
         let memory = self.node.memory;
-        if matches!(deed, Deed::Restart { .. } | Deed::Wipe | Deed::RollBack(_)) {
+        if matches!(node_step, NodeStep::Restart { .. } | NodeStep::Wipe | NodeStep::RollBack(_)) {
             // A process's calls end with it.
             self.world.awaiting_old_arbiter = self.world.awaiting_old_arbiter.without(self.me);
         }
-        match deed {
-            Deed::Merge(slot) => self.merge(slot),
-            Deed::Hold(log) => self.hold(log),
-            Deed::Commit => {
+        match node_step {
+            NodeStep::Merge(slot) => self.merge(slot),
+            NodeStep::MakeDurable(log) => self.make_durable(log),
+            NodeStep::Commit => {
                 let next = self.world.tree.first_after(memory.log, self.world.tree.slot(memory.committed));
                 self.commit(self.world.tree.slot(next.expect("there is an entry to commit")));
             }
-            Deed::Seal => (self.node.role, self.node.disk) = (Role::Sealed, memory),
-            Deed::Learn(record) => {
+            NodeStep::Seal => (self.node.role, self.node.disk) = (Role::Sealed, memory),
+            NodeStep::Learn(configuration) => {
                 self.node.has_yet_to_see = None;
-                self.adopt(record);
+                self.adopt(configuration);
             }
-            Deed::Fetch(source) => self.fetch(self.world.nodes[source.index()].memory),
-            Deed::FetchLate(log) => {
+            NodeStep::Fetch(source) => self.fetch(self.world.nodes[source.index()].memory),
+            NodeStep::FetchLate(log) => {
                 self.append(log);
                 self.commit(self.world.tree.slot(log));
             }
-            Deed::Install(log) => {
+            NodeStep::Install(log) => {
                 let contents = Contents { log, committed: log, ..memory };
-                self.node.born_in = memory.record.epoch;
+                self.node.born_in = memory.configuration.epoch;
                 self.resume(contents);
             }
-            Deed::GiveUp => {
+            NodeStep::GiveUp => {
                 if !self.protocol.has(Flaw::GivingUpKeepsIncarnation) {
                     self.reincarnate();
                 }
-                self.lose_disk(memory.record);
+                self.lose_disk(memory.configuration);
             }
-            Deed::Restart { has_written } => self.restart(if has_written { memory } else { self.node.disk }),
-            Deed::Wipe => {
+            NodeStep::Restart { has_written } => {
+                self.restart(if has_written { memory } else { self.node.disk })
+            }
+            NodeStep::Wipe => {
                 self.reincarnate();
-                self.lose_disk(self.world.record());
+                self.lose_disk(self.world.configuration());
                 self.start_bare();
             }
-            Deed::RollBack(log) => {
+            NodeStep::RollBack(log) => {
                 let then = self.world.records.iter().find(|it| it.epoch >= self.world.tree.epoch(log));
-                let record = then.copied().unwrap_or(memory.record);
+                let configuration = then.copied().unwrap_or(memory.configuration);
                 if !self.protocol.is_plainly_old(self.world, self.me, log) {
                     self.world.rolled_back = self.world.rolled_back.with(self.me);
                 }
-                self.lose_disk(record);
+                self.lose_disk(configuration);
                 self.node.role = Role::Joiner;
-                self.restart(Contents { record, log, committed: Log::EMPTY });
+                self.restart(Contents { configuration, log, committed: Log::EMPTY });
             }
         }
     }
 
     /// The command is taken to have been sent as late as it could be: after every answer so far, but for those
-    /// of this epoch's later slots, which no lane gives before this one is closed.
+    /// of this epoch's later slots, which no sequencer gives before this one is closed.
     fn merge(&mut self, slot: Slot) {
-        let (grid, Contents { record, log, .. }) = (self.protocol.bounds.grid, self.node.memory);
+        let (grid, Contents { configuration, log, .. }) = (self.protocol.bounds.grid, self.node.memory);
         let shard = grid.shard_of(self.me);
-        let is_later =
-            |it: &Entry| it.is_answered() && !it.is_given_up && it.epoch != record.epoch && it.slot >= slot;
+        let is_later = |it: &Entry| {
+            it.is_answered() && !it.is_given_up && it.epoch != configuration.epoch && it.slot >= slot
+        };
         let entry = Entry {
             follows: log,
             shard,
-            epoch: record.epoch,
+            epoch: configuration.epoch,
             slot,
-            copies: record.member_set() & grid.copies_of(shard),
+            replicas: configuration.member_set() & grid.replicas_of(shard),
             confirmed: NodeSet::EMPTY,
             was_applied: false,
             is_out_of_order: self.world.tree.iter().any(|(_, entry)| is_later(entry)),
             is_given_up: false,
         };
         let longer = self.world.tree.push(entry);
-        self.hold(longer);
+        self.make_durable(longer);
     }
 
-    /// `OpenEpoch::hold`, and `ShardCopy::apply_ahead`. Results count as a confirmation, and leave with it.
-    fn hold(&mut self, log: Log) {
+    /// `OpenEpoch::make_durable`, and `Replica::apply_speculatively`. Results count as a confirmation, and leave with
+    /// it.
+    fn make_durable(&mut self, log: Log) {
         if self.protocol.has(Flaw::ResultsBeforeSync) {
             self.node.memory.log = log;
         } else {
@@ -201,7 +207,7 @@ impl Turn<'_> {
         self.node.disk = self.node.memory;
     }
 
-    /// `ShardCopy::commit`, and `ShardCopy::apply`.
+    /// `Replica::commit`, and `Replica::apply`.
     fn commit(&mut self, slot: Slot) {
         let (tree, memory) = (&mut self.world.tree, &mut self.node.memory);
         while let Some(next) = tree.first_after(tree.up_to(memory.log, slot), tree.slot(memory.committed)) {
@@ -227,31 +233,31 @@ impl Turn<'_> {
     }
 
     /// `Node::adopt`.
-    fn adopt(&mut self, record: Shared) {
-        self.node.memory.record = record;
-        if self.node.role == Role::Bare {
+    fn adopt(&mut self, configuration: Shared) {
+        self.node.memory.configuration = configuration;
+        if self.node.role == Role::Empty {
             self.node.disk = self.node.memory;
             return;
         }
-        let is_named = record.names(self.me, self.node.incarnation);
+        let is_named = configuration.names(self.me, self.node.incarnation);
         if is_named || !Bug::NoTrimming.is_planted() {
             self.trim();
         }
-        let cut = record.last_cut(self.protocol.bounds.grid.shard_of(self.me));
+        let cut = configuration.last_cut(self.protocol.bounds.grid.shard_of(self.me));
         if is_named && self.node.memory.log != Log::at(cut) {
             self.stop_as_forked();
         }
         self.node.role = if is_named { Role::Open } else { Role::Joiner };
     }
 
-    /// `ShardCopy::trim`, around the real decision.
+    /// `Replica::trim`, around the real decision.
     fn trim(&mut self) {
-        let (tree, Contents { record, log, committed }) = (&self.world.tree, self.node.memory);
+        let (tree, Contents { configuration, log, committed }) = (&self.world.tree, self.node.memory);
         let mark = |log| Mark { epoch: tree.epoch(log), point: tree.point(log) };
         let mut tail: Vec<Mark> = tree.beginnings(log).take_while(|&it| it != committed).map(mark).collect();
         tail.reverse();
         let shard = self.protocol.bounds.grid.shard_of(self.me);
-        match trim(&record, shard, mark(committed), tree.slot(committed), tail.into_iter()) {
+        match trim(&configuration, shard, mark(committed), tree.slot(committed), tail.into_iter()) {
             Ok(trimmed) => {
                 self.node.memory.log = Log::at(trimmed.keep);
                 if !Bug::NoUndo.is_planted() {
@@ -265,24 +271,25 @@ impl Turn<'_> {
 
     fn restart(&mut self, disk: Contents) {
         self.reincarnate();
-        if self.node.role == Role::Bare {
+        if self.node.role == Role::Empty {
             return self.start_bare();
         }
         if let Some(&old) =
-            disk.record.members.get(&self.me).filter(|_| Bug::RestartKeepsMembership.is_planted())
+            disk.configuration.members.get(&self.me).filter(|_| Bug::RestartKeepsMembership.is_planted())
         {
             self.node.incarnation = old;
         }
-        self.node.has_yet_to_see = Some(self.world.record().epoch).filter(|&now| now > disk.record.epoch);
+        self.node.has_yet_to_see =
+            Some(self.world.configuration().epoch).filter(|&now| now > disk.configuration.epoch);
         self.resume(disk);
     }
 
-    /// A process with no usable disk does nothing until it has read the arbiter's record. While there is none, it
-    /// has at best an old one that it salvaged.
+    /// A process with no usable disk does nothing until it has read the arbiter's configuration. While there is none,
+    /// it has at best an old one that it salvaged.
     fn start_bare(&mut self) {
-        let is_lost = self.world.is_record_lost();
-        self.node.has_yet_to_see = is_lost.then(|| self.world.record().epoch);
-        self.adopt(if is_lost { self.world.records[0] } else { self.world.record() });
+        let is_lost = self.world.is_configuration_lost();
+        self.node.has_yet_to_see = is_lost.then(|| self.world.configuration().epoch);
+        self.adopt(if is_lost { self.world.records[0] } else { self.world.configuration() });
     }
 
     fn stop_as_forked(&mut self) {
@@ -293,15 +300,15 @@ impl Turn<'_> {
     fn resume(&mut self, disk: Contents) {
         (self.node.role, self.node.memory, self.node.disk) = (Role::Joiner, disk, disk);
         self.node.ledger = disk.committed;
-        self.adopt(disk.record);
+        self.adopt(disk.configuration);
     }
 
     fn reincarnate(&mut self) {
         self.node.incarnation = Incarnation(self.node.incarnation.0 + 1);
     }
 
-    fn lose_disk(&mut self, record: Shared) {
-        let (role, memory, born_in) = (Role::Bare, Contents::empty(record), Epoch(0));
+    fn lose_disk(&mut self, configuration: Shared) {
+        let (role, memory, born_in) = (Role::Empty, Contents::empty(configuration), Epoch(0));
         self.node = Node {
             role,
             memory,

@@ -23,7 +23,7 @@ pub struct Entry {
     pub epoch: Epoch,
     pub slot: Slot,
     /// The shard's members in that epoch.
-    pub copies: NodeSet,
+    pub replicas: NodeSet,
     pub confirmed: NodeSet,
     pub was_applied: bool,
     /// Whether its command was sent after one with a later position had been answered.
@@ -33,9 +33,9 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// A lane answers a little later than this, if at all, so the promises are checked for more than they cover.
+    /// A sequencer answers a little later than this, if at all, so the promises are checked for more than they cover.
     pub fn is_answered(&self) -> bool {
-        self.confirmed == self.copies
+        self.confirmed == self.replicas
     }
 }
 

@@ -6,18 +6,18 @@ use std::ops::Deref;
 use protocol::Heard;
 use protocol::datagram::{Report, Standing};
 use protocol::recover::Consent;
-use types::{Epoch, Incarnation, NodeId, NodeSet, Record};
+use types::{Configuration, Epoch, Incarnation, NodeId, NodeSet};
 
 use crate::tree::{Log, Tree};
 
-/// The one copy of a record that all states share, so that its address stands for it.
+/// The one replica of a configuration that all states share, so that its address stands for it.
 #[derive(Clone, Copy, Debug)]
-pub struct Shared(pub &'static Record);
+pub struct Shared(pub &'static Configuration);
 
 impl Deref for Shared {
-    type Target = Record;
+    type Target = Configuration;
 
-    fn deref(&self) -> &Record {
+    fn deref(&self) -> &Configuration {
         self.0
     }
 }
@@ -38,7 +38,7 @@ impl Hash for Shared {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
-    Bare,
+    Empty,
     Joiner,
     Open,
     Sealed,
@@ -47,15 +47,15 @@ pub enum Role {
 /// A node's state, in its memory or on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Contents {
-    pub record: Shared,
+    pub configuration: Shared,
     pub log: Log,
     /// The beginning of the log that is known to be committed. It is applied for good at once.
     pub committed: Log,
 }
 
 impl Contents {
-    pub fn empty(record: Shared) -> Self {
-        Self { record, log: Log::EMPTY, committed: Log::EMPTY }
+    pub fn empty(configuration: Shared) -> Self {
+        Self { configuration, log: Log::EMPTY, committed: Log::EMPTY }
     }
 }
 
@@ -64,19 +64,19 @@ pub struct Node {
     pub incarnation: Incarnation,
     pub role: Role,
     pub memory: Contents,
-    /// An entry or a seal is synced at once. A record, a trim or a commit mark waits for the next write.
+    /// An entry or a seal is synced at once. A configuration, a trim or a commit mark waits for the next write.
     pub disk: Contents,
     /// What its ledger has applied, ahead of the commit or not.
     pub ledger: Log,
     pub born_in: Epoch,
-    /// The arbiter's epoch when this process began, for as long as it has only its disk's older record.
+    /// The arbiter's epoch when this process began, for as long as it has only its disk's older configuration.
     pub has_yet_to_see: Option<Epoch>,
 }
 
 impl Node {
-    /// Whether it has no usable disk, and has not read the arbiter's record since it started.
+    /// Whether it has no usable disk, and has not read the arbiter's configuration since it started.
     pub fn is_blind(&self) -> bool {
-        self.role == Role::Bare && self.has_yet_to_see.is_some()
+        self.role == Role::Empty && self.has_yet_to_see.is_some()
     }
 }
 
@@ -99,7 +99,7 @@ impl Word {
 /// What a node has told the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Statement {
-    pub record: Shared,
+    pub configuration: Shared,
     pub is_bare: bool,
     pub has_read_arbiter: bool,
 }
@@ -107,15 +107,15 @@ pub struct Statement {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Arbiter {
     Intact,
-    /// It has no record, and the operator has so far been told this, by node.
+    /// It has no configuration, and the operator has so far been told this, by node.
     Lost(Vec<Option<Statement>>),
-    /// It was given a record again, and these later ones were forgotten.
+    /// It was given a configuration again, and these later ones were forgotten.
     Rebuilt(Vec<Shared>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
-    /// Every record that the arbiter has held, from epoch 1 on.
+    /// Every configuration that the arbiter has held, from epoch 1 on.
     pub records: Vec<Shared>,
     pub nodes: Vec<Node>,
     pub tree: Tree,
@@ -131,17 +131,17 @@ pub struct World {
     /// The loss that the operator has accepted. It may reach any proposer at any later time.
     pub consent: Option<Consent>,
     pub arbiter: Arbiter,
-    /// The nodes that may be waiting for a reply from an arbiter that has since lost its record.
+    /// The nodes that may be waiting for a reply from an arbiter that has since lost its configuration.
     pub awaiting_old_arbiter: NodeSet,
 }
 
 impl World {
-    /// The arbiter's record, or the one that it has lost.
-    pub fn record(&self) -> Shared {
-        *self.records.last().expect("the search begins with a record")
+    /// The arbiter's configuration, or the one that it has lost.
+    pub fn configuration(&self) -> Shared {
+        *self.records.last().expect("the search begins with a configuration")
     }
 
-    pub fn is_record_lost(&self) -> bool {
+    pub fn is_configuration_lost(&self) -> bool {
         matches!(self.arbiter, Arbiter::Lost(_))
     }
 

@@ -1,0 +1,127 @@
+//! Asking whichever replica of a shard will answer, at a set rate.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use config::{Address, Cluster};
+use net::Link;
+use protocol::{BackupReadRequest, TransferReply};
+use server::{PEER_TERMS, PeerCall, PeerReply};
+use storage::{Checkpoint, PartId};
+use tls::Credentials;
+use types::{Entry, HashKey, ShardId, Slot};
+
+use super::{PATIENCE, PAUSE};
+use crate::backup::BackupError;
+
+/// Committed entries, and whether they are all that there were.
+pub(super) struct Stretch {
+    pub entries: Vec<Entry>,
+    pub is_level: bool,
+}
+
+/// The replicas of one shard. Only the first is asked, until it fails.
+pub(super) struct BackupSources {
+    shard: ShardId,
+    replicas: VecDeque<(String, Link<Address>)>,
+    bytes_per_s: u64,
+    next_call: Instant,
+}
+
+impl BackupSources {
+    pub fn of(cluster: &Cluster, shard: ShardId, credentials: &Credentials, bytes_per_s: u64) -> Self {
+        let link = |id| {
+            let node = cluster.node(id);
+            let link =
+                Link::new(node.transfer.clone(), cluster.identity_of(id), PEER_TERMS, credentials.clone());
+            (node.name.clone(), link)
+        };
+        let replicas = cluster.grid.replicas_of(shard).iter().map(link).collect();
+        Self { shard, replicas, bytes_per_s, next_call: Instant::now() }
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The replica that was last asked.
+    pub fn name(&self) -> &str {
+        &self.replicas[0].0
+    }
+
+    pub fn turn_to_next(&mut self) {
+        self.replicas.rotate_left(1);
+    }
+
+    pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
+        self.ask(BackupReadRequest::HashKey, |reply| match reply {
+            TransferReply::HashKey(key) => Some(key),
+            _ => None,
+        })
+    }
+
+    pub fn checkpoint(&mut self) -> Result<Arc<Checkpoint>, BackupError> {
+        self.ask(BackupReadRequest::Checkpoint, |reply| match reply {
+            TransferReply::Checkpoint(checkpoint) if checkpoint.is_consistent() => Some(checkpoint),
+            _ => None,
+        })
+    }
+
+    /// `None` if the replica does not have it, or no longer.
+    pub fn part(&mut self, id: PartId) -> Result<Option<Bytes>, BackupError> {
+        let part = self.ask(BackupReadRequest::Part(id), |reply| match reply {
+            TransferReply::Part(bytes) if PartId::of(&bytes) == id => Some(Some(bytes)),
+            TransferReply::Gone => Some(None),
+            _ => None,
+        })?;
+        self.spend(part.as_ref().map_or(0, Bytes::len));
+        Ok(part)
+    }
+
+    /// `None` if the replica's log does not reach back to there.
+    pub fn entries_after(&mut self, after: Slot) -> Result<Option<Stretch>, BackupError> {
+        let stretch = self.ask(BackupReadRequest::Committed { after }, |reply| match reply {
+            TransferReply::Committed { entries, is_level } => Some(Some(Stretch { entries, is_level })),
+            TransferReply::Gone => Some(None),
+            _ => None,
+        })?;
+        let entries = stretch.iter().flat_map(|stretch| &stretch.entries);
+        self.spend(entries.map(|entry| entry.body.len()).sum());
+        Ok(stretch)
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.next_call += Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
+    }
+
+    /// `open` gives `None` for a reply that is of no use.
+    fn ask<T>(
+        &mut self,
+        request: BackupReadRequest,
+        open: impl Fn(TransferReply) -> Option<T>,
+    ) -> Result<T, BackupError> {
+        thread::sleep(self.next_call.saturating_duration_since(Instant::now()));
+        let began = Instant::now();
+        self.next_call = began;
+        loop {
+            let (name, link) = &mut self.replicas[0];
+            let trouble = match link.call(&PeerCall::BackupRead(request)) {
+                Ok(PeerReply::Transfer(reply)) => match open(reply) {
+                    Some(opened) => return Ok(opened),
+                    None => format!("{name} is not a member"),
+                },
+                Ok(_) => format!("{name} does not serve backups"),
+                Err(error) => format!("{name}: {error}"),
+            };
+            if began.elapsed() > PATIENCE {
+                return Err(BackupError::ShardDown(self.shard, trouble));
+            }
+            tracing::debug!("turning to another replica, because {trouble}");
+            self.turn_to_next();
+            thread::sleep(PAUSE);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The gateway's end of a datagram transport, which alone has timers and decides whether datagrams are used.
+//!
+//! If the last datagram before a lull is lost, no later one reveals it. So a gateway that waits for answers and
+//! hears nothing asks for a note: by datagram, and if that brings none, on the stream. It repeats no payload on
+//! suspicion. Most silences are stalls, and a node that wakes from one should find a question from each gateway,
+//! not everything twice.
+//!
+//! For the same reason the datagram transport is closed only on proof: several losses close together. It opens, at
+//! first and again, when a question by datagram has been answered by one.
+
+use std::time::Duration;
+
+use types::gateway::Framed;
+use types::{Malformed, Moment};
+
+use crate::{ReliableChannel, Way};
+
+/// Nearly every answer comes sooner than this, counted from the gateway's next turn.
+const FIRST_WAIT: Duration = Duration::from_millis(7);
+/// The wait doubles up to this while the node says that nothing is lost.
+const LONGEST_WAIT: Duration = Duration::from_millis(28);
+/// The question on the stream then shares a packet with the ping that follows 15 ms of silence.
+const WAIT_FOR_REPLY: Duration = Duration::from_millis(8);
+/// How often a closed datagram transport is tried, while there is traffic for it.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A loss adds this much strain, and a payload that comes by datagram takes one away.
+const STRAIN_OF_A_LOSS: u32 = 4;
+const BREAKING_STRAIN: u32 = 3 * STRAIN_OF_A_LOSS;
+
+/// A gateway's reliable channel, and its opinion of the path.
+#[derive(Debug)]
+pub struct PathMonitor {
+    channel: ReliableChannel,
+    /// The last question, until a note comes. On a closed datagram transport it is the probe.
+    asked: Option<Way>,
+    ask_at: Option<Moment>,
+    wait: Duration,
+    probe_at: Moment,
+    strain: u32,
+}
+
+impl PathMonitor {
+    /// A closed datagram transport, whose first probe leaves when the reliable channel first sends.
+    pub fn new(now: Moment) -> Self {
+        let (channel, wait) = (ReliableChannel::default(), FIRST_WAIT);
+        let mut path_monitor = Self { channel, asked: None, ask_at: None, wait, probe_at: now, strain: 0 };
+        path_monitor.probe(now);
+        path_monitor
+    }
+
+    /// What sends the messages. Let it send after [`Self::advance`], if only nothing.
+    #[inline]
+    pub fn channel(&mut self) -> &mut ReliableChannel {
+        &mut self.channel
+    }
+
+    /// As [`ReliableChannel::handle_note`]. Returns the batch that it brings, if that has not come before.
+    #[inline]
+    pub fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Option<Framed<'a>>, Malformed> {
+        let heard = self.channel.handle_note(way, note)?;
+        if self.channel.is_open() {
+            self.ask_at = None;
+            if heard.payload.is_some() || heard.losses > 0 {
+                self.wait = FIRST_WAIT;
+            } else if self.asked.is_some() {
+                self.wait = (2 * self.wait).min(LONGEST_WAIT);
+            }
+            self.asked = None;
+            let relief = u32::from(way == Way::Datagram && heard.payload.is_some());
+            self.strain = self.strain.saturating_add(heard.losses * STRAIN_OF_A_LOSS).saturating_sub(relief);
+            if self.strain >= BREAKING_STRAIN {
+                self.channel.switch();
+            }
+        } else if self.asked.take_if(|asked| *asked == way).is_some() {
+            self.strain = 0;
+            self.channel.switch();
+        }
+        Ok(heard.payload)
+    }
+
+    /// Asks the node for a note if it is time, and returns when to come back. Call it after every note, and
+    /// whenever `awaits_answers` changes.
+    ///
+    /// Answers come a `period` of turns apart. Were that taken for silence, a node that lengthens the turns to get
+    /// fewer packets would get a question in each.
+    #[inline]
+    pub fn advance(&mut self, now: Moment, awaits_answers: bool, period: Duration) -> Option<Moment> {
+        if !self.channel.is_open() {
+            if awaits_answers && now >= self.probe_at {
+                self.probe(now);
+            }
+            return None;
+        }
+        self.probe_at = now + PROBE_EVERY;
+        if !awaits_answers {
+            (self.asked, self.ask_at, self.wait) = (None, None, FIRST_WAIT);
+        } else if self.asked != Some(Way::Stream)
+            && now >= *self.ask_at.get_or_insert(now + period + self.wait)
+        {
+            let way = if self.asked.is_none() { Way::Datagram } else { Way::Stream };
+            self.channel.ask(way);
+            self.asked = Some(way);
+            self.ask_at = (way == Way::Datagram).then_some(now + WAIT_FOR_REPLY);
+        }
+        self.ask_at
+    }
+
+    fn probe(&mut self, now: Moment) {
+        self.channel.ask(Way::Datagram);
+        self.asked = Some(Way::Datagram);
+        self.probe_at = now + PROBE_EVERY;
+    }
+}

@@ -1,0 +1,232 @@
+//! The first answer to every request whose ID is not behind the horizon (Rule 12).
+//!
+//! Stored responses go into [pages], and [buckets] by ID time find them again. Each has a fixed share of
+//! `id_memory` and reuses its own memory, so together they stay within it whatever the traffic does.
+//!
+//! When either is full, the horizon moves just far enough to free its oldest page or bucket. It always stops
+//! between two buckets. So every stored response in a bucket is at or past the horizon, and its page is still there;
+//! and the buckets are exactly what a loader builds from the pages and the horizon.
+//!
+//! An ID from the future must be kept until its own time is a retry window old. It shares a page only with
+//! others like it, and opens no table by itself, so it does not take the room of the timely ones.
+
+mod buckets;
+mod pages;
+mod stored_response;
+
+use types::planted::Bug;
+use types::{HashKey, Kind, Malformed, Outcome, Settings};
+
+use buckets::Buckets;
+pub use buckets::RequestKey;
+use pages::{Pages, Stream};
+pub use stored_response::{Detail, Framed, StoredResponse};
+
+use crate::image::Sum;
+use crate::index::Vacancy;
+use crate::region::{Address, BATCH};
+use crate::undo::{UndoStep, Value};
+use crate::{Memory, OutOfMemory};
+
+/// How `id_memory` is divided. A payment takes 26 to 29 bytes in its page and 14 in its bucket.
+/// A budget under 4 KiB is taken to be about that.
+const PAGES_SHARE: usize = 2;
+const BUCKETS_SHARE: usize = 1;
+/// An ID is early if it is ahead by more than this part of the retry window. One that is not keeps its whole
+/// page that much longer.
+const TIMELY_PART_OF_WINDOW: u64 = 32;
+
+/// What is remembered under one account and ID.
+pub struct Recalled {
+    pub original: Option<Offset>,
+    pub reversal: Option<Offset>,
+    vacancy: Option<Vacancy>,
+}
+
+/// Where a stored response is among the pages.
+#[derive(Clone, Copy)]
+pub struct Offset(usize);
+
+/// Proof that there is room for one stored response. It is almost always right where the search for its ID ended.
+pub struct Room {
+    stream: Stream,
+    vacancy: Option<Vacancy>,
+}
+
+pub struct IdempotencyTable {
+    pub pages: Pages,
+    buckets: Buckets,
+    /// IDs from before this millisecond are too old.
+    horizon_millis: Value<u64>,
+    retry_window_millis: u64,
+}
+
+impl IdempotencyTable {
+    pub fn new(settings: &Settings, memory: &Memory) -> Result<Self, OutOfMemory> {
+        let budget = settings.id_memory as usize;
+        let for_buckets = (budget / (PAGES_SHARE + BUCKETS_SHARE) * BUCKETS_SHARE).max(Buckets::LEAST_BYTES);
+        let retry_window_millis = settings.retry_window_millis;
+        let pages = Pages::new(budget.saturating_sub(for_buckets), memory)?;
+        let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
+        Ok(Self { pages, buckets, horizon_millis: Value::new(0), retry_window_millis })
+    }
+
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        let Self { pages, buckets, horizon_millis, retry_window_millis: _ } = self;
+        pages.undo_step(undo_step);
+        buckets.undo_step(undo_step);
+        horizon_millis.undo_step(undo_step);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.buckets.count()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.pages.live_bytes() + self.buckets.used_bytes()
+    }
+
+    pub fn horizon_millis(&self) -> u64 {
+        *self.horizon_millis
+    }
+
+    /// Where the search for a key starts.
+    #[inline]
+    pub fn address_of(&self, key: &RequestKey) -> Address {
+        self.buckets.address_of(key)
+    }
+
+    /// What is known of this account and ID, or the refusal if that can no longer be told.
+    #[inline(always)]
+    pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
+        self.check_age(key)?;
+        let (mut original, mut reversal) = (None, None);
+        let vacancy = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
+            stored_response if (stored_response.account, stored_response.id) != (key.account, key.id) => {}
+            stored_response if stored_response.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
+            _ => original = Some(Offset(offset)),
+        });
+        Ok(Recalled { original, reversal, vacancy })
+    }
+
+    /// A recalled stored response. It stays until its ID is too old.
+    pub fn read(&self, offset: Offset) -> StoredResponse {
+        self.pages.read(offset.0)
+    }
+
+    #[inline]
+    fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
+        if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
+    }
+
+    /// Makes room for one stored response with this key, or returns the refusal.
+    #[inline(always)]
+    pub fn make_room(
+        &mut self,
+        key: &RequestKey,
+        recalled: &Recalled,
+        now_millis: u64,
+    ) -> Result<Room, Outcome> {
+        let is_early = key.id.millis() > now_millis + self.retry_window_millis / TIMELY_PART_OF_WINDOW;
+        let stream = if is_early { Stream::Early } else { Stream::Timely };
+        if recalled.vacancy.is_some() && self.pages.obstacle(stream).is_none() {
+            return Ok(Room { stream, vacancy: recalled.vacancy });
+        }
+        self.forget_until_it_fits(key, stream, now_millis).map(|()| Room { stream, vacancy: None })
+    }
+
+    #[cold]
+    fn forget_until_it_fits(
+        &mut self,
+        key: &RequestKey,
+        stream: Stream,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        if let Some(horizon) = self.buckets.surplus().and_then(|millis| self.horizon_past(millis, now_millis))
+        {
+            self.move_horizon(horizon);
+        }
+        loop {
+            // The horizon may have passed the very request that moved it.
+            self.check_age(key)?;
+            let need = self.buckets.need(key).filter(|need| !need.is_lopsided).ok_or(Outcome::OVERLOADED)?;
+            let obstacle = match self.pages.obstacle(stream) {
+                Some(millis) => millis,
+                None if self.buckets.has_room_for(need) => return Ok(()),
+                None => self.buckets.oldest().expect("an empty pool has room"),
+            };
+            self.move_horizon(self.horizon_past(obstacle, now_millis).ok_or(Outcome::OVERLOADED)?);
+        }
+    }
+
+    /// The nearest horizon that forgets `millis`, unless it is within the retry window.
+    fn horizon_past(&self, millis: u64, now_millis: u64) -> Option<u64> {
+        let horizon = self.buckets.end_of(millis).max(*self.horizon_millis);
+        (horizon <= now_millis.saturating_sub(self.retry_window_millis)).then_some(horizon)
+    }
+
+    fn move_horizon(&mut self, horizon: u64) {
+        if !Bug::ForgetWithoutHorizon.is_planted() {
+            *self.horizon_millis = horizon;
+        }
+        self.buckets.forget_before(horizon);
+        self.pages.forget_before(horizon);
+    }
+
+    #[inline(always)]
+    pub fn remember(
+        &mut self,
+        Room { stream, vacancy }: Room,
+        key: &RequestKey,
+        stored_response: &StoredResponse,
+    ) {
+        let offset = self.pages.append(stream, stored_response);
+        match vacancy {
+            Some(vacancy) => self.buckets.fill(vacancy, key, offset),
+            None => self.buckets.insert(key, offset),
+        }
+    }
+
+    /// Moves the horizon to `millis` at least, whatever the retry window.
+    pub fn forget_before(&mut self, millis: u64) {
+        if millis > *self.horizon_millis {
+            self.move_horizon(self.buckets.end_of(millis - 1));
+        }
+    }
+
+    /// Remembers another shard's stored response, unless it is too old by then. The error is the refusal for lack of
+    /// room.
+    pub fn adopt(
+        &mut self,
+        hash_key: &HashKey,
+        stored_response: &StoredResponse,
+        now_millis: u64,
+    ) -> Result<(), Outcome> {
+        let key = RequestKey::new(hash_key, stored_response.account, stored_response.id);
+        match self.recall(&key).and_then(|recalled| self.make_room(&key, &recalled, now_millis)) {
+            Ok(room) => self.remember(room, &key, stored_response),
+            Err(Outcome::TOO_OLD) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        Ok(())
+    }
+
+    /// Prepares to load this many pages, taken at this horizon.
+    pub fn expect(&mut self, pages: usize, horizon_millis: u64) {
+        *self.horizon_millis = horizon_millis;
+        let page_bytes = self.pages.expect(pages);
+        self.buckets.expect(page_bytes / PAGES_SHARE * BUCKETS_SHARE);
+    }
+
+    /// Adds the next page, and returns its digest.
+    pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
+        let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
+        let digest = self.pages.load(number, bytes, |stored_response, offset| {
+            if stored_response.id.millis() >= *self.horizon_millis {
+                batch.push((RequestKey::new(hash_key, stored_response.account, stored_response.id), offset));
+            }
+            if batch.len() == BATCH { buckets.load(&mut batch) } else { Ok(()) }
+        })?;
+        buckets.load(&mut batch).map(|()| digest)
+    }
+}

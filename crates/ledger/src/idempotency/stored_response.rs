@@ -1,0 +1,179 @@
+//! One remembered request, in 26 to 29 bytes for a typical payment.
+//!
+//! `head u24 | the ID's low 80 bits | packed fields`. The head has the fields' widths (17 bits, as the last
+//! field is never over four bytes), the kind (3 bits) and the outcome (4 bits). The ID's time and the slot
+//! are counted from those of the page's first stored response.
+//!
+//! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8]`.
+
+use types::packed::{pack, unpack, unzigzag, zigzag};
+use types::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
+
+use crate::annex::Day;
+
+const KINDS: [Kind; 5] = [Kind::AUTHORIZE, Kind::CREDIT, Kind::REVERSE, Kind::OPEN, Kind::WRITE_PROFILE];
+const DETAILED: u32 = 7;
+const KIND_SHIFT: u32 = 17;
+const OUTCOME_SHIFT: u32 = 20;
+const FIXED_BYTES: usize = 3 + 10;
+/// This leaves out the first shard's byte, for which there is always room: the ID's time never packs into eight.
+const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
+/// Set in the widths of a detail that names its first shard.
+const HAS_FIRST_SHARD: u8 = 1 << 7;
+
+/// Where a command stands in its shard's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Framed {
+    pub slot: Slot,
+    pub sequencer: NodeId,
+    pub index: u32,
+}
+
+/// A request and its first answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredResponse {
+    pub account: AccountId,
+    pub id: RequestId,
+    pub kind: Kind,
+    /// The amount, or whatever else a retry must repeat.
+    pub terms: u64,
+    pub outcome: Outcome,
+    pub balance: i64,
+    pub framed: Framed,
+    /// See [`Detail::if_needed`].
+    pub detail: Option<Detail>,
+}
+
+/// What a retry or a reversal needs to know of a request, beyond what it does of a plain payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Detail {
+    /// The amount that the answer names, or zero.
+    pub amount: u64,
+    /// The day against whose cap it counts.
+    pub day: Day,
+    /// For an increase, the hold that grew.
+    pub hold: RequestId,
+    /// The shard that gave the first answer, if a restore has moved the account to another.
+    pub first_shard: Option<ShardId>,
+}
+
+impl Detail {
+    pub fn moved(amount: u64) -> Self {
+        Self { amount, ..Self::default() }
+    }
+
+    /// `None` if a stored response of this kind can do without it.
+    pub fn if_needed(self, kind: Kind) -> Option<Self> {
+        (self != Self::default() || !KINDS.contains(&kind)).then_some(self)
+    }
+
+    fn encode(self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
+        let (widths, length) = pack([self.amount, self.day.0], &mut out[3..]);
+        out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8]);
+        let hold = if kind == Kind::INCREASE_HOLD { &self.hold.0.to_le_bytes()[..] } else { &[] };
+        out[3 + length..][..hold.len()].copy_from_slice(hold);
+        let length = 3 + length + hold.len();
+        let Some(shard) = self.first_shard else { return length };
+        (out[2], out[length]) = (widths as u8 | HAS_FIRST_SHARD, shard.0);
+        length + 1
+    }
+
+    #[cold]
+    fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
+        let (kind, outcome) = (Kind(reader.u8()?), Outcome(reader.u8()?));
+        let widths = reader.u8()?;
+        let [amount, day] = unpack(widths.into(), reader)?;
+        let hold = RequestId(if kind == Kind::INCREASE_HOLD { reader.u128()? } else { 0 });
+        let first_shard = if widths & HAS_FIRST_SHARD != 0 { Some(ShardId(reader.u8()?)) } else { None };
+        Ok((kind, outcome, Some(Self { amount, day: Day(day), hold, first_shard })))
+    }
+}
+
+/// What a page's stored responses count from. It is in the page's header: `slot u64 | millis u64`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin {
+    slot: u64,
+    millis: u64,
+}
+
+impl Origin {
+    pub const BYTES: usize = 16;
+
+    pub fn of(stored_response: &StoredResponse) -> Self {
+        Self { slot: stored_response.framed.slot.0, millis: stored_response.id.millis() }
+    }
+
+    pub fn encode(self, out: &mut [u8]) {
+        out.copy_from_slice([self.slot, self.millis].map(u64::to_le_bytes).as_flattened());
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { slot: reader.u64()?, millis: reader.u64()? })
+    }
+}
+
+impl StoredResponse {
+    /// The room that encoding needs.
+    pub const ROOM: usize = FIXED_BYTES + 5 * 8 + 4 + DETAIL_BYTES;
+
+    /// Returns how many bytes of `out` count. Inlining spares a plain authorization the test for a detail.
+    #[inline(always)]
+    pub fn encode(&self, origin: Origin, out: &mut [u8]) -> usize {
+        let Framed { slot, sequencer, index } = self.framed;
+        let fields = [
+            self.account.0,
+            self.terms,
+            zigzag(self.balance),
+            zigzag(self.id.millis().wrapping_sub(origin.millis) as i64),
+            slot.0.wrapping_sub(origin.slot),
+            u64::from(index << 8 | u32::from(sequencer.0)),
+        ];
+        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..Self::ROOM]);
+        let (tags, length) = match self.detail {
+            Some(detail) => {
+                let detail_bytes = detail.encode(self.kind, self.outcome, &mut out[FIXED_BYTES + length..]);
+                (DETAILED << KIND_SHIFT, length + detail_bytes)
+            }
+            None => {
+                let kind =
+                    KINDS.iter().position(|&kind| kind == self.kind).expect("other kinds have a detail");
+                assert!(self.outcome.0 < 16, "a stored response has four bits for the outcome");
+                ((kind as u32) << KIND_SHIFT | u32::from(self.outcome.0) << OUTCOME_SHIFT, length)
+            }
+        };
+        let head = widths | tags;
+        out[..3].copy_from_slice(&head.to_le_bytes()[..3]);
+        out[3..FIXED_BYTES].copy_from_slice(&self.id.0.to_le_bytes()[..10]);
+        FIXED_BYTES + length
+    }
+
+    #[inline]
+    pub fn decode(origin: Origin, reader: &mut Reader) -> Result<Self, Malformed> {
+        let head = u32::from(reader.u16()?) | u32::from(reader.u8()?) << 16;
+        let unique = u128::from(reader.u64()?) | u128::from(reader.u16()?) << 64;
+        let [account, terms, balance, millis, slot, place] = unpack(head % (1 << KIND_SHIFT), reader)?;
+        let (kind, outcome, detail) = match head >> KIND_SHIFT & 7 {
+            DETAILED => Detail::decode(reader)?,
+            code => {
+                let kind =
+                    KINDS.get(code as usize).ok_or(Malformed("a stored response's kind is unknown"))?;
+                (*kind, Outcome((head >> OUTCOME_SHIFT) as u8), None)
+            }
+        };
+        Ok(Self {
+            account: AccountId(account),
+            id: RequestId::new(origin.millis.wrapping_add_signed(unzigzag(millis)), unique),
+            kind,
+            terms,
+            outcome,
+            detail,
+            balance: unzigzag(balance),
+            framed: Framed {
+                slot: Slot(origin.slot.wrapping_add(slot)),
+                sequencer: NodeId(place as u8),
+                index: (place >> 8) as u32,
+            },
+        })
+    }
+}

@@ -1,0 +1,134 @@
+//! A node's dealings with the arbiter: one request at a time, and never in a tight loop.
+
+use std::time::Duration;
+
+use types::planted::Bug;
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Moment, UnixTime};
+
+use crate::clock::Reading;
+use crate::context::Context;
+use crate::{Action, Event, Now};
+
+/// etcd tells the time in whole seconds, rounded down.
+const CLOCK_ROUNDING: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Health {
+    #[default]
+    Good,
+    Unreachable,
+    /// It has no configuration, or one that is older than this node has seen.
+    Amnesic,
+}
+
+/// The arbiter's wall clock.
+#[derive(Clone, Copy)]
+struct ArbiterClock {
+    reading: Reading,
+    came_at: Moment,
+    /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
+    asked_at: UnixTime,
+}
+
+#[derive(Default)]
+pub struct ArbiterClient {
+    /// With this node's monotonic and wall clocks when it was made.
+    in_flight: Option<(ArbiterRequest, Moment, UnixTime)>,
+    /// Whether the reply to that request counts for nothing.
+    discards_reply: bool,
+    replied_at: Option<Moment>,
+    health: Health,
+    has_seen_configuration: bool,
+    clock: Option<ArbiterClock>,
+}
+
+impl ArbiterClient {
+    /// Whether the last request ended in a configuration that can be believed.
+    pub fn is_in_touch(&self) -> bool {
+        self.health == Health::Good
+    }
+
+    /// Whether the arbiter has shown this process a configuration that can be believed.
+    pub fn has_seen_configuration(&self) -> bool {
+        self.has_seen_configuration
+    }
+
+    /// The arbiter's wall clock, if this node has run for less than `span` since it was heard.
+    pub fn wall_within(&self, cx: &Context, span: Duration) -> Option<Reading> {
+        self.clock.filter(|clock| cx.since(clock.came_at) < span).map(|clock| clock.reading)
+    }
+
+    /// Whether that reading was asked for within `span`, with no longer pause or step of the clock since.
+    pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
+        self.clock.is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
+    }
+
+    /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
+    pub fn read(&mut self, cx: &mut Context, gap: Duration) {
+        let gap = if self.is_in_touch() { gap } else { gap.max(cx.limits.slot * 10) };
+        if self.is_free() && self.replied_at.is_none_or(|at| cx.since(at) >= gap) {
+            self.ask(cx, ArbiterRequest::Read);
+        }
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.in_flight.is_none()
+    }
+
+    /// Makes the reply to the request in flight, if there is one, count as lost.
+    pub fn discard_next_reply(&mut self) {
+        self.discards_reply = !self.is_free() && !Bug::HeedOldArbiter.is_planted();
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
+        let earlier = self.in_flight.replace((request.clone(), cx.now.monotonic, cx.now.wall));
+        assert!(earlier.is_none(), "one request at a time");
+        cx.act(Action::Arbiter(request));
+    }
+
+    /// Returns the arbiter's configuration if it can be believed by a node that has seen `known`.
+    ///
+    /// A swap that got no reply may have won or lost. The next reply shows which (Rule 7).
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        now: Now,
+        known: Option<&Configuration>,
+        reply: ArbiterReply,
+    ) -> Option<Configuration> {
+        let (request, began, asked_at) = self.in_flight.take().expect("a reply follows a request");
+        self.replied_at = Some(cx.awake);
+        if std::mem::take(&mut self.discards_reply) {
+            return None;
+        }
+        if let ArbiterReply::Current { clock: time, .. } | ArbiterReply::Missing { clock: time } = reply {
+            let may_be_rounded = u128::from(time.0).is_multiple_of(CLOCK_ROUNDING.as_nanos());
+            let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING * u32::from(may_be_rounded);
+            let reading = Reading { time, heard_at: now.monotonic, uncertainty };
+            self.clock = Some(ArbiterClock { reading, came_at: cx.awake, asked_at });
+        }
+        let seen = known.map_or(Epoch(0), |known| known.epoch);
+        let (health, configuration) = match (reply, request) {
+            (ArbiterReply::Current { configuration, .. }, _) => {
+                let is_trusted =
+                    known.is_none_or(|known| configuration.epoch > known.epoch || configuration == *known);
+                if is_trusted { (Health::Good, Some(configuration)) } else { (Health::Amnesic, None) }
+            }
+            (_, ArbiterRequest::Swap(proposal)) if Bug::AssumeSwapWon.is_planted() => {
+                (Health::Good, Some(proposal))
+            }
+            (ArbiterReply::Missing { .. }, _) => (Health::Amnesic, None),
+            (ArbiterReply::Unreachable, _) => (Health::Unreachable, None),
+        };
+        self.has_seen_configuration |= configuration.is_some();
+        if std::mem::replace(&mut self.health, health) != health {
+            cx.tell(match health {
+                Health::Good => Event::ArbiterBack,
+                Health::Unreachable => Event::ArbiterLost,
+                Health::Amnesic if seen == Epoch(0) => Event::NoConfiguration,
+                Health::Amnesic => Event::ConfigurationLost { seen },
+            });
+        }
+        configuration
+    }
+}

@@ -1,0 +1,191 @@
+//! Sharing the in-flight limit among connections.
+//!
+//! Room is measured in [cost](types::Request::cost), as the sequencer's queue and its frames are.
+//!
+//! Each shard has a room of its own, and all that follows is by shard. In a common one, the requests that wait for a
+//! slow shard would use up each connection's share, and get its requests for the healthy ones refused.
+//!
+//! A connection may hold at most three times the room that is still free. A lone gateway can thus use three
+//! quarters of the room, and some is always left for the next. Threads need to share only one counter for that.
+//! (Switches share packet buffers this way: Choudhury and Hahne's dynamic thresholds.)
+//!
+//! That rule is not fair among hundreds of connections: it bites only when less is free than one slot's answers
+//! give back, and then whoever comes next gets it. So under overload there is also a *quota*: the most that any
+//! connection may hold. All who want more hold the same, and all who want less are never refused, which is a
+//! max-min fair share. The `quota_controller` sets it.
+
+use std::ops::{Index, IndexMut};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use types::{Grid, ShardId};
+
+const TIMES_FREE: usize = 3;
+
+/// A cost for each shard.
+#[derive(Debug)]
+pub struct ByShard([u32; Grid::MAX_NODES]);
+
+impl ByShard {
+    /// The counts that are not zero.
+    #[inline]
+    pub fn among(&self, grid: Grid) -> impl Iterator<Item = (ShardId, usize)> {
+        grid.shard_ids().map(|shard| (shard, self[shard] as usize)).filter(|&(_, count)| count > 0)
+    }
+
+    pub fn total(&self) -> usize {
+        self.0.iter().map(|&count| count as usize).sum()
+    }
+}
+
+impl Default for ByShard {
+    fn default() -> Self {
+        Self([0; Grid::MAX_NODES])
+    }
+}
+
+impl Index<ShardId> for ByShard {
+    type Output = u32;
+
+    fn index(&self, shard: ShardId) -> &u32 {
+        &self.0[shard.index()]
+    }
+}
+
+impl IndexMut<ShardId> for ByShard {
+    fn index_mut(&mut self, shard: ShardId) -> &mut u32 {
+        &mut self.0[shard.index()]
+    }
+}
+
+/// Adds up the cost of the requests that wait for one shard's answers. It shares no cache line with the next.
+#[derive(Debug)]
+#[repr(align(64))]
+pub struct InFlightLimit {
+    size: usize,
+    taken: AtomicUsize,
+    /// All that answers have ever given back.
+    answered: AtomicUsize,
+    /// How many requests those were.
+    answers: AtomicUsize,
+    quota: AtomicUsize,
+    /// The most that a connection has held since the quota controller last asked.
+    peak_in_flight: AtomicUsize,
+    /// The cost refused since it last asked.
+    refused: AtomicUsize,
+}
+
+impl InFlightLimit {
+    pub fn new(size: usize) -> Self {
+        let (taken, answered, answers, peak_in_flight, refused) = Default::default();
+        Self { size, taken, answered, answers, quota: AtomicUsize::new(usize::MAX), peak_in_flight, refused }
+    }
+
+    /// Takes as much of `wanted` as is fair to a connection that has `in_flight` already.
+    ///
+    /// A connection that is below its quota may pass it by one request, which costs at most `dearest`. Otherwise a
+    /// small quota would shut out costly requests altogether.
+    pub fn take(&self, in_flight: usize, wanted: usize, dearest: usize) -> usize {
+        let rest = self.quota.load(Relaxed).saturating_sub(in_flight);
+        let (allowed, mut granted) = (if rest == 0 { 0 } else { rest.max(dearest).min(wanted) }, 0);
+        self.taken.update(Relaxed, Relaxed, |taken| {
+            // The most that keeps `in_flight + granted <= TIMES_FREE * (free - granted)`, rounded up so that the
+            // last place can be used too.
+            let limit = (self.size - taken).saturating_mul(TIMES_FREE);
+            granted = limit.saturating_sub(in_flight).div_ceil(TIMES_FREE + 1).min(allowed);
+            taken + granted
+        });
+        if in_flight + granted > self.peak_in_flight.load(Relaxed) {
+            self.peak_in_flight.fetch_max(in_flight + granted, Relaxed);
+        }
+        if granted < wanted {
+            self.refused.fetch_add(wanted - granted, Relaxed);
+        }
+        granted
+    }
+
+    /// Frees the room of requests that have been answered: `count` of them, of this `cost` together.
+    pub fn give_back(&self, cost: usize, count: usize) {
+        self.answers.fetch_add(count, Relaxed);
+        self.answered.fetch_add(cost, Relaxed);
+        self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    /// Frees the rest of a grant, which was too small for any further request.
+    pub fn give_back_unused(&self, cost: usize) {
+        self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    pub fn answers(&self) -> usize {
+        self.answers.load(Relaxed)
+    }
+
+    pub fn answered(&self) -> usize {
+        self.answered.load(Relaxed)
+    }
+
+    pub fn taken(&self) -> usize {
+        self.taken.load(Relaxed)
+    }
+
+    pub fn set_quota(&self, quota: Option<usize>) {
+        self.quota.store(quota.unwrap_or(usize::MAX), Relaxed);
+    }
+
+    pub fn take_peak_in_flight(&self) -> usize {
+        self.peak_in_flight.swap(0, Relaxed)
+    }
+
+    pub fn take_refused(&self) -> usize {
+        self.refused.swap(0, Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_gateway_may_use_most_of_the_room_but_leaves_some_for_the_next() {
+        let in_flight_limit = InFlightLimit::new(1_000);
+        assert_eq!(in_flight_limit.take(0, 5_000, 1), 750);
+        assert_eq!(in_flight_limit.take(750, 1, 1), 0);
+        assert_eq!(in_flight_limit.take(0, 100, 1), 100);
+    }
+
+    #[test]
+    fn the_room_is_used_to_the_last_place_and_never_beyond() {
+        let in_flight_limit = InFlightLimit::new(100);
+        assert_eq!((0..500).map(|_| in_flight_limit.take(0, 7, 1)).sum::<usize>(), 100);
+        in_flight_limit.give_back(1, 1);
+        assert_eq!(in_flight_limit.take(0, 7, 1), 1);
+    }
+
+    #[test]
+    fn a_quota_smaller_than_a_request_still_lets_one_in_at_a_time() {
+        let in_flight_limit = InFlightLimit::new(10_000);
+        in_flight_limit.set_quota(Some(50));
+        assert_eq!(in_flight_limit.take(0, 1_190, 119), 119);
+        assert_eq!(in_flight_limit.take(119, 1_190, 119), 0);
+    }
+
+    #[test]
+    fn under_overload_the_modest_get_all_they_ask_and_the_greedy_get_the_same() {
+        const STEPS_TO_ANSWER: usize = 20;
+        let asked_each_step = [5_000, 2, 400, 10, 150];
+        let in_flight_limit = InFlightLimit::new(6_000);
+        let mut granted = [[0; STEPS_TO_ANSWER]; 5];
+        for step in 0..50 * STEPS_TO_ANSWER {
+            for (recent, asked) in granted.iter_mut().zip(asked_each_step) {
+                let answered = std::mem::take(&mut recent[step % STEPS_TO_ANSWER]);
+                in_flight_limit.give_back(answered, answered);
+                recent[step % STEPS_TO_ANSWER] = in_flight_limit.take(recent.iter().sum(), asked, 1);
+            }
+        }
+        let in_flight = granted.map(|recent| recent.iter().sum::<usize>());
+        assert_eq!([in_flight[1], in_flight[3]], [2 * STEPS_TO_ANSWER, 10 * STEPS_TO_ANSWER]);
+        for greedy in [in_flight[0], in_flight[2], in_flight[4]] {
+            assert!(greedy.abs_diff(in_flight[0]) < in_flight[0] / 20, "{in_flight:?}");
+        }
+        assert!(in_flight_limit.taken() > 5_400, "{in_flight:?}");
+    }
+}

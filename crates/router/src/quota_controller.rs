@@ -1,0 +1,304 @@
+//! When a room has a quota, and how large it is.
+//!
+//! The room is sized for the backlog of a failover at the peak. A shard that has more than it can do would keep every
+//! request waiting for all of it. So a quota begins when a long queue stands although answers flow, which takes two
+//! windows to tell from a failover.
+//!
+//! The wait is then proportional to what each connection holds. One request after another is timed, and the quota
+//! becomes what the greediest held *when that request came*, scaled by the wait wanted over the wait that it had.
+//! (Scaling the present quota would cut it again and again while an old queue drains.)
+//!
+//! All sequencers feed the same queue and see the same wait. If all wanted the same wait too, any quotas that added
+//! up to it would last, however unequal. So a sequencer with a smaller quota accepts a longer wait. It then grows
+//! while the others shrink, until all have the same, and no sequencer need hear of another. (FAST TCP shares a link
+//! in much this way.)
+
+use std::time::Duration;
+
+use types::Moment;
+
+use crate::in_flight_limit::InFlightLimit;
+
+/// How long the sequencer is watched before it is judged again, and the wait that is allowed unless it is swamped.
+const WINDOW: Duration = Duration::from_millis(250);
+/// The wait that is allowed if it is, so that it is soon normal again.
+const SHORT_WAIT: Duration = Duration::from_millis(30);
+/// This is allowed on top, divided by the root of the quota: 30 ms more for the usual few hundred.
+const WAIT_OF_THE_SMALLEST: Duration = Duration::from_millis(500);
+/// In this time every busy gateway has had a turn, and so has shown what it holds.
+const GLANCE: Duration = Duration::from_millis(16);
+/// A quota is lifted after this many windows with no refusal and no queue. An overload has lulls, and is slow to
+/// detect again.
+const CALM_WINDOWS: usize = 4;
+/// It is also lifted after this many with under half the answers that there were. The wait may then be a slow disk's,
+/// which no quota shortens. Fewer can be another sequencer's backlog going through.
+const LEAN_WINDOWS: usize = 4;
+/// A quota never aims at a queue of fewer requests than this, as a slow disk makes long waits without any queue. It
+/// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
+const LEAST_QUEUE: usize = 8_192;
+const MOST_GROWTH: f64 = 2.0;
+
+/// Sets a room's quota by how fast its shard answers. Requests and answers count by their cost, as in the room.
+#[derive(Debug, Default)]
+pub struct QuotaController {
+    answered: usize,
+    /// The mean cost of the requests of the last window that had answers.
+    usual_cost: usize,
+    /// How many requests had been answered when this window began.
+    answers_before: usize,
+    glanced_at: Moment,
+    timed: Option<Timed>,
+    window: Window,
+    quota_state: Option<QuotaState>,
+}
+
+/// The request that was last in the queue at some moment. A shard answers in order.
+#[derive(Clone, Copy, Debug)]
+struct Timed {
+    came: Moment,
+    /// The count of answers that includes its own.
+    number: usize,
+    queue: usize,
+    peak_in_flight: usize,
+}
+
+#[derive(Debug, Default)]
+struct Window {
+    since: Moment,
+    answered_before: usize,
+    taken_before: usize,
+    least_taken: usize,
+    /// Whether the last window's queue was long throughout.
+    was_standing: bool,
+    /// Whether the last window had a queue throughout, and clearly more requests than answers.
+    was_swamped: bool,
+}
+
+#[derive(Debug, Default)]
+struct QuotaState {
+    /// `None` until a wait has been too long.
+    quota: Option<usize>,
+    wait: Duration,
+    /// The most answers in one window.
+    best: usize,
+    calm_windows: usize,
+    lean_windows: usize,
+}
+
+impl QuotaController {
+    /// Call it at least once a slot.
+    pub fn review(&mut self, now: Moment, in_flight_limit: &InFlightLimit) {
+        let taken = in_flight_limit.taken();
+        self.answered = in_flight_limit.answered();
+        self.window.least_taken = self.window.least_taken.min(taken);
+        if now - self.window.since >= WINDOW {
+            let total = in_flight_limit.answers();
+            let answers = total - std::mem::replace(&mut self.answers_before, total);
+            if answers > 0 {
+                self.usual_cost = (self.answered - self.window.answered_before).div_ceil(answers);
+            }
+            self.evaluate_window(now, taken, in_flight_limit.take_refused());
+            in_flight_limit.set_quota(self.quota_state.as_ref().and_then(|quota_state| quota_state.quota));
+        }
+        if let Some(timed) = self.timed {
+            let is_answered = self.answered >= timed.number || taken == 0;
+            if let Some(quota_state) = &mut self.quota_state {
+                quota_state.adjust(
+                    timed,
+                    now - timed.came,
+                    is_answered,
+                    LEAST_QUEUE * self.usual_cost.max(1),
+                );
+                in_flight_limit.set_quota(quota_state.quota);
+            }
+            self.timed.take_if(|_| is_answered);
+        }
+        if now - self.glanced_at >= GLANCE {
+            self.glanced_at = now;
+            let peak_in_flight = in_flight_limit.take_peak_in_flight();
+            if self.timed.is_none() && peak_in_flight > 0 && taken > 0 {
+                self.timed =
+                    Some(Timed { came: now, number: self.answered + taken, queue: taken, peak_in_flight });
+            }
+        }
+    }
+
+    /// Begins, keeps or ends the rationing.
+    fn evaluate_window(&mut self, now: Moment, taken: usize, refused: usize) {
+        let Window { answered_before, taken_before, least_taken, was_standing, was_swamped, .. } =
+            self.window;
+        let (answered, excess) =
+            (self.answered - answered_before, (taken + refused).saturating_sub(taken_before));
+        // A long stall can fill one window, but its backlog drains in the next. If no answer came, the sequencer is
+        // waiting for a failover, and has shown nothing about its speed.
+        let is_standing = answered > 0 && least_taken > answered / 2;
+        let has_queue = answered > 0 && least_taken > answered / 8;
+        let is_swamped = has_queue && excess > answered / 16;
+        self.window = Window {
+            since: now,
+            answered_before: self.answered,
+            taken_before: taken,
+            least_taken: usize::MAX,
+            was_standing: is_standing,
+            was_swamped: is_swamped,
+        };
+
+        let is_overloaded = was_swamped && is_swamped;
+        if is_overloaded || (was_standing && is_standing) {
+            self.quota_state.get_or_insert(QuotaState { wait: WINDOW, ..QuotaState::default() });
+        }
+        let Some(quota_state) = &mut self.quota_state else { return };
+        if is_overloaded || refused > 0 {
+            quota_state.wait = if is_standing && !is_overloaded { WINDOW } else { SHORT_WAIT };
+        }
+        quota_state.best = quota_state.best.max(answered);
+        quota_state.calm_windows = if refused == 0 && !has_queue { quota_state.calm_windows + 1 } else { 0 };
+        quota_state.lean_windows =
+            if answered < quota_state.best / 2 { quota_state.lean_windows + 1 } else { 0 };
+        self.quota_state.take_if(|it| it.calm_windows >= CALM_WINDOWS || it.lean_windows >= LEAN_WINDOWS);
+    }
+}
+
+impl QuotaState {
+    /// Learns from a request that has `waited` so long. One that still waits can already show the quota too large.
+    fn adjust(&mut self, timed: Timed, waited: Duration, is_answered: bool, least_queue: usize) {
+        let in_flight = timed.peak_in_flight as f64;
+        let wanted = self.wait + WAIT_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
+        let scale = wanted.div_duration_f64(waited).max(least_queue as f64 / timed.queue as f64);
+        let fitting = (in_flight * scale.min(MOST_GROWTH)).ceil() as usize;
+        if scale < 1.0 {
+            self.quota = Some(self.quota.map_or(fitting, |quota| quota.min(fitting)));
+        } else if is_answered {
+            self.quota = self.quota.map(|quota| quota.max(fitting));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::iter;
+
+    use super::*;
+
+    /// Runs a sequencer for as many milliseconds as `speeds` lists. Returns the requests refused, and left waiting.
+    fn run_sequencer(offered: usize, speeds: impl IntoIterator<Item = usize>) -> (usize, usize) {
+        let (in_flight_limit, mut quota_controller, mut refused) =
+            (InFlightLimit::new(500_000), QuotaController::default(), 0);
+        for (millis, speed) in (0..).zip(speeds) {
+            refused += offered - in_flight_limit.take(in_flight_limit.taken(), offered, 1);
+            let answered = speed.min(in_flight_limit.taken());
+            in_flight_limit.give_back(answered, answered);
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
+        (refused, in_flight_limit.taken())
+    }
+
+    #[test]
+    fn a_sequencer_that_cannot_keep_up_soon_queues_only_a_quarter_of_a_second() {
+        let (refused, waiting) = run_sequencer(400, [200; 2_000]);
+        assert!(refused > 0 && waiting <= 200 * 250, "{refused} refused, {waiting} waiting");
+    }
+
+    #[test]
+    fn light_traffic_with_costly_requests_is_not_refused_when_its_answers_are_merely_late() {
+        const DELAY_MILLIS: usize = 600;
+        let (in_flight_limit, mut quota_controller, mut on_their_way) =
+            (InFlightLimit::new(1 << 19), QuotaController::default(), VecDeque::new());
+        for millis in 0..5_000 {
+            // Ten requests in each millisecond, of which one reads a statement.
+            assert_eq!(in_flight_limit.take(in_flight_limit.taken(), 130, 1), 130, "after {millis} ms");
+            on_their_way.push_back(130);
+            if on_their_way.len() > DELAY_MILLIS {
+                in_flight_limit.give_back(on_their_way.pop_front().unwrap(), 10);
+            }
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
+    }
+
+    #[test]
+    fn hundreds_of_gateways_share_an_overloaded_sequencer_fairly_behind_a_short_queue() {
+        const SPEED: usize = 1_500;
+        let asked = |gateway: usize| 1 + gateway % 12;
+        let (in_flight_limit, mut quota_controller) =
+            (InFlightLimit::new(1 << 19), QuotaController::default());
+        let (mut queue, mut in_flight, mut decided) = (VecDeque::new(), [0; 480], [0_usize; 480]);
+        for millis in 0..5_000 {
+            for (gateway, in_flight) in in_flight.iter_mut().enumerate() {
+                let granted = in_flight_limit.take(*in_flight, asked(gateway), 1);
+                *in_flight += granted;
+                queue.extend(iter::repeat_n(gateway, granted));
+            }
+            for gateway in queue.drain(..SPEED) {
+                in_flight[gateway] -= 1;
+                decided[gateway] += usize::from(millis >= 2_000);
+            }
+            in_flight_limit.give_back(SPEED, SPEED);
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
+        // Each twelve gateways have 37.5 in a millisecond: 1, 2, 3, and 3.5 for each of the other nine.
+        for (gateway, decided) in decided.into_iter().enumerate() {
+            let fair = (3_000 * asked(gateway)).min(10_500);
+            assert!(decided.abs_diff(fair) < fair / 20, "gateway {gateway} got {decided}, not {fair}");
+        }
+        assert!(queue.len() < 80 * SPEED, "{} are waiting", queue.len());
+    }
+
+    /// Four sequencers, whose windows begin at different times, feed one shard for eight seconds. Gateway `n` uses
+    /// sequencer `n % 4`. Returns what each gateway had decided in the last three.
+    fn share_a_shard(asked: impl Fn(u64, usize) -> usize) -> [usize; 480] {
+        const SPEED: usize = 1_500;
+        let mut sequencers = [(); 4].map(|()| (InFlightLimit::new(1 << 18), QuotaController::default()));
+        let (mut queue, mut in_flight, mut decided) = (VecDeque::new(), [0; 480], [0; 480]);
+        for millis in 0..8_000 {
+            for (gateway, in_flight) in in_flight.iter_mut().enumerate() {
+                let granted = sequencers[gateway % 4].0.take(*in_flight, asked(millis, gateway), 1);
+                *in_flight += granted;
+                queue.extend(iter::repeat_n(gateway, granted));
+            }
+            for gateway in queue.drain(..SPEED.min(queue.len())) {
+                let (in_flight_limit, _) = &sequencers[gateway % 4];
+                in_flight[gateway] -= 1;
+                decided[gateway] += usize::from(millis >= 5_000);
+                in_flight_limit.give_back(1, 1);
+            }
+            for ((in_flight_limit, quota_controller), shared) in sequencers.iter_mut().zip(0..) {
+                quota_controller.review(Moment((millis + shared * 70) * 1_000_000), in_flight_limit);
+            }
+        }
+        assert!(queue.len() < 80 * SPEED, "{} are waiting", queue.len());
+        decided
+    }
+
+    #[test]
+    fn the_greedy_gateways_of_different_sequencers_get_the_same() {
+        let size = |gateway: usize| 1 + gateway / 4 % 12;
+        let even = share_a_shard(|_, gateway| size(gateway));
+        let uneven = share_a_shard(|_, gateway| size(gateway) * (1 + gateway % 4));
+        let one_sequencer_late =
+            share_a_shard(
+                |millis, gateway| if gateway % 4 == 0 && millis < 3_000 { 1 } else { size(gateway) },
+            );
+        for decided in [even, uneven, one_sequencer_late] {
+            let greedy = &decided[44..48];
+            assert!(greedy.iter().all(|it| it.abs_diff(greedy[0]) < greedy[0] / 20), "{greedy:?}");
+            assert!(decided[0].abs_diff(3_000) < 30, "a modest gateway got {}", decided[0]);
+        }
+    }
+
+    #[test]
+    fn a_stall_that_fills_one_window_is_not_taken_for_a_slow_shard_even_if_its_backlog_drains_slowly() {
+        for before in 500..750 {
+            let speeds = [vec![1_200; before], vec![0; 330], vec![1_200; 1_500]].concat();
+            assert_eq!(run_sequencer(1_000, speeds).0, 0, "the stall began after {before} ms");
+        }
+    }
+
+    #[test]
+    fn the_backlog_of_a_failover_is_never_refused_wherever_it_falls_in_a_window() {
+        for (before, stall) in (500..750).flat_map(|before| [(before, 150), (before, 330)]) {
+            let speeds = [vec![2_000; before], vec![0; stall], vec![2_000; 600]].concat();
+            assert_eq!(run_sequencer(1_000, speeds), (0, 0));
+        }
+    }
+}

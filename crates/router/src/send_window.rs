@@ -1,0 +1,209 @@
+//! When gateways may send.
+//!
+//! A message costs the node a hundred times what a request does. A quiet sequencer lets gateways send at once. A
+//! busy one gives each a send window in every period, so that requests gather into fewer messages. The period is the
+//! shortest that keeps the sequencer within its budget of messages, since every request waits half of it on average.
+
+use std::time::Duration;
+
+use types::Moment;
+
+/// The periods to choose from.
+const PERIODS_MICROS: [u64; 13] =
+    [0, 250, 500, 750, 1_000, 1_500, 2_000, 2_500, 3_000, 4_000, 5_000, 6_000, 8_000];
+/// How long traffic is watched before the period is chosen again: several periods, so a change has told.
+const WINDOW: Duration = Duration::from_millis(25);
+/// A period shortens only if this many windows in a row allow it. A pause looks like a lull, and the flood that
+/// follows it is the worst time to end the send windows. Each change also costs a write to every gateway's stream.
+const WINDOWS_TO_SHORTEN: u32 = 8;
+
+/// The bounds within which a sequencer chooses its period.
+#[derive(Clone, Copy, Debug)]
+pub struct SendWindows {
+    /// The messages in a second that it aims to stay under.
+    pub budget_per_s: u64,
+    /// The longest period, however many messages that lets in.
+    pub longest: Duration,
+}
+
+impl Default for SendWindows {
+    /// A longer period would use up too much of the 10 ms that a request may take.
+    fn default() -> Self {
+        Self { budget_per_s: 50_000, longest: Duration::from_millis(4) }
+    }
+}
+
+/// Running totals of what gateways have sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub messages: u64,
+    pub requests: u64,
+}
+
+/// Chooses the sequencer's period.
+#[derive(Debug, Default)]
+pub struct Pacer {
+    send_windows: SendWindows,
+    /// Which of the periods is in force.
+    step: usize,
+    since: Moment,
+    before: Traffic,
+    lull: Lull,
+}
+
+/// The windows in a row that have allowed a shorter period.
+#[derive(Debug, Default)]
+struct Lull {
+    windows: u32,
+    /// The longest that any of them chose.
+    step: usize,
+}
+
+impl Pacer {
+    pub fn new(send_windows: SendWindows) -> Self {
+        Self { send_windows, ..Self::default() }
+    }
+
+    /// The period from `now` on, given the totals so far.
+    pub fn period(&mut self, now: Moment, total: Traffic) -> Duration {
+        let window = now - self.since;
+        if window >= WINDOW {
+            let per_s = |count: u64| count * 1_000_000 / window.as_micros() as u64;
+            let messages = per_s(total.messages - self.before.messages);
+            let requests = per_s(total.requests - self.before.requests);
+            (self.since, self.before) = (now, total);
+            self.move_to(self.choose(messages, requests));
+        }
+        Duration::from_micros(PERIODS_MICROS[self.step])
+    }
+
+    fn move_to(&mut self, chosen: usize) {
+        let (windows, step) = (self.lull.windows + 1, self.lull.step.max(chosen));
+        if chosen < self.step && windows < WINDOWS_TO_SHORTEN {
+            self.lull = Lull { windows, step };
+        } else {
+            (self.step, self.lull) = (step, Lull::default());
+        }
+    }
+
+    /// If every gateway uses every send window, messages are inversely proportional to the period. Otherwise they
+    /// change by less. So scaling gives a floor for longer periods and a ceiling for shorter ones.
+    fn choose(&self, messages: u64, requests: u64) -> usize {
+        let scaled = |step: usize| (messages * PERIODS_MICROS[self.step]).checked_div(PERIODS_MICROS[step]);
+        let SendWindows { budget_per_s, longest } = self.send_windows;
+        let last = PERIODS_MICROS.partition_point(|&period| Duration::from_micros(period) <= longest) - 1;
+        if messages > budget_per_s {
+            (self.step + 1..last).find(|&step| scaled(step) <= Some(budget_per_s)).unwrap_or(last)
+        } else {
+            // A shorter period is tried only if it is sure to leave a margin, so that the choice does not flap.
+            let ceiling = |step| scaled(step).map_or(requests, |scaled| scaled.min(requests));
+            (0..self.step).find(|&step| ceiling(step) <= budget_per_s / 50 * 49).unwrap_or(self.step)
+        }
+    }
+}
+
+/// Where in each period a connection's send window lies, in 65,536ths.
+#[derive(Clone, Copy, Debug)]
+pub struct Phase(u16);
+
+impl Phase {
+    /// Steps of the golden ratio spread any number of connections evenly, without moving the earlier ones.
+    pub fn of_connection(ordinal: u64) -> Self {
+        Self((ordinal.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16)
+    }
+
+    /// The time from `now` to the next send window.
+    pub fn next_send_window_in(self, now: Moment, period: Duration) -> Duration {
+        let period = period.as_nanos() as u64;
+        let Some(into_period) = now.0.checked_rem(period) else { return Duration::ZERO };
+        let send_window = (period * u64::from(self.0)) >> 16;
+        Duration::from_nanos((send_window + period - into_period) % period)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A sequencer whose gateways all send at random times, at the same rate.
+    #[derive(Default)]
+    struct Shared {
+        pacer: Pacer,
+        now: Moment,
+        total: Traffic,
+    }
+
+    impl Shared {
+        /// The period in microseconds after each of 20 windows.
+        fn run(&mut self, gateways: f64, requests_per_s: f64) -> Vec<u128> {
+            let window = |_| {
+                let period = self.pacer.period(self.now, self.total).as_secs_f64();
+                let send_windows_used = 1.0 - (-requests_per_s / gateways * period).exp();
+                let messages_per_s =
+                    if period > 0.0 { gateways * send_windows_used / period } else { requests_per_s };
+                self.total.messages += (messages_per_s * WINDOW.as_secs_f64()) as u64;
+                self.total.requests += (requests_per_s * WINDOW.as_secs_f64()) as u64;
+                self.now = self.now + WINDOW;
+                self.pacer.period(self.now, self.total).as_micros()
+            };
+            (0..20).map(window).collect()
+        }
+    }
+
+    #[test]
+    fn a_quiet_sequencer_has_no_send_windows() {
+        assert_eq!(Shared::default().run(2_000.0, 40_000.0), [0; 20]);
+    }
+
+    #[test]
+    fn a_busy_sequencer_soon_settles_on_the_shortest_period_within_its_budget() {
+        assert_eq!(Shared::default().run(4.0, 1e6)[4..], [250; 16]);
+        assert_eq!(Shared::default().run(90.0, 4e5)[4..], [2_000; 16]);
+    }
+
+    #[test]
+    fn the_period_is_capped_however_many_gateways_there_are() {
+        assert_eq!(Shared::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
+    }
+
+    #[test]
+    fn a_larger_budget_shortens_the_period_and_a_higher_cap_lengthens_it() {
+        let settled = |budget_per_s, longest| {
+            let pacer = Pacer::new(SendWindows { budget_per_s, longest: Duration::from_millis(longest) });
+            Shared { pacer, ..Shared::default() }.run(500.0, 3e6)[19]
+        };
+        assert_eq!([settled(260_000, 4), settled(50_000, 7), settled(50_000, 0)], [2_000, 6_000, 0]);
+    }
+
+    #[test]
+    fn send_windows_shorten_and_end_as_traffic_falls() {
+        let mut shared = Shared::default();
+        shared.run(2_000.0, 3e6);
+        assert_eq!(shared.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
+        assert_eq!(shared.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
+    }
+
+    #[test]
+    fn a_pause_of_the_node_does_not_end_the_send_windows() {
+        let mut shared = Shared::default();
+        let before = shared.run(2_000.0, 3e6)[19];
+        shared.now = shared.now + 10 * WINDOW;
+        assert_eq!(shared.pacer.period(shared.now, shared.total).as_micros(), before);
+    }
+
+    #[test]
+    fn send_windows_are_spread_evenly_over_the_period_and_keep_their_place_in_it() {
+        let period = Duration::from_millis(4);
+        let mut in_each_millisecond = [0; 4];
+        for phase in (0..400).map(Phase::of_connection) {
+            let send_window_after =
+                |now: Moment| (now + phase.next_send_window_in(now, period)).0 % 4_000_000;
+            assert_eq!(send_window_after(Moment(0)), send_window_after(Moment(987_654_321)));
+            in_each_millisecond[send_window_after(Moment(0)) as usize / 1_000_000] += 1;
+        }
+        assert!(
+            in_each_millisecond.iter().all(|count| (98..=102).contains(count)),
+            "{in_each_millisecond:?}"
+        );
+    }
+}

@@ -1,0 +1,226 @@
+//! What the core and the router's threads all know about the sequencer.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use net::metrics::SharedHistogram;
+use serde::{Deserialize, Serialize};
+use types::{AccountId, Moment, ShardId, ShardMap};
+
+use crate::in_flight_limit::InFlightLimit;
+use crate::send_window::Traffic;
+use crate::{Limits, RouterConfig};
+
+/// A core that has not flushed for this long, or for two slots if that is longer, counts as frozen.
+const HEARTBEAT: Duration = Duration::from_millis(20);
+
+/// How a router is doing. Counts run from when it opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouterStats {
+    /// Connections open now.
+    pub connections: u64,
+    /// The [cost](types::Request::cost) of the requests that wait for their answers now.
+    pub in_flight: u64,
+    /// The time between a gateway's turns now. Zero if gateways send at once.
+    pub period_micros: u64,
+    /// Batches of requests received.
+    pub messages: u64,
+    /// Requests received, the refused included.
+    pub requests: u64,
+    /// Writes to streams.
+    pub writes: u64,
+    /// Requests refused for lack of room.
+    pub overloaded: u64,
+    /// Requests refused because the node was not serving.
+    pub unavailable: u64,
+    /// Connections that the router closed for a fault of theirs, or because there were too many.
+    pub turned_away: u64,
+    /// Requests refused because the sender's role does not allow them.
+    pub forbidden: u64,
+    /// Requests refused because they make no sense.
+    pub invalid: u64,
+    /// Callers that never got through their handshake.
+    pub strangers: u64,
+    /// Datagrams that gateways sealed.
+    pub datagrams_received: u64,
+    /// Datagrams to gateways.
+    pub datagrams_sent: u64,
+    /// Datagrams dropped unread: strangers', forged, replayed, or from a gateway that reads no answers.
+    pub datagrams_dropped: u64,
+    /// Datagrams of either direction that were lost or overtaken, and so repeated on the stream.
+    pub retransmissions: u64,
+    /// Times that a gateway gave up on datagrams for a while.
+    pub fallbacks: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    #[inline]
+    pub fn add(&self, count: usize) {
+        if count > 0 {
+            self.0.fetch_add(count as u64, Relaxed);
+        }
+    }
+
+    pub fn set(&self, count: u64) {
+        self.0.store(count, Relaxed);
+    }
+
+    pub fn decrement(&self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// See [`RouterStats`].
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub connections: Counter,
+    pub messages: Counter,
+    pub requests: Counter,
+    pub writes: Counter,
+    pub overloaded: Counter,
+    pub unavailable: Counter,
+    pub turned_away: Counter,
+    pub forbidden: Counter,
+    pub invalid: Counter,
+    pub strangers: Counter,
+    pub datagrams_received: Counter,
+    pub datagrams_sent: Counter,
+    pub datagrams_dropped: Counter,
+    pub retransmissions: Counter,
+    pub fallbacks: Counter,
+}
+
+/// What an I/O thread counts for each message, and adds to the shared [`Counters`] once in a round.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub messages: usize,
+    pub requests: usize,
+    pub datagrams: usize,
+}
+
+impl Counters {
+    pub fn add(&self, tally: &Tally) {
+        self.messages.add(tally.messages);
+        self.requests.add(tally.requests);
+        self.datagrams_received.add(tally.datagrams);
+    }
+}
+
+#[derive(Debug)]
+pub struct Shared {
+    pub config: RouterConfig,
+    pub limits: Limits,
+    /// By shard.
+    pub in_flight_limits: Vec<InFlightLimit>,
+    pub counters: Counters,
+    pub latencies: SharedHistogram,
+    origin: Instant,
+    heartbeat: AtomicU64,
+    period_micros: AtomicU64,
+    is_serving: AtomicBool,
+    /// Set before the node first serves.
+    shard_map: OnceLock<ShardMap>,
+    is_closed: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(config: RouterConfig, limits: Limits) -> Self {
+        Self {
+            config,
+            limits,
+            in_flight_limits: config
+                .grid
+                .shard_ids()
+                .map(|_| InFlightLimit::new(config.in_flight_limit))
+                .collect(),
+            counters: Counters::default(),
+            latencies: SharedHistogram::default(),
+            origin: Instant::now(),
+            heartbeat: AtomicU64::new(0),
+            period_micros: AtomicU64::new(0),
+            is_serving: AtomicBool::new(false),
+            shard_map: OnceLock::new(),
+            is_closed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn now(&self) -> Moment {
+        Moment(0) + self.origin.elapsed()
+    }
+
+    /// The core's heartbeat. Returns whether `serving` is news.
+    pub fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
+        if let Some(map) = serving {
+            self.shard_map.get_or_init(|| map);
+        }
+        self.heartbeat.store(now.0, Relaxed);
+        self.period_micros.store(period.as_micros() as u64, Relaxed);
+        self.is_serving.swap(serving.is_some(), SeqCst) != serving.is_some()
+    }
+
+    pub fn core_is_alive(&self, now: Moment) -> bool {
+        now - Moment(self.heartbeat.load(Relaxed)) <= HEARTBEAT.max(2 * self.config.slot)
+    }
+
+    pub fn period(&self) -> Duration {
+        Duration::from_micros(self.period_micros.load(Relaxed))
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.is_serving.load(SeqCst)
+    }
+
+    /// The account's shard. Until the node has served, nothing is admitted and any shard will do.
+    #[inline]
+    pub fn shard_for(&self, account: AccountId) -> ShardId {
+        self.shard_map.get().map_or(ShardId(0), |map| map.shard_for(account))
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, SeqCst);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(SeqCst)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { messages: self.counters.messages.get(), requests: self.counters.requests.get() }
+    }
+
+    pub fn stats(&self) -> RouterStats {
+        let counters = &self.counters;
+        RouterStats {
+            connections: counters.connections.get(),
+            in_flight: self
+                .in_flight_limits
+                .iter()
+                .map(|in_flight_limit| in_flight_limit.taken() as u64)
+                .sum(),
+            period_micros: self.period_micros.load(Relaxed),
+            messages: counters.messages.get(),
+            requests: counters.requests.get(),
+            writes: counters.writes.get(),
+            overloaded: counters.overloaded.get(),
+            unavailable: counters.unavailable.get(),
+            turned_away: counters.turned_away.get(),
+            forbidden: counters.forbidden.get(),
+            invalid: counters.invalid.get(),
+            strangers: counters.strangers.get(),
+            datagrams_received: counters.datagrams_received.get(),
+            datagrams_sent: counters.datagrams_sent.get(),
+            datagrams_dropped: counters.datagrams_dropped.get(),
+            retransmissions: counters.retransmissions.get(),
+            fallbacks: counters.fallbacks.get(),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! How the core thread sleeps, and how other threads wake it.
+//!
+//! The wait is `ppoll`, because `epoll_wait` counts in milliseconds and a slot is only one of those. A ring
+//! makes a system call only if it finds the core asleep, so a busy node makes few.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use rustix::io::Errno;
+
+const AWAKE: u8 = 0;
+const ASLEEP: u8 = 1;
+const RUNG: u8 = 2;
+
+/// Many threads ring, and one waits. Whatever a thread did before it rang is seen after the wait that ends.
+#[derive(Debug)]
+pub(crate) struct Wakeup {
+    state: AtomicU8,
+    event: OwnedFd,
+}
+
+impl Wakeup {
+    pub(crate) fn new() -> io::Result<Self> {
+        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self { state: AtomicU8::new(AWAKE), event })
+    }
+
+    /// Ends the current wait, or else the next.
+    pub(crate) fn ring(&self) {
+        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
+            rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("an eventfd takes a write");
+        }
+    }
+
+    /// Returns when the bell rings, `socket` is readable or `timeout` has passed, and now and then sooner.
+    pub(crate) fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
+        if self.state.swap(ASLEEP, Ordering::AcqRel) != RUNG {
+            let event = self.event.as_fd();
+            let mut watched =
+                [event, socket.unwrap_or(event)].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+            match poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => panic!("the core thread cannot wait: {error}"),
+            }
+            if !watched[0].revents().is_empty() {
+                rustix::io::read(event, &mut [0; 8]).expect("a readable eventfd can be read");
+            }
+        }
+        self.state.swap(AWAKE, Ordering::AcqRel);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::sync::atomic::AtomicU32;
+    use std::thread;
+
+    use super::*;
+
+    // These wait without a limit, so a lost ring shows as a test that never ends.
+    const FOR_EVER: Duration = Duration::MAX;
+
+    #[test]
+    fn no_ring_is_lost_however_it_races_with_the_wait() {
+        let wakeups = [(); 2].map(|()| Wakeup::new().unwrap());
+        let turn = AtomicU32::new(0);
+        let play = |me: usize| {
+            for mine in (me as u32..2_000).step_by(2) {
+                while turn.load(Ordering::Relaxed) != mine {
+                    wakeups[me].wait(None, FOR_EVER);
+                }
+                turn.store(mine + 1, Ordering::Relaxed);
+                wakeups[1 - me].ring();
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| play(0));
+            play(1);
+        });
+    }
+
+    #[test]
+    fn a_datagram_ends_the_wait() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.send_to(&[1], socket.local_addr().unwrap()).unwrap();
+        Wakeup::new().unwrap().wait(Some(socket.as_fd()), FOR_EVER);
+    }
+}

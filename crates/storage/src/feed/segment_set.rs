@@ -1,0 +1,107 @@
+//! Which segments a replica has, and so where its feed has gaps. This file does no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use types::Slot;
+
+use super::segment::{Mark, Segment};
+
+/// Enough for every reader that a node seats.
+const BOOKMARKS: usize = 256;
+
+/// Segments may overlap, as replicas end theirs at different slots and get some from each other.
+#[derive(Default)]
+pub(super) struct SegmentSet {
+    /// By name, and so oldest first.
+    segments: BTreeMap<String, Segment>,
+    /// Where the latest reads ended, each in the segments that begin after some slot. They spare a search.
+    bookmarks: VecDeque<(Slot, Mark)>,
+    /// The damage that awaits repair, by the `after` of its segment. That outlasts the renaming of an open one.
+    pub damage: BTreeMap<Slot, String>,
+}
+
+impl SegmentSet {
+    pub fn insert(&mut self, segment: Segment) {
+        self.segments.insert(segment.name(), segment);
+    }
+
+    pub fn remove(&mut self, segment: &Segment) -> bool {
+        self.segments.remove(&segment.name()).is_some()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn oldest(&self) -> Option<Segment> {
+        self.segments.values().next().copied()
+    }
+
+    /// The segments that are named as open, oldest first. A power cut can leave more than one.
+    pub fn open(&self) -> impl Iterator<Item = Segment> {
+        self.segments.values().filter(|segment| segment.is_open).copied()
+    }
+
+    /// A segment with the entry that comes next after `slot`.
+    pub fn following(&self, slot: Slot) -> Option<Segment> {
+        self.segments.values().rfind(|segment| segment.follows(slot)).copied()
+    }
+
+    /// The slot after which each unbroken run of entries begins, oldest first.
+    pub fn runs(&self) -> impl Iterator<Item = Slot> {
+        let mut reached = None;
+        self.segments.values().filter_map(move |segment| {
+            let begins_run = reached < Some(segment.after);
+            reached = reached.max(Some(segment.through));
+            begins_run.then_some(segment.after)
+        })
+    }
+
+    /// The slot after which every entry is there, in files that are not known to be damaged.
+    pub fn whole_after(&self) -> Option<Slot> {
+        let damaged = self.segments.values().filter(|segment| self.damage.contains_key(&segment.after));
+        self.runs().last().max(damaged.map(|segment| segment.through).max())
+    }
+
+    /// The size of the files that lie before that.
+    pub fn stranded_bytes(&self) -> u64 {
+        let whole_after = self.whole_after();
+        let stranded = self.with_entries().filter(|segment| Some(segment.through) <= whole_after);
+        stranded.map(|segment| segment.bytes).sum()
+    }
+
+    /// Whether entries are missing that `budget` has room for, with older ones before them.
+    ///
+    /// After a long absence a replica may have older files that nobody's feed reaches back to. That is no gap, as
+    /// what follows them is then about as much as the budget holds.
+    pub fn has_gap(&self, budget: u64) -> bool {
+        let stranded = self.stranded_bytes();
+        stranded > 0 && self.bytes() - stranded < budget / 4 * 3
+    }
+
+    /// The segments that are not empty.
+    pub fn with_entries(&self) -> impl Iterator<Item = Segment> {
+        self.segments.values().filter(|segment| !segment.is_empty()).copied()
+    }
+
+    /// The segment that has the newest of the entries up to `slot`.
+    pub fn newest_through(&self, slot: Slot) -> Option<Segment> {
+        let earlier = self.with_entries().filter(|segment| segment.after < slot);
+        earlier.max_by_key(|segment| segment.through.min(slot))
+    }
+
+    /// Where to start looking in `segment` for what follows `slot`.
+    pub fn mark_before(&self, segment: &Segment, slot: Slot) -> Mark {
+        let marks =
+            self.bookmarks.iter().filter(|(after, mark)| *after == segment.after && mark.slot <= slot);
+        let nearest = marks.map(|&(_, mark)| mark).max_by_key(|mark| mark.slot);
+        nearest.unwrap_or(Mark { slot: segment.after, offset: 0 })
+    }
+
+    pub fn bookmark(&mut self, segment: &Segment, mark: Mark) {
+        if self.bookmarks.len() == BOOKMARKS {
+            self.bookmarks.pop_front();
+        }
+        self.bookmarks.push_back((segment.after, mark));
+    }
+}

@@ -1,0 +1,162 @@
+"""One edge's ISO 8583 API, written from docs/iso8583.md."""
+
+import asyncio
+import ctypes
+import itertools
+import time
+from typing import NamedTuple
+
+from cluster import ISO_PORT
+from record import *
+
+WEEK = 7 * 86_400 * 1_000
+PATIENCE = 4 * SECOND
+# Each field's length. A negative one is the number of digits that give it.
+LENGTHS = {2: -2, 3: 6, 4: 12, 5: 12, 6: 12, 7: 10, 10: 8, 11: 6, 25: 2, 28: 9, 32: -2, 35: -2, 37: 12, 38: 6, 39: 2,
+           41: 8, 44: -2, 48: -3, 49: 3, 51: 3, 54: -3, 60: -3, 63: -3, 90: 42, 95: 42}
+
+
+class _Hash(ctypes.Structure):
+    _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
+
+
+_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+_xxh3.restype, _xxh3.argtypes = _Hash, [ctypes.c_char_p, ctypes.c_size_t]
+
+
+class Name(NamedTuple):
+    """What names a message. Its ID lets the same request go through the other APIs."""
+
+    type: int
+    second: int
+    trace: int
+    acquirer: int
+    terminal: str
+
+    def id(self):
+        text = f"{self.type:04}{self.trace:06}{self.acquirer:011}{self.terminal}".encode()
+        hashed = _xxh3(text, len(text))
+        return self.second * 1_000 << 80 | (hashed.high << 64 | hashed.low) % 2**80
+
+    def time(self):
+        return time.strftime("%m%d%H%M%S", time.gmtime(self.second))
+
+    def fields(self):
+        return {7: self.time(), 11: f"{self.trace:06}", 32: str(self.acquirer), 41: f"{self.terminal:8}"}
+
+    def quotation(self):
+        return {90: f"{self.type:04}{self.trace:06}{self.time()}{self.acquirer:011}{0:011}"}
+
+
+def fields_of(request, names, random):
+    """The type and the fields of a message that means this request."""
+    kind, repeat = request.kind, random.randrange(2)
+    if kind == READ_SUMMARY:
+        return 100, {2: str(request.account), 3: "310000"}
+    name = names[request.id]
+    fields = {2: str(request.account), 3: "200000" if kind == CREDIT else "000000",
+              4: f"{request.amount:012}", **name.fields()}
+    if kind == REVERSE:
+        fresh = name._replace(second=now() // SECOND, trace=random.randrange(10**6))
+        return random.choice([400, 420]) + repeat, {**fields, **fresh.fields(), **name.quotation()}
+    if kind in (AUTHORIZE_UP_TO, PLACE_HOLD_UP_TO):
+        fields[60] = "PARTIAL"
+    if kind in (PLACE_HOLD, PLACE_HOLD_UP_TO):
+        fields[25] = "06"
+    if kind in (CAPTURE, RELEASE):
+        fields |= {25: "06", **names[request.hold()].quotation()}
+        repeat += random.choice([0, 20])
+    if kind == RELEASE:
+        fields |= {4: f"{request.amount + 100:012}", 95: f"{100:012}{0:030}"}
+    return name.type + repeat, fields
+
+
+def encode(type, fields):
+    bitmap = sum(1 << 128 - number for number in fields)
+    text = f"{type:04}" + (f"{bitmap | 1 << 127:032X}" if max(fields) > 64 else f"{bitmap >> 64:016X}")
+    for number, value in sorted(fields.items()):
+        text += (f"{len(value):0{-LENGTHS[number]}}" if LENGTHS[number] < 0 else "") + value
+    return len(text).to_bytes(2, "big") + text.encode()
+
+
+def decode(text):
+    at = 36 if int(text[4], 16) >= 8 else 20
+    bitmap, fields = int(text[4:at].ljust(32, "0"), 16), {}
+    for number in (number for number in range(2, 129) if bitmap >> 128 - number & 1):
+        if (length := LENGTHS[number]) < 0:
+            at, length = at - length, int(text[at : at - length])
+        fields[number], at = text[at : at + length], at + length
+    return fields
+
+
+def read_answer(attempt, fields):
+    kind, code = attempt.request.kind, fields[39]
+    name = "ok" if code in ("00", "10") else fields.get(44)
+    # A response that names no outcome gets a number that is no outcome's, and so fails the check of its wording.
+    outcome = OUTCOMES.get(name, 255)
+    parts = [fields[54][at : at + 20] for at in range(0, len(fields.get(54, "")), 20)]
+    amounts = {part[2:4]: int(part[8:]) * (-1 if part[7] == "D" else 1) for part in parts}
+    position = fields.get(63, "0" * 40)
+    payload = b""
+    if kind == REVERSE:
+        payload = None
+    elif outcome == OK and kind == READ_SUMMARY:
+        payload = (amounts["01"] - amounts["02"]).to_bytes(8, "little")
+    elif outcome == OK and kind not in (AUTHORIZE, CREDIT):
+        payload = (attempt.request.amount if kind == RELEASE else int(fields[4])).to_bytes(8, "little")
+    return attempt._replace(answered=now(), outcome=outcome, position=(int(position[:20]), int(position[20:])),
+                            balance=amounts.get("02", 0), payload=payload, wording=(code, 63 in fields))
+
+
+class IsoApi:
+    def __init__(self, note, random, edge, as_gateway, names):
+        self.note, self.random, self.edge, self.as_gateway, self.names = note, random, edge, as_gateway, names
+        self.writer, self.tags, self.unanswered = None, itertools.count(), {}
+
+    async def open(self, cluster):
+        context = cluster.credentials("gateway" if self.as_gateway else "issuer")
+        self.listener = asyncio.create_task(self.listen(cluster.edges[self.edge], context))
+
+    def carries(self, request):
+        kind = request.kind
+        if not self.writer or len(self.unanswered) > 900:
+            return False
+        if kind in (PLACE_HOLD, PLACE_HOLD_UP_TO):
+            return request.detail() == WEEK
+        return kind in (AUTHORIZE, AUTHORIZE_UP_TO, CREDIT, READ_SUMMARY, REVERSE, CAPTURE, RELEASE)
+
+    def send(self, request):
+        """Replicas of one message may be in flight together, so field 37 tells their responses apart."""
+        type, fields = fields_of(request, self.names, self.random)
+        tag = f"{next(self.tags):012}"
+        self.unanswered[tag] = Attempt(request, self.edge, now(), 0, api=ISO, as_gateway=self.as_gateway)
+        self.writer.write(encode(type, {**fields, 37: tag}))
+
+    async def listen(self, host, context):
+        while True:
+            try:
+                async with asyncio.timeout(1):
+                    reader, self.writer = await asyncio.open_connection(host, ISO_PORT, ssl=context)
+                while True:
+                    async with asyncio.timeout(PATIENCE / SECOND):
+                        text = await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
+                    fields = decode(text.decode())
+                    self.note(read_answer(self.unanswered.pop(fields[37]), fields))
+            except (OSError, EOFError):
+                pass
+            finally:
+                self.hang_up()
+            await asyncio.sleep(0.05)
+
+    def hang_up(self):
+        if self.writer:
+            self.writer.transport.abort()
+        for attempt in self.unanswered.values():
+            self.note(attempt._replace(answered=now()))
+        self.writer, self.unanswered = None, {}
+
+    async def close(self):
+        self.listener.cancel()
+        await asyncio.wait([self.listener])
+        if not self.listener.cancelled():
+            self.listener.result()

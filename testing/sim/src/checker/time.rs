@@ -1,0 +1,135 @@
+//! Rule 5, judged from outside.
+//!
+//! The rule itself has no exceptions: whatever a process proposes, closes or confirms is at most 5 s ahead of the
+//! latest readings that it was given of two machines' wall clocks.
+//!
+//! Steering is held to much less than that, for as long as every monotonic clock is sound. Ledger time runs at the
+//! pace of true time, so what matters there is its *lead* over true time. It may take a lead that one process has heard
+//! from two machines at once. Any greater lead came from one clock's word.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use types::fault_injection::ClockFaults;
+use types::{Configuration, Incarnation, NodeId, UnixTime};
+
+use crate::clock::lead;
+use crate::failure::{Step, demand};
+
+/// The rule's own figure, which the checker does not take from the code that it judges.
+const MAX_LEAD: Duration = Duration::from_secs(5);
+/// For delays in passing readings on, and for the crystals' drift.
+const SLACK_NANOS: i64 = 250_000_000;
+/// A sequencer that was paused puts new requests into as many of the slots that it missed.
+const SLOTS_FILLED_LATE: u32 = 8;
+
+/// The process that read a wall clock: a node's, with its replica first, or else the arbiter.
+pub type Source = Option<(u8, NodeId, Incarnation)>;
+
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    /// Orders the readings of one source, which may overtake each other.
+    number: u64,
+    time: UnixTime,
+    lead: i64,
+}
+
+/// The latest readings of wall clocks that one process was given.
+#[derive(Debug, Default)]
+pub struct HeardClocks(BTreeMap<Source, Heard>);
+
+impl HeardClocks {
+    pub fn note(&mut self, now: Duration, source: Source, number: u64, time: UnixTime) {
+        if self.0.get(&source).is_none_or(|known| known.number <= number) {
+            self.0.insert(source, Heard { number, time, lead: lead(time, now) });
+        }
+    }
+
+    /// The greatest value that two machines have reached. The nodes of a replica count as one machine.
+    fn by_two_machines<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
+        let values = self.0.iter().map(|(source, heard)| (value(heard), source.map(|(replica, ..)| replica)));
+        let (_, foremost) = values.clone().max()?;
+        values.filter(|&(_, machine)| machine != foremost).map(|(value, _)| value).max()
+    }
+
+    /// Judges a slot of this `time` that the process has proposed, closed or confirmed.
+    pub fn demand_allowed(&self, what: impl Fn() -> String, time: UnixTime) -> Step {
+        let heard = self.by_two_machines(|heard| heard.time);
+        let is_allowed = heard.is_some_and(|heard| time <= heard + MAX_LEAD);
+        demand!(is_allowed, LedgerTime, "{} at {time:?}, but two machines had said only {heard:?}", what());
+        Ok(())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct LedgerTime {
+    /// The greatest lead that two machines have vouched for.
+    vouched: i64,
+    /// The greatest error that the clock layer has added to a slot clock.
+    injected: i64,
+    /// What such errors may have added up to, as each epoch starts after the slots that a slot clock closed in the last.
+    inherited: i64,
+    has_bad_monotonic_clock: bool,
+    /// The lead of the latest slot, without the clock layer's error.
+    lead: i64,
+    greatest_lead: i64,
+    /// The greatest distance of a slot from true time, either way.
+    error: u64,
+}
+
+impl LedgerTime {
+    pub fn note_clock_faults(&mut self, faults: ClockFaults) {
+        self.has_bad_monotonic_clock |= faults.monotonic_jump_millis > 0 || faults.monotonic_drift_ppm != 0;
+    }
+
+    pub fn note_heard(&mut self, heard: &HeardClocks) {
+        self.vouched = self.vouched.max(heard.by_two_machines(|heard| heard.lead).unwrap_or(0));
+    }
+
+    /// Takes the time of a slot that has just been closed, by a clock to which the layer added `injected`.
+    pub fn note_slot(&mut self, now: Duration, who: NodeId, time: UnixTime, injected: i64) -> Step {
+        let lead = lead(time, now);
+        (self.lead, self.error) = (lead - injected, self.error.max(lead.unsigned_abs()));
+        self.injected = self.injected.max(injected);
+        self.note_proposal(now, who, time)
+    }
+
+    /// Takes the time of a slot that may come to count.
+    pub fn note_proposal(&mut self, now: Duration, who: NodeId, time: UnixTime) -> Step {
+        let (lead, most) = (lead(time, now), self.vouched + self.injected + self.inherited + SLACK_NANOS);
+        self.greatest_lead = self.greatest_lead.max(lead);
+        let is_steered = lead <= most || self.has_bad_monotonic_clock;
+        demand!(is_steered, LedgerTime, "{who:?} is {lead} ns ahead, but two clocks vouch for only {most}");
+        Ok(())
+    }
+
+    /// How much further than [`Self::error`] a request's slot may have been behind the time when it was sent.
+    pub fn lag(slot: Duration) -> Duration {
+        slot * SLOTS_FILLED_LATE
+    }
+
+    /// Judges the configuration that follows `old`.
+    pub fn note_configuration(&mut self, old: &Configuration, new: &Configuration) -> Step {
+        let cuts = new.ended.last().into_iter().flat_map(|ended| &ended.cuts);
+        let last = cuts.map(|cut| cut.slot).max().unwrap_or_default();
+        let runs_on = new.first_slot > last && new.first_time >= old.time_of(last);
+        demand!(runs_on, LedgerTime, "epoch {} begins before slot {last} of {old:?}: {new:?}", new.epoch);
+        self.inherited += self.injected;
+        Ok(())
+    }
+
+    /// How far the latest slot was ahead.
+    pub fn lead(&self) -> Duration {
+        Duration::from_nanos(self.lead.max(0) as u64)
+    }
+
+    /// The greatest lead of any slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.
+    pub fn lead_beyond_limit(&self) -> i64 {
+        if self.greatest_lead > MAX_LEAD.as_nanos() as i64 + SLACK_NANOS { self.greatest_lead } else { 0 }
+    }
+
+    /// How far any slot's time may have been from the true time. The last slot closed is up to two behind the clock.
+    pub fn error(&self) -> Duration {
+        Duration::from_nanos(self.error) + Duration::from_millis(20)
+    }
+}

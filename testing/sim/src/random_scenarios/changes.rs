@@ -1,0 +1,52 @@
+//! The scenario of an operator who changes a healthy cluster. The storms make the same changes amid faults.
+
+use types::{Grid, NodeSet};
+
+use super::steps::{demand_all_serve, demand_every_shard_decides, pass_some_time, warm_up};
+use crate::failure::{Step, demand};
+use crate::world::{Death, World};
+
+pub fn operate(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, node) = (world.grid(), world.any_node());
+    drain(world, NodeSet::only(node))?;
+    drain(world, grid.replicas_of(grid.shard_of(node)))?;
+    remove_a_replica(world)
+}
+
+/// Each of `nodes` leaves and comes back, and no epoch meanwhile is short of replicas.
+fn drain(world: &mut World, nodes: NodeSet) -> Step {
+    let (first, least) = (world.configuration().clone(), usize::from(world.parameters.settings.min_copies));
+    let mut fewest = usize::MAX;
+    nodes.iter().for_each(|node| world.drain(node));
+    world.demand("each has left", |world| {
+        fewest = nodes.iter().map(|node| world.member_replicas(node).len()).fold(fewest, usize::min);
+        nodes.iter().all(|node| !world.configuration().names(node, first.members[&node]))
+    })?;
+    demand!(fewest >= least, Membership, "a drain left a shard with {fewest} replicas");
+    demand_all_serve(world)
+}
+
+/// Its nodes come back with their old files and disks. Not even a cold start may count them.
+fn remove_a_replica(world: &mut World) -> Step {
+    let whole = world.grid();
+    let fewer = Grid { replicas: whole.replicas - 1, ..whole };
+    for node in whole.nodes().iter() {
+        world.set_replicas(node, fewer.replicas);
+    }
+    let has_shrunk = |world: &mut World| {
+        let knows = |node| world.status(node).is_some_and(|status| status.replicas == fewer.replicas);
+        world.serving() == fewer.nodes() && fewer.nodes().iter().all(knows)
+    };
+    world.demand("the replica is gone", has_shrunk)?;
+    if world.rng.one_in(2) {
+        whole.nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
+    }
+    whole.nodes().iter().try_for_each(|node| world.start(node))?;
+    world.demand("the rest serve", has_shrunk)?;
+    demand_every_shard_decides(world)?;
+    pass_some_time(world)?;
+    let members = world.configuration().member_set();
+    demand!(members == fewer.nodes(), Membership, "a removed node is among {members:?}");
+    Ok(())
+}

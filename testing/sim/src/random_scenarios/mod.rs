@@ -1,0 +1,216 @@
+//! What happens in a run of each profile, from the first start to the last comparison.
+//!
+//! The scenarios of faults that a campaign draws are here, and the operator's is in `changes`. Those in `clocks`,
+//! `races` and `stalls` each hold one fix in place, and run only when they are named.
+
+mod changes;
+mod clocks;
+mod races;
+mod recovery;
+mod stalls;
+mod steps;
+
+use std::time::Duration;
+
+use types::fault_injection::{ClockFaults, Faults};
+use types::{NodeId, NodeSet, Outcome};
+
+pub use self::recovery::recover;
+use self::steps::{demand_all_serve, demand_every_shard_decides, leave_behind, pass_some_time, warm_up};
+use crate::checker::Expect;
+use crate::failure::{Step, demand};
+use crate::fault::Fault;
+use crate::parameters::Profile;
+use crate::probe::Probe;
+use crate::world::{Death, Purpose, World};
+
+/// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
+const FAILOVER_SLOTS: u32 = 60;
+
+/// Runs the set of parameters's scenario. The histories are left for the caller to check.
+pub fn tell(world: &mut World) -> Step {
+    match world.parameters.profile {
+        Profile::Storm | Profile::Large => storm(world)?,
+        Profile::Calm => calm(world)?,
+        Profile::Failover => failover(world)?,
+        Profile::AcceptLoss => accept_loss(world)?,
+        Profile::Changes => changes::operate(world)?,
+        Profile::Disaster => return disaster(world),
+        Profile::Divergence => return divergence(world),
+        Profile::StalePeer => return races::stale_peer(world),
+        Profile::LaterCheckpoint => races::later_checkpoint(world)?,
+        Profile::LongOutage => stalls::long_outage(world)?,
+        Profile::Starvation => stalls::starvation(world)?,
+        Profile::BadClock => clocks::bad_clock(world)?,
+        Profile::SecondClock => clocks::second_clock(world)?,
+    }
+    recovery::recover(world)
+}
+
+fn storm(world: &mut World) -> Step {
+    world.heal()?;
+    if !world.rng.one_in(4) {
+        demand_all_serve(world)?;
+    }
+    world.set_traffic(true);
+    world.begin_storm();
+    world.run_for(world.parameters.fault_schedule.length)
+}
+
+/// Skew close to the bound and bursts of K losses on every link, throughout. Whatever `crash_after` leaves
+/// beyond those losses goes to jitter and to pauses.
+fn calm(world: &mut World) -> Step {
+    let (tuning, slot) = (world.parameters.tuning, world.parameters.slots(1));
+    let spare = slot * (tuning.crash_after - tuning.loss_bound - 1);
+    let bound = Duration::from_micros(tuning.skew_bound_micros.into());
+    // Two clocks are then at most 0.8 of the bound apart. The rest is for the steering's own error.
+    let (skew, jitter) = (bound * 7 / 20, (bound / 20).min(spare / 2));
+    world.heal()?;
+    for node in world.grid().nodes().iter() {
+        let skew_micros = world.rng.pick(&[-1, 1]) * world.rng.about(skew).as_micros() as i64;
+        let clock =
+            ClockFaults { skew_micros, jitter_micros: jitter.as_micros() as u32, ..ClockFaults::default() };
+        world.change_layers(node, |faults| faults.clock = clock);
+    }
+    demand_all_serve(world)?;
+    pass_some_time(world)?;
+    world.checker.expect = Expect::Calm;
+    world.set_traffic(true);
+    for node in world.grid().nodes().iter() {
+        let (every, duplicates) = (world.rng.spread(1..=60) as u32, world.rng.pick(&[0.0, 10.0]));
+        world.change_layers(node, |Faults { network, .. }| {
+            (network.burst_length, network.burst_every_millis) = (tuning.loss_bound, every);
+            network.duplicate_percent = duplicates;
+        });
+    }
+    // A single replica needs the arbiter's clock (Rule 5).
+    if world.rng.one_in(5) && world.grid().replicas > 1 {
+        world.strike_for_good(Fault::ArbiterDown, NodeId(0))?;
+    }
+    let end = world.now() + world.parameters.fault_schedule.length;
+    while world.now() < end {
+        let (node, pause) = (world.any_node(), world.rng.about(spare.saturating_sub(jitter * 2 + slot)));
+        world.pause(node, pause);
+        world.run_for(pause + world.parameters.slots(tuning.crash_after))?;
+        pass_some_time(world)?;
+    }
+    world.checker.expect = Expect::Trouble;
+    Ok(())
+}
+
+/// The promise of f failures: nothing is healed until the survivors have shown that they serve.
+fn failover(world: &mut World) -> Step {
+    warm_up(world)?;
+    let grid = world.grid();
+    for round in 0..grid.replicas - world.parameters.settings.min_copies {
+        let first = world.any_node();
+        let fault = world.rng.pick(&[
+            Fault::Kill,
+            Fault::PowerCut,
+            Fault::Pause,
+            Fault::Isolation,
+            Fault::OneWay,
+            Fault::Flapping,
+            Fault::BlackHole,
+            Fault::HungDisk,
+        ]);
+        let is_whole_replica_set = world.rng.one_in(3);
+        let victims = if is_whole_replica_set { world.replica_set_of(first) } else { NodeSet::only(first) };
+        victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
+        let is_plainly_gone = matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause);
+        if round == 0 && is_plainly_gone && world.rng.one_in(2) {
+            let limit = world.parameters.slots(world.parameters.tuning.crash_after + FAILOVER_SLOTS);
+            world.demand_within("the others go on", limit, |world| {
+                world.serving() - victims == grid.nodes() - victims
+                    && (world.configuration().member_set() & victims).is_empty()
+            })?;
+        }
+        if world.rng.one_in(2) {
+            pass_some_time(world)?;
+        }
+    }
+    for _ in 0..2 {
+        demand_every_shard_decides(world)?;
+        pass_some_time(world)?;
+    }
+    Ok(())
+}
+
+/// Whatever the cluster answers afterward must still be right, so it had better not answer.
+fn disaster(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, node) = (world.grid(), world.any_node());
+    let replicas = grid.replicas_of(grid.shard_of(node));
+    replicas.iter().for_each(|replica| world.photograph_disk(replica));
+    pass_some_time(world)?;
+    if replicas.len() > 1 && world.rng.one_in(2) {
+        leave_behind(world, node)?;
+    }
+    let last = world.member_replicas(node);
+    let darkened = if world.rng.one_in(2) { grid.nodes() } else { last };
+    darkened.iter().for_each(|node| world.stop(node, Death::PowerCut));
+    // A swap may be on its way.
+    world.run_for(world.parameters.slots(4))?;
+    world.member_replicas(node).iter().for_each(|replica| {
+        world.stop(replica, Death::PowerCut);
+        world.ruin_disk(replica);
+    });
+    world.heal()?;
+    world.run_for(world.parameters.slots(600))
+}
+
+/// Every answer is on every replica of the last epoch. So if one of those is left, nothing at all may be lost.
+fn accept_loss(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, kept) = (world.grid(), world.any_node());
+    let shard = grid.shard_of(kept);
+    let is_stale = world.rng.one_in(2);
+    if is_stale {
+        leave_behind(world, kept)?;
+    }
+    let gone = match is_stale || world.parameters.settings.min_copies == 1 {
+        true => grid.replicas_of(shard).without(kept),
+        false => world.rng.node(grid.replicas_of(shard).without(kept)).into_iter().collect(),
+    };
+    grid.replicas_of(shard).iter().for_each(|replica| world.stop(replica, Death::PowerCut));
+    (grid.replicas_of(shard) - gone).iter().try_for_each(|replica| world.start(replica))?;
+    world.demand("it is stuck", |world| world.is_stuck(kept))?;
+    pass_some_time(world)?;
+
+    let epoch = world.configuration().epoch;
+    if !world.configuration().member_set().contains(kept) {
+        world.checker.check_histories()?;
+        world.checker.expect = Expect::LostAnswers;
+    }
+    // Until the other shards have sealed, a node may name one of those as the one that waits.
+    let is_waiting = |world: &World, replica| {
+        let status = world.status(replica).map(|it| (it.epoch, it.stuck));
+        protocol::recover::why_waiting(shard, status.into_iter()).is_ok_and(|(theirs, _)| theirs == epoch)
+    };
+    let left = grid.replicas_of(shard) - gone;
+    world.demand("every replica that is left waits", |world| {
+        left.iter().all(|replica| is_waiting(world, replica))
+    })?;
+    demand!(world.accept_loss(shard), Progress, "the operator may not accept the loss");
+    world.demand("the epoch changes", |world| world.configuration().epoch > epoch)?;
+    pass_some_time(world)
+}
+
+/// The broken replica says `ledger_full` where the others open an account. No gateway may ever be told so.
+fn divergence(world: &mut World) -> Step {
+    world.checker.expect = Expect::Divergence;
+    let node = world.any_node();
+    world.break_ledger(node);
+    warm_up(world)?;
+    let shard = world.grid().shard_of(node);
+    for _ in 0..2 {
+        let open = world.workload.open_in(shard, world.gateways_time());
+        world.submit(Duration::ZERO, open, Purpose::Traffic);
+    }
+    world.run_for(world.parameters.slots(400))?;
+    let answers = world.checker.at_nodes.attempts();
+    let wrong = answers.iter().find(|attempt| attempt.outcome == Outcome::LEDGER_FULL);
+    demand!(wrong.is_none(), History, "the broken replica's answer got out: {wrong:?}");
+    demand!(world.tally.has_reached(Probe::Diverged), Alarms, "two replicas disagree, and nobody says so");
+    Ok(())
+}

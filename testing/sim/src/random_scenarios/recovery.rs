@@ -1,0 +1,73 @@
+//! How a scenario ends.
+//!
+//! A service that always refuses is perfectly safe. So every scenario but those that must end in refusal ends by
+//! demanding that the cluster recovers.
+
+use std::time::Duration;
+
+use super::steps::{demand_all_serve, demand_every_shard_decides};
+use crate::failure::{Step, demand};
+use crate::world::{Death, Purpose, World};
+
+/// Heals everything, and demands a cluster that is as good as new.
+pub fn recover(world: &mut World) -> Step {
+    world.heal()?;
+    demand_all_serve(world)?;
+    world.set_traffic(false);
+    world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
+    demand_every_shard_decides(world)?;
+    demand_sound_disks(world)?;
+    for read in world.workload.audit() {
+        world.submit(Duration::ZERO, read, Purpose::Settlement);
+    }
+    world.demand("every account is read", |world| world.unfinished_errands() == 0)?;
+    demand_every_sequencer_decides(world)?;
+    world.demand("all replicas have applied the same", |world| {
+        let is_idle = world.serving() == world.grid().nodes() && !world.owes_answers();
+        is_idle && agree(world, |it| (it.applied(), it.speculative()))
+    })?;
+    demand!(
+        agree(world, ledger::Ledger::state_digest),
+        Replicas,
+        "replicas with the same log differ in state"
+    );
+    world.audit_feed()
+}
+
+/// The scrub must find and repair whatever corruption is left. Some runs then put that to the test.
+fn demand_sound_disks(world: &mut World) -> Step {
+    let mut doubtful = world.grid().nodes();
+    world.demand("every disk is sound", |world| {
+        doubtful = doubtful.filter(|node| !world.could_recover(node));
+        doubtful.is_empty()
+    })?;
+    if world.rng.one_in(4) {
+        world.grid().nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
+        world.heal()?;
+        demand_all_serve(world)?;
+    }
+    Ok(())
+}
+
+/// Gateways keep to the nodes that they like, so each node is also asked directly.
+fn demand_every_sequencer_decides(world: &mut World) -> Step {
+    let (mut unproven, mut seen) = (world.grid().nodes(), world.checker.at_nodes.attempts().len());
+    world.demand("every node decides a request", |world| {
+        if !world.owes_answers() {
+            let attempts = world.checker.at_nodes.attempts();
+            let decided = attempts[seen..].iter().filter(|attempt| attempt.is_decided());
+            (unproven, seen) = (unproven - decided.filter_map(|it| it.node).collect(), attempts.len());
+            unproven.iter().for_each(|node| world.examine(node));
+        }
+        unproven.is_empty()
+    })
+}
+
+/// Whether all replicas of each shard have a ledger, and show the same of it.
+fn agree<T: PartialEq>(world: &World, show: impl Fn(&ledger::Ledger) -> T) -> bool {
+    world.grid().shard_ids().all(|shard| {
+        let replicas = world.grid().replicas_of(shard).iter();
+        let shown: Vec<_> = replicas.map(|replica| world.node(replica)?.ledger().map(&show)).collect();
+        shown.iter().all(|replica| replica.is_some() && *replica == shown[0])
+    })
+}

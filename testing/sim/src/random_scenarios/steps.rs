@@ -1,0 +1,40 @@
+//! The steps that several scenarios share.
+
+use std::time::Duration;
+
+use types::NodeId;
+
+use crate::failure::Step;
+use crate::world::{Death, Purpose, World};
+
+/// Starts the cluster, and lets it serve for a while with nothing wrong.
+pub fn warm_up(world: &mut World) -> Step {
+    world.heal()?;
+    demand_all_serve(world)?;
+    world.set_traffic(true);
+    pass_some_time(world)
+}
+
+pub fn pass_some_time(world: &mut World) -> Step {
+    let span = world.rng.span(world.parameters.slots(20), world.parameters.slots(300));
+    world.run_for(span)
+}
+
+/// Evicts `node`, and lets the others answer requests that it never sees.
+pub fn leave_behind(world: &mut World, node: NodeId) -> Step {
+    world.stop(node, Death::PowerCut);
+    world.demand("it is evicted", |world| !world.configuration().member_set().contains(node))?;
+    pass_some_time(world)
+}
+
+pub fn demand_all_serve(world: &mut World) -> Step {
+    world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
+}
+
+pub fn demand_every_shard_decides(world: &mut World) -> Step {
+    for shard in world.grid().shard_ids() {
+        let proof = world.workload.proof(shard, world.gateways_time());
+        world.submit(Duration::ZERO, proof, Purpose::Proof);
+    }
+    world.demand("every shard decides a new request", |world| world.unfinished(Purpose::Proof) == 0)
+}

@@ -1,0 +1,227 @@
+//! One turn of a node's loop, as its real driver takes it: inputs, `advance`, outputs.
+//!
+//! A pause or a crash can strike between any two outputs. So a frame may reach some members and not others,
+//! and a process may wake up to act on what it decided long ago.
+
+use std::time::Duration;
+
+use protocol::{Action, Event, Fatal, Now};
+use types::{AccountId, Moment, NodeId};
+
+use super::host::{Input, Pid, Process};
+use super::{Death, Observation, World};
+use crate::Trace;
+use crate::checker::Expect;
+use crate::failure::{Step, demand, fail};
+use crate::parameters::Machines;
+use crate::probe::Probe;
+use crate::random_source::RandomSource;
+use crate::workload::Ask;
+
+impl World {
+    pub(super) fn run_iteration(&mut self, pid: Pid) -> Step {
+        let now = self.now;
+        let Some(process) = self.process(pid).filter(|process| process.next_iteration == now) else {
+            return Ok(());
+        };
+        process.next_iteration = Duration::MAX;
+        if let Some(stale) = process.interrupted.take() {
+            self.wake(pid, now);
+            return self.give_outputs(pid, stale);
+        }
+
+        let clocks = self.read_clocks(pid);
+        self.take_inputs(pid, clocks)?;
+        let (deadline, applying) = self.advance_core(pid, clocks);
+        self.note_applied(pid)?;
+        self.judge_slots(pid, clocks)?;
+        if self.loses_its_core(pid, clocks) {
+            return Ok(());
+        }
+        self.give_outputs(pid, clocks)?;
+        if self.process(pid).is_some_and(|process| process.core.has_drained()) {
+            return self.crash(pid.node, Death::Killed);
+        }
+
+        let (clock, length) =
+            (self.hosts[pid.node.index()].clock, self.rng.about(self.parameters.machines.iteration));
+        let Some(process) = self.process(pid) else { return Ok(()) };
+        process.busy_until = process.busy_until.max(now + length + applying);
+        let deadline =
+            clock.when(process.network_layer.next_deadline().map_or(deadline, |held| held.min(deadline)));
+        let next = process.inbox.next_due().map_or(deadline, |input| input.min(deadline));
+        process.next_iteration = Duration::MAX;
+        self.wake(pid, next);
+        Ok(())
+    }
+
+    /// Returns the core's deadline, and how long its commands took.
+    fn advance_core(&mut self, pid: Pid, clocks: Now) -> (Moment, Duration) {
+        let Machines { command, most_steps, .. } = self.parameters.machines;
+        let mut rng = RandomSource::new(self.now.as_nanos() as u64);
+        let mut steps = 1..most_steps.map_or(u64::MAX, |most| rng.spread(1..=most + 1));
+        let process = self.running(pid);
+        let decided =
+            |process: &Process| process.core.ledger().map_or(0, |ledger| ledger.stats().idempotency_entries);
+        let before = decided(process);
+        let deadline = process.core.advance(clocks, || steps.next().is_some());
+        (deadline, command * decided(process).saturating_sub(before) as u32)
+    }
+
+    /// The process whose turn it is.
+    pub(super) fn running(&mut self, pid: Pid) -> &mut Process {
+        self.process(pid).expect("a process dies only between its outputs")
+    }
+
+    /// A starved process is often paused between deciding and acting.
+    fn loses_its_core(&mut self, pid: Pid, clocks: Now) -> bool {
+        let starvation = self.hosts[pid.node.index()].starvation;
+        let Some(longest) = starvation.filter(|_| self.rng.one_in(2)) else { return false };
+        let span = self.rng.span(longest / 2, longest);
+        self.running(pid).interrupted = Some(clocks);
+        self.pause(pid.node, span);
+        true
+    }
+
+    fn read_clocks(&mut self, pid: Pid) -> Now {
+        let steady = self.hosts[pid.node.index()].steady_now(self.now);
+        let slot_clock_error = self.running(pid).clock_layer.error(steady.monotonic);
+        self.note_own_clock(pid, steady.wall);
+        Now { slot_clock_error, ..steady }
+    }
+
+    fn take_inputs(&mut self, pid: Pid, clocks: Now) -> Step {
+        let (now, mut buffer_left) = (self.now, self.parameters.machines.receive_buffer_bytes);
+        // Traffic that the network layer holds waits in the inbox, like that of a paused process.
+        if self.running(pid).network_layer.is_paused(clocks.monotonic) {
+            return Ok(());
+        }
+        while let Some((_, input)) = self.running(pid).inbox.take_due(now) {
+            let core = &mut self.running(pid).core;
+            match input {
+                Input::Datagram(from, datagram) => match buffer_left.checked_sub(datagram.len()) {
+                    Some(left) => {
+                        buffer_left = left;
+                        self.receive_datagram(pid, clocks, from, &datagram)?;
+                    }
+                    None => self.tally.reach(Probe::ReceiveBufferOverflowed),
+                },
+                Input::Disk(done) => core.handle_disk(clocks, *done),
+                Input::Arbiter(reply) => {
+                    self.note_arbiters_clock(pid, &reply);
+                    self.running(pid).core.handle_arbiter(clocks, *reply)
+                }
+                Input::Reply(call, reply) => core.handle_reply(clocks, call, reply.map(|reply| *reply)),
+                Input::Call(caller, call, request) => self.receive_call(pid, clocks, (caller, call), request),
+                Input::FromGateway(line, bytes) => self.receive_from_gateway(pid, line, &bytes)?,
+                Input::HungUp(line) => self.running(pid).router.hang_up(line),
+                Input::Examination => self.hand_to_core(pid, None, Ask::read(AccountId(0))),
+            }
+        }
+        Ok(())
+    }
+
+    fn give_outputs(&mut self, pid: Pid, clocks: Now) -> Step {
+        let mut was_member = self.running(pid).is_member;
+        while let Some(action) = self.running(pid).core.poll_action() {
+            self.act(pid, clocks, action)?;
+            if !self.goes_on(pid, clocks)? {
+                return Ok(());
+            }
+            was_member |= self.running(pid).is_member;
+        }
+        let mut datagram = Vec::new();
+        while let Some(to) = self.running(pid).core.poll_datagram(clocks, &mut datagram) {
+            Self::demand_true_clock(pid, clocks, &datagram)?;
+            self.send_datagram(pid, clocks, to, &datagram)?;
+            if !self.goes_on(pid, clocks)? {
+                return Ok(());
+            }
+        }
+        while let Some((to, datagram)) = self.running(pid).network_layer.poll_delayed(clocks.monotonic) {
+            self.deliver_datagram(pid.node, to, datagram);
+        }
+        self.give_answers(pid, was_member)
+    }
+
+    /// Counts one output against the process's fuse, and tells whether the turn goes on.
+    fn goes_on(&mut self, pid: Pid, clocks: Now) -> Step<bool> {
+        if let Some(fault_trigger) = self
+            .process(pid)
+            .and_then(|process| process.fault_trigger.take_if(|fault_trigger| fault_trigger.burn()))
+        {
+            self.tally.reach(Probe::StruckMidIteration);
+            self.inject(pid.node, fault_trigger.fault)?;
+        }
+        let now = self.now;
+        let Some(process) = self.process(pid) else { return Ok(false) };
+        process.interrupted = (process.busy_until > now).then_some(clocks);
+        Ok(process.interrupted.is_none())
+    }
+
+    fn act(&mut self, pid: Pid, clocks: Now, action: Action) -> Step {
+        match action {
+            Action::Disk(job) => self.queue_job(pid, job),
+            Action::Arbiter(request) => {
+                self.judge_proposal(pid, &request)?;
+                self.ask_arbiter(pid, clocks, request)
+            }
+            Action::Call { call, to, request } => self.send_call(pid, clocks, (to, call), request),
+            Action::Reply { call, reply } => self.send_reply(pid, clocks, call, reply)?,
+            Action::Discard(_) => {}
+            Action::Tell(event) => self.hear_event(pid, &event)?,
+            Action::Stop(fatal) => self.stop_for_good_reason(pid.node, &fatal)?,
+        }
+        Ok(())
+    }
+
+    fn hear_event(&mut self, pid: Pid, event: &Event) -> Step {
+        let is_routine = matches!(event, Event::Checkpointed { .. });
+        self.say_of(if is_routine { Trace::Jobs } else { Trace::Events }, pid.node, format_args!("{event}"));
+        self.observations.push(Observation::Event(pid.node, event.clone()));
+        let process = self.running(pid);
+        let started = process.started;
+        match event {
+            Event::Began { .. } => {
+                process.is_member = true;
+                self.hosts[pid.node.index()].wear.note_admitted(started);
+                if let Some(span) = self.hosts[pid.node.index()].stall_at_epochs {
+                    self.pause(pid.node, span);
+                }
+            }
+            Event::Evicted { .. } | Event::Drained { .. } => process.is_member = false,
+            Event::Damaged { .. } | Event::Corruption { .. } | Event::FeedDamaged { .. } => {
+                let has_cause = self.hosts[pid.node.index()].wear.was_ever_harmed;
+                demand!(has_cause, Alarms, "{:?} was never harmed, but: {event}", pid.node);
+            }
+            _ => {}
+        }
+        self.checker.note_event(pid.node, started, event)?;
+        if let Some(probe) = Probe::of_event(event) {
+            self.reach(probe, pid.node);
+        }
+        Ok(())
+    }
+
+    /// Only a folder that holds answers which an operator gave up may stop a node. The operator then does as
+    /// the message says.
+    fn stop_for_good_reason(&mut self, node: NodeId, fatal: &Fatal) -> Step {
+        let name = self.grid().name(node);
+        let Fatal::Forked { .. } = fatal else { fail!(Alarms, "{name} stopped: {fatal}") };
+        demand!(self.checker.expect == Expect::LostAnswers, Alarms, "{name} stopped: {fatal}");
+        self.tally.reach(Probe::Forked);
+        self.stop(node, Death::Killed);
+        self.hosts[node.index()].disk.wipe();
+        self.start(node)
+    }
+
+    fn note_applied(&mut self, pid: Pid) -> Step {
+        let process = self.running(pid);
+        let Some(ledger) = process.core.ledger().filter(|ledger| ledger.applied() != process.applied) else {
+            return Ok(());
+        };
+        let (epoch, point) = (ledger.applied_epoch(), ledger.applied());
+        process.applied = point;
+        self.checker.note_applied(pid.node, epoch, point)
+    }
+}
