@@ -76,6 +76,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [feed-integrity](feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
 | [changing](changing.md) | Drains, moves and the number of replicas. |
 | [import](import.md) | Resuming after IDs are forgotten. |
+| [settings](settings.md) | Which settings an operator sees, what `dev` takes, and the production build. |
 | [shipping](shipping.md) | The units, under a real systemd. |
 | [runbook](runbook.md) | Every alert and procedure, followed by a newcomer. |
 | [new-user](new-user.md) | The README and every guide, followed by another. |

@@ -23,7 +23,7 @@ impl ClusterFile {
     }
 }
 
-/// The nodes in a list such as `r0s0,r1s2`. `r1` stands for a whole replica, and `all` for every node.
+/// The nodes in a list such as `r0s0,r1s2`. `r1` stands for a whole replica set, and `all` for every node.
 pub fn select<'a>(cluster: &Cluster, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<NodeSet> {
     let grid = cluster.grid;
     names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {

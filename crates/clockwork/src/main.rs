@@ -3,6 +3,7 @@
 mod cluster_file;
 mod commands;
 mod feed_survey;
+mod help;
 mod hosts;
 mod log;
 mod network;
@@ -14,21 +15,24 @@ mod survey;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::{
-    arbiter, backup, bench, bench_edge, certificate, change, completions, demo, dev, doctor, edge, fault,
-    feed, import, init, inspect, node, recover, request, restore, status,
+    arbiter, backup, certificate, change, completions, dev, doctor, edge, feed, import, init, inspect, node,
+    recover, request, restore, status,
 };
+#[cfg(feature = "rigs")]
+use commands::{bench, bench_edge, demo, fault};
 
-/// A replicated ledger for card authorizations. Start with `clockwork demo`.
+/// A replicated ledger for card authorizations.
 #[derive(Debug, Parser)]
 #[command(name = "clockwork", version, max_term_width = 110, after_help = log::HELP)]
 enum Command {
     /// Start a cluster, pay, kill a replica under load, bring it back, and check every answer
+    #[cfg(feature = "rigs")]
     Demo,
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(dev::Args),
-    /// Write a cluster file for given hosts, and create the certificates and the arbiter's configuration
+    /// Write a cluster file for given hosts, with certificates and the arbiter's configuration
     Init(init::Args),
     /// Measure this host and its links, and recommend the timing
     Doctor(doctor::Args),
@@ -50,19 +54,26 @@ enum Command {
     Feed(feed::Args),
     /// Open the accounts of a CSV file
     Import(import::Args),
-    /// Send a trace or generated traffic, and report the waits
+    /// Send a trace or generated traffic, and report the latency
+    #[cfg(feature = "rigs")]
     Load(load::command::Args),
     /// Merge the reports of a load that ran in parts
+    #[cfg(feature = "rigs")]
     Merge(load::merge::Args),
     /// Check histories against the promises
+    #[cfg(feature = "rigs")]
     Check(check::command::Args),
     /// Inject clock, network and disk faults into running nodes
+    #[cfg(feature = "rigs")]
     Fault(fault::Args),
     /// Run a cluster of its own under load and faults, and check every answer
+    #[cfg(feature = "rigs")]
     Chaos(harness::chaos::command::Args),
     /// Measure a cluster of its own under load and a fault, and check the answers
+    #[cfg(feature = "rigs")]
     Bench(bench::Args),
     /// Measure one edge in front of a cluster of its own, and check the answers
+    #[cfg(feature = "rigs")]
     BenchEdge(bench_edge::Args),
     /// Take an online backup, or verify one
     Backup(backup::Args),
@@ -78,7 +89,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let matches = help::grouped(Command::command()).get_matches();
+    let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let (format, outcome) = match log::Format::chosen() {
         Ok(format) => {
             // The last lines of the log often explain the error, so they are written first.
@@ -94,11 +106,13 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
+    #[cfg(feature = "rigs")]
     if let Command::Load(_) | Command::Bench(_) = command {
-        // The load's page faults would be counted as the cluster's waits.
+        // The load's page faults would be counted as the cluster's latency.
         net::host::keep_freed_memory();
     }
     match command {
+        #[cfg(feature = "rigs")]
         Command::Demo => demo::run(),
         Command::Dev(args) => dev::run(&args),
         Command::Init(args) => init::run(&args),
@@ -112,12 +126,19 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Request(command) => request::run(&command),
         Command::Feed(args) => feed::run(&args),
         Command::Import(args) => import::run(&args),
+        #[cfg(feature = "rigs")]
         Command::Load(args) => load::command::run(args),
+        #[cfg(feature = "rigs")]
         Command::Merge(args) => load::merge::run(&args),
+        #[cfg(feature = "rigs")]
         Command::Check(args) => check::command::run(args),
+        #[cfg(feature = "rigs")]
         Command::Fault(args) => fault::run(&args),
+        #[cfg(feature = "rigs")]
         Command::Chaos(args) => harness::chaos::command::run(args),
+        #[cfg(feature = "rigs")]
         Command::Bench(args) => bench::run(&args),
+        #[cfg(feature = "rigs")]
         Command::BenchEdge(args) => bench_edge::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(&args),

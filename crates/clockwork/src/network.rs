@@ -8,14 +8,16 @@ use std::time::Duration;
 use config::Override;
 use types::{Grid, Settings, Tuning};
 
-/// A node sends each peer a frame in every slot. Beyond this many nodes, halving that gains what the wait loses.
+/// A node sends each peer a frame in every slot. Beyond this many nodes, sending half as many frames saves
+/// as much latency as a slot of twice the length adds.
 const MOST_NODES_FOR_SHORT_SLOTS: usize = 8;
 
 /// It outlasts most silences of a healthy link. At the peak a failover takes nearly three times as long, because what
 /// has piled up must cross the network too.
 pub const CRASHED_AFTER: Duration = Duration::from_millis(70);
 
-/// A survivor that takes over the gateways of a lost replica doubles their turns, and so gets no more packets.
+/// A survivor that takes over the gateways of a lost replica set doubles the time between their send windows,
+/// and so gets no more packets.
 const SEND_WINDOW_BUDGET_PER_S: u64 = 35_000;
 const LONGEST_SEND_WINDOW: Duration = Duration::from_millis(8);
 

@@ -1,4 +1,4 @@
-//! From what a ledger must hold and how fast, to its shards and each node's budgets.
+//! From what a ledger must store and how fast, to its shards and each node's budgets.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use types::{Grid, Settings};
 
 use crate::output::{count, size};
 
-/// What a remembered request takes of `id_memory`, and a command of the log.
+/// What an entry of the idempotency table takes of `id_memory`, and a command of the log.
 const IDEMPOTENCY_ENTRY_BYTES: f64 = 44.0;
 const LOGGED_BYTES: f64 = 40.0;
 
@@ -24,11 +24,11 @@ const LEAST_BUDGET: u64 = 64 * MIB;
 const MEMORY_FOR_BUDGETS: f64 = 0.75;
 const DISK_FOR_BUDGET: f64 = 0.8;
 
-/// The log must hold what arrives while a joiner copies a checkpoint.
+/// The log must keep what arrives while a joiner copies a checkpoint.
 const LEAST_LOG: Duration = Duration::from_secs(60);
 
 /// All sequencers together may send a shard this many times its peak, so that a stall's backlog drains quickly even
-/// with a replica gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
+/// with a replica set gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
 /// fills its queues, frames come late, and healthy nodes are evicted.
 const FRAMES_OVER_PEAK: f64 = 6.0;
 const LEAST_FRAMED_PER_S: f64 = 125e6;
@@ -38,8 +38,8 @@ const LEAST_FRAMED_PER_S: f64 = 125e6;
 const COPY_TIME: Duration = Duration::from_secs(120);
 const LEAST_COPIED_PER_S: u64 = 64 * MIB;
 
-/// Requests a second for each core of a replica. Packets set this, not the ledger, and it leaves a lone replica
-/// room for the gateways of a lost one.
+/// Requests a second for each core of a replica set. Packets set this, not the ledger, and it leaves a lone replica
+/// set the capacity for the gateways of a lost one.
 const RATE_FOR_A_CORE: u64 = 50_000;
 
 /// The ledger and the machines that a cluster is sized for.
@@ -73,7 +73,7 @@ pub struct Demand {
     disk: ByteSize,
 }
 
-/// How a replica is laid out.
+/// How a replica set is laid out.
 #[derive(Clone, Copy, Debug)]
 pub struct Spread {
     pub shards: u8,
@@ -223,7 +223,7 @@ mod tests {
     }
 
     #[test]
-    fn holds_get_room_beside_the_accounts_and_within_their_quarter() {
+    fn holds_get_memory_beside_the_accounts_and_within_their_quarter() {
         assert_eq!(Demand { holds: 1_000, ..KESTREL }.account_bytes() - KESTREL.account_bytes(), 240_000.0);
         assert_eq!(Demand { accounts: 10, holds: 1_000, ..KESTREL }.account_bytes(), 960_000.0);
         assert_eq!(Demand { holds: 200_000_000, ..KESTREL }.fewest_shards(2, USUAL).unwrap(), 12);

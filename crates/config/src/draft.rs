@@ -9,12 +9,17 @@ use toml::{Table, Value};
 use types::{ClusterId, Grid, NodeId};
 
 use crate::edit::edit;
-use crate::file::{self, ADDRESS_KEYS, File, SECTIONS};
+use crate::file::{self, ADDRESS_KEYS, File, SECTIONS, TESTING_KEYS};
 use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, absolute, invalid, resolve};
 
 const OPENING: &str = "\
 # A Clockwork cluster. Every node, the arbiter and every tool reads the same file.
 # A setting that is commented out shows its default.
+";
+
+const TESTING: &str = "
+# ---- For tests and experiments: see docs/operating.md ----
+
 ";
 
 const PROCESSES: &str = "
@@ -25,7 +30,8 @@ const PROCESSES: &str = "
 
 ";
 
-/// One `key=value` from a command line. The key may have dots, as in `nodes.r0s0.data_dir`.
+/// One `key=value` from a command line. The key may have dots, as in `nodes.r0s0.data_dir`. A key of the
+/// `[testing]` table needs no prefix.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Override {
     key: String,
@@ -36,7 +42,13 @@ impl Override {
     /// Sets `key`. A value that is not TOML is taken as a string, so that sizes need no quotes.
     pub fn new(key: &str, value: impl Display) -> Self {
         let text = value.to_string();
-        Self { key: key.to_owned(), value: text.parse().unwrap_or(Value::String(text)) }
+        let key = if TESTING_KEYS.contains(&key) { format!("testing.{key}") } else { key.to_owned() };
+        Self { key, value: text.parse().unwrap_or(Value::String(text)) }
+    }
+
+    /// Whether this sets the top-level `key`.
+    pub fn sets(&self, key: &str) -> bool {
+        self.key == key
     }
 
     /// Sets the URLs of etcd's members.
@@ -164,13 +176,13 @@ impl Draft {
     }
 
     fn file(&self) -> Result<File, Mistake> {
+        file::check_for_old_keys(&self.keys)?;
         self.keys.clone().try_into().map_err(|error| Mistake(error.to_string().trim().replace('\n', " ")))
     }
 
     fn render(&self, cluster: &Cluster) -> String {
         let defaults = File {
             frame_bytes: Some(Size(cluster.settings.frame_bytes.into())),
-            checkpoint_every: Some(Size(cluster.settings.checkpoint_every)),
             log_bytes: Some(Size(cluster.tuning.log_bytes)),
             ..File::default()
         };
@@ -187,6 +199,9 @@ impl Draft {
                     (None, None) => format!("\n# {key} =\n"),
                 };
             }
+        }
+        if let Some(testing) = unwritten.remove_entry("testing") {
+            text += &format!("{TESTING}{}", Table::from_iter([testing]));
         }
         format!("{text}{PROCESSES}{unwritten}")
     }

@@ -18,13 +18,19 @@ pub(crate) struct Section {
     pub keys: &'static [(&'static str, &'static [&'static str])],
 }
 
-/// Declares each key once, with its default and the comment that goes above it in a written file.
+/// Declares each key once, with its default and the comment that goes above it in a written file. The keys of
+/// `[testing]` are written only if they are set.
 macro_rules! keys {
-    ($($heading:literal { $($(#[doc = $comment:literal])+ $key:ident: $type:ty = $default:expr,)+ })+) => {
+    (
+        $($heading:literal { $($(#[doc = $comment:literal])+ $key:ident: $type:ty = $default:expr,)+ })+
+        [testing] { $($(#[$test_comment:meta])+ $test_key:ident: $test_type:ty = $test_default:expr,)+ }
+    ) => {
         #[derive(Clone, Debug, Serialize, Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub(crate) struct File {
             $($(pub $key: $type,)+)+
+            #[serde(skip_serializing)]
+            pub testing: TestingTable,
             #[serde(skip_serializing)]
             pub arbiter: Option<ArbiterTable>,
             #[serde(skip_serializing)]
@@ -33,9 +39,25 @@ macro_rules! keys {
 
         impl Default for File {
             fn default() -> Self {
-                Self { $($($key: $default,)+)+ arbiter: None, nodes: BTreeMap::new() }
+                let testing = TestingTable { $($test_key: $test_default,)+ };
+                Self { $($($key: $default,)+)+ testing, arbiter: None, nodes: BTreeMap::new() }
             }
         }
+
+        /// The settings for tests and experiments, which an operator has no reason to change.
+        #[derive(Clone, Debug, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub(crate) struct TestingTable {
+            $($(#[$test_comment])+ pub $test_key: $test_type,)+
+        }
+
+        impl Default for TestingTable {
+            fn default() -> Self {
+                File::default().testing
+            }
+        }
+
+        pub(crate) const TESTING_KEYS: &[&str] = &[$(stringify!($test_key)),+];
 
         pub(crate) const SECTIONS: &[Section] =
             &[$(Section { heading: $heading, keys: &[$((stringify!($key), &[$($comment),+])),+] }),+];
@@ -46,78 +68,82 @@ keys! {
     "Fixed once the arbiter's configuration has been created" {
         /// Tells this cluster from every other: 16 hexadecimal digits.
         id: Option<String> = None,
-        /// Nodes in each replica. Accounts are hashed to them.
+        /// Accounts are hashed to this many shards. A replica set has one node of each.
         shards: u8 = Settings::default().shards,
         /// A shard with fewer live replicas refuses requests. At 1, a lone survivor answers from one disk.
         min_copies: u8 = Settings::default().min_copies,
         /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
         /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
-        /// Each node's memory for the idempotency table: allow 44 bytes for each that a shard gets in one
-        /// retry window. An ID from a fast clock stays longer by its lead, and may take several times that
-        /// room, but holds up no other. When it is full, new requests are refused.
+        /// Each node's memory for the idempotency table: allow 44 bytes for each request that a shard gets in
+        /// one retry window. An ID from a fast clock stays longer by its lead, and may take several times that
+        /// space, but does not keep other IDs from expiring. When it is full, new requests are refused.
         id_memory: Size = Size(Settings::default().id_memory),
-        /// A request's ID is remembered for at least this long.
+        /// A retry gets the first answer for at least this long from the time in the request's ID.
         retry_window_millis: u64 = Settings::default().retry_window_millis,
         /// The length of a slot.
         slot_micros: u32 = Settings::default().slot_micros,
         /// The most commands that a sequencer sends one shard in one slot. By default 512 KiB, or what fits the log.
         frame_bytes: Option<Size> = None,
-        /// The most commands between two checkpoints. By default a quarter of the log.
-        checkpoint_every: Option<Size> = None,
         /// Each node's disk, such as "20 GiB". The log gets a third of what checkpoints leave, up to 8 GiB.
         disk_budget: Option<Size> = None,
         /// The size of the log, in place of what disk_budget would give it.
         log_bytes: Option<Size> = None,
     }
     "Followed by running processes, as the nodes' addresses are" {
-        /// Full replicas of the ledger. To survive f failures, have f + 1. `clockwork replica` changes it.
+        /// Replicas of each shard. To survive f failures, have f + 1. `clockwork replica` changes it.
         replicas: u8 = 2,
     }
     "Read when a node starts" {
-        /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
-        loss_bound: u32 = Tuning::default().loss_bound,
         /// This many missed frames mark a node as crashed. The default waits out a pause of 40 ms.
         crash_after: u32 = Tuning::default().crash_after,
         /// A sync that takes this many slots marks the disk as hung.
         hung_after: u32 = Tuning::default().hung_after,
         /// How far two slot clocks may differ.
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
-        /// The most requests that a sequencer keeps unanswered. Beyond it, gateways are told `overloaded`.
-        sequencer_bytes: Size = Size(Tuning::default().sequencer_bytes),
-        /// The size of one file of a checkpoint.
-        part_bytes: Size = Size(Tuning::default().part_bytes.into()),
         /// How fast a checkpoint is written.
         checkpoint_bytes_per_s: Size = Size(Tuning::default().checkpoint_bytes_per_s),
         /// How fast a joiner copies a checkpoint.
         copy_bytes_per_s: Size = Size(Tuning::default().copy_bytes_per_s),
-        /// How many streams a joiner copies on.
-        copy_streams: u8 = Tuning::default().copy_streams,
-        /// How fast files are read again in search of corruption.
-        scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
         /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
         /// for as long as a reader may be away. With 0 there is no feed.
         feed_bytes: Size = Size(0),
         /// The folder with the certificates. Its files are read again whenever they change.
         certificates: PathBuf = "certificates".into(),
-        /// The key for one node's frames to another is replaced after this much, or after an hour.
-        frame_key_bytes: Size = Size(16 * bytesize::GIB),
         /// The largest packet between nodes, such as 1500. By default each route's own.
         mtu: Option<usize> = None,
+        /// The messages a second that a node aims to get from its gateways, by giving each a send window:
+        /// a moment at which it may send. Each message takes a packet each way.
+        send_window_budget_per_s: u64 = 50_000,
+        /// The longest time between a gateway's send windows, even if the budget is then exceeded.
+        longest_send_window_micros: u64 = 4_000,
+    }
+    [testing] {
+        /// The most commands between two checkpoints. By default a quarter of the log.
+        checkpoint_every: Option<Size> = None,
+        /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
+        loss_bound: u32 = Tuning::default().loss_bound,
+        /// The most requests that a sequencer keeps unanswered. Beyond it, gateways are told `overloaded`.
+        sequencer_bytes: Size = Size(Tuning::default().sequencer_bytes),
+        /// The size of one file of a checkpoint.
+        part_bytes: Size = Size(Tuning::default().part_bytes.into()),
+        /// How fast files are read again in search of corruption.
+        scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
+        /// The key for one node's frames to another is replaced after this much, or after an hour.
+        frame_key_bytes: Size = Size(16 * bytesize::GIB),
         /// Whether a node takes all of `id_memory` as it starts, instead of as IDs come. In a virtual machine, taking
         /// memory under load delays answers.
         touch_id_memory: bool = true,
         /// Threads that talk to gateways. By default chosen from the number of cores.
         router_threads: Option<usize> = None,
-        /// The messages a second that a node aims to get from its gateways, by giving them turns. Each takes a
-        /// packet each way.
-        send_window_budget_per_s: u64 = 50_000,
-        /// The longest time between a gateway's turns, even if the budget is then exceeded.
-        longest_send_window_micros: u64 = 4_000,
         /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
         allow_faults: bool = false,
         /// Seeds the clock and network layers.
         fault_seed: u64 = 0,
+        /// Whether a new file, such as the log, takes all its disk space at once, instead of as it is written.
+        reserve_disk: bool = true,
+        /// Whether every ID that is older than the retry window is refused, as it would be once `id_memory` is full.
+        enforce_retry_window: bool = Tuning::default().enforce_retry_window,
     }
 }
 
@@ -132,6 +158,32 @@ pub(crate) struct NodeTable {
     pub data_dir: Option<PathBuf>,
     #[serde(default)]
     pub faults: types::fault_injection::Faults,
+}
+
+/// Keys of release 0.1, each with the name that it has now.
+const RENAMED_KEYS: [(&str, &str); 4] = [
+    ("lane_bytes", "sequencer_bytes"),
+    ("door_threads", "router_threads"),
+    ("turn_budget_per_s", "send_window_budget_per_s"),
+    ("longest_turn_micros", "longest_send_window_micros"),
+];
+
+/// Fails if the top-level `keys` have any of release 0.1 that have since changed, and says what to do about each.
+pub(crate) fn check_for_old_keys(keys: &toml::Table) -> Result<(), Mistake> {
+    let advice = |key: &str| {
+        let new_name = RENAMED_KEYS.iter().find(|(old, _)| *old == key).map(|&(_, new)| new);
+        match (new_name, TESTING_KEYS.contains(&new_name.unwrap_or(key))) {
+            (Some(new), true) => Some(format!("rename `{key}` to `{new}` and move it to a [testing] table")),
+            (Some(new), false) => Some(format!("rename `{key}` to `{new}`")),
+            (None, true) => Some(format!("move `{key}` to a [testing] table")),
+            (None, false) => (key == "copy_streams").then(|| format!("remove `{key}`")),
+        }
+    };
+    let advice: Vec<_> = keys.keys().filter_map(|key| advice(key)).collect();
+    if advice.is_empty() {
+        return Ok(());
+    }
+    Err(Mistake(format!("some keys have changed since release 0.1: {}", advice.join("; "))))
 }
 
 /// Puts an error of the TOML parser on one line, with the line of `text` that it is about.

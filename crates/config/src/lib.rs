@@ -59,11 +59,13 @@ pub struct Cluster {
     pub mtu: Option<usize>,
     /// Whether a node takes all of `id_memory` as it starts.
     pub touch_id_memory: bool,
+    /// Whether a new file takes all its disk space at once.
+    pub reserve_disk: bool,
     /// Threads that talk to gateways. `None`: choose by the number of cores.
     pub router_threads: Option<usize>,
     /// The messages a second that a node aims to get from its gateways.
     pub send_window_budget_per_s: u64,
-    /// The longest time between a gateway's turns.
+    /// The longest time between a gateway's send windows.
     pub longest_send_window_micros: u64,
     /// Whether faults may be injected.
     pub allow_faults: bool,
@@ -150,7 +152,10 @@ impl Cluster {
 
     /// Checks `text`, as the contents of the file at `path`.
     pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
-        let file = toml::from_str(text).map_err(|error| invalid(path, file::locate(&error, text)))?;
+        let located = |error| invalid(path, file::locate(&error, text));
+        file::check_for_old_keys(&text.parse().map_err(located)?)
+            .map_err(|mistake| invalid(path, mistake))?;
+        let file = toml::from_str(text).map_err(located)?;
         resolve::cluster(&file, &absolute(path)?).map_err(|mistake| invalid(path, mistake))
     }
 

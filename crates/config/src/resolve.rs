@@ -14,15 +14,15 @@ use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};
 
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
-/// One entry holds a frame of every sequencer, each behind a sequencer number and a length.
+/// One entry contains a frame of every sequencer, each behind a sequencer number and a length.
 const MOST_ENTRY: u64 = 16 * MIB;
-const FRAME_HEAD: u64 = 5;
+const FRAME_HEADER: u64 = 5;
 /// A frame takes one command even if that is more than `frame_bytes`.
 const LONGEST_COMMAND: u64 = (Request::HEAD_BYTES + Request::MAX_PAYLOAD_BYTES) as u64;
 
 macro_rules! require {
-    ($holds:expr, $($advice:tt)+) => {
-        if !$holds {
+    ($condition:expr, $($advice:tt)+) => {
+        if !$condition {
             return Err(Mistake(format!($($advice)+)));
         }
     };
@@ -58,10 +58,12 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         nodes: grid.nodes().iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()?,
         arbiter: arbiter.resolve(folder, &certificates)?,
         certificates: Certificates { folder: certificates, chosen: None },
-        frame_key_bytes: size_within("frame_key_bytes", file.frame_key_bytes, KIB, 64 * GIB)?,
+        frame_key_bytes: size_within("frame_key_bytes", file.testing.frame_key_bytes, KIB, 64 * GIB)?,
         mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
-        touch_id_memory: file.touch_id_memory,
+        touch_id_memory: file.testing.touch_id_memory,
+        reserve_disk: file.testing.reserve_disk,
         router_threads: file
+            .testing
             .router_threads
             .map(|count| within("router_threads", count, 1..=64))
             .transpose()?,
@@ -75,8 +77,8 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
             file.longest_send_window_micros,
             0..=8_000,
         )?,
-        allow_faults: file.allow_faults,
-        fault_seed: file.fault_seed,
+        allow_faults: file.testing.allow_faults,
+        fault_seed: file.testing.fault_seed,
     };
     check_nothing_is_shared(&cluster)?;
     Ok(cluster)
@@ -124,7 +126,7 @@ fn log_bytes(file: &File) -> Result<u64, Mistake> {
             let least = Size(with_log(LEAST_LOG).next_multiple_of(MIB));
             require!(
                 budget >= least,
-                "disk_budget is {budget}, which leaves no room for the log; \
+                "disk_budget is {budget}, which leaves no space for the log; \
                  make it well over {least}, or lower account_memory or id_memory"
             );
             Ok(((budget.0 - with_log(0)) / 3 / MIB * MIB).min(MOST_DERIVED_LOG))
@@ -133,7 +135,8 @@ fn log_bytes(file: &File) -> Result<u64, Mistake> {
 }
 
 fn tuning(file: &File) -> Result<Tuning, Mistake> {
-    let File { loss_bound, crash_after, hung_after, .. } = *file;
+    let File { crash_after, hung_after, .. } = *file;
+    let loss_bound = file.testing.loss_bound;
     require!(
         crash_after > loss_bound,
         "crash_after is {crash_after}, so ordinary losses would evict a node; \
@@ -152,23 +155,24 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         hung_after,
         redial_millis: Tuning::default().redial_millis,
         skew_bound_micros: within("skew_bound_micros", file.skew_bound_micros, 1..=10_000_000)?,
-        sequencer_bytes: size_within("sequencer_bytes", file.sequencer_bytes, 64 * KIB, 16 * GIB)?,
+        sequencer_bytes: size_within("sequencer_bytes", file.testing.sequencer_bytes, 64 * KIB, 16 * GIB)?,
         log_bytes: log_bytes(file)?,
-        part_bytes: size_within("part_bytes", file.part_bytes, 4 * KIB, 16 * MIB)? as u32,
+        part_bytes: size_within("part_bytes", file.testing.part_bytes, 4 * KIB, 16 * MIB)? as u32,
         checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
         copy_bytes_per_s: rate("copy_bytes_per_s", file.copy_bytes_per_s)?,
-        copy_streams: within("copy_streams", file.copy_streams, 1..=32)?,
-        scrub_bytes_per_s: rate("scrub_bytes_per_s", file.scrub_bytes_per_s)?,
+        copy_streams: Tuning::default().copy_streams,
+        scrub_bytes_per_s: rate("scrub_bytes_per_s", file.testing.scrub_bytes_per_s)?,
         feed_bytes: match file.feed_bytes {
             Size(0) => 0,
             size => size_within("feed_bytes", size, MIB, TIB)?,
         },
+        enforce_retry_window: file.testing.enforce_retry_window,
     })
 }
 
 fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake> {
     let most_between = log_bytes / 4;
-    let checkpoint_every = file.checkpoint_every.unwrap_or(Size(most_between));
+    let checkpoint_every = file.testing.checkpoint_every.unwrap_or(Size(most_between));
     Ok(Settings {
         shards: grid.shards,
         slot_micros: within("slot_micros", file.slot_micros, 100..=100_000)?,
@@ -183,7 +187,7 @@ fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake
 
 fn frame_bytes(file: &File, grid: Grid, log_bytes: u64) -> Result<u32, Mistake> {
     let nodes = grid.size() as u64;
-    let most = ((log_bytes / 8).min(MOST_ENTRY) / nodes - FRAME_HEAD) / KIB * KIB;
+    let most = ((log_bytes / 8).min(MOST_ENTRY) / nodes - FRAME_HEADER) / KIB * KIB;
     require!(
         most >= LONGEST_COMMAND,
         "a log of {} is too small for a slot of {nodes} sequencers; raise log_bytes or disk_budget",
@@ -203,8 +207,8 @@ fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig
     let table = table.ok_or_else(|| Mistake(format!("add a [nodes.{name}] table with its addresses")))?;
     let faults = table.faults;
     require!(
-        file.allow_faults || faults.is_none(),
-        "{name} has faults; remove them or set allow_faults = true"
+        file.testing.allow_faults || faults.is_none(),
+        "{name} has faults; remove them or set allow_faults = true in [testing]"
     );
     faults.validate().map_err(|error| Mistake(format!("{name}'s {error}")))?;
     require!(

@@ -45,10 +45,7 @@ fn changing_a_file_keeps_the_operators_comments_and_every_line_that_need_not_cha
     draft(2, 1, &[]).write(&path).unwrap();
     let ours = fs::read_to_string(&path)
         .unwrap()
-        .replace(
-            "\nreplicas = 2",
-            "\n# Ask Ada first.\nsequencer_bytes = 8_000_000\nreplicas = 2 # since May",
-        )
+        .replace("\nreplicas = 2", "\n# Ask Ada first.\nfeed_bytes = 8_000_000\nreplicas = 2 # since May")
         .replace("[nodes.r1s0]", "# In the cellar.\n[nodes.r1s0]");
     fs::write(&path, &ours).unwrap();
 
@@ -60,6 +57,33 @@ fn changing_a_file_keeps_the_operators_comments_and_every_line_that_need_not_cha
     let smaller = Draft::read(&path).unwrap().with(&[Override::new("replicas", 2)]).without_node("r2s0");
     smaller.write(&path).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), ours);
+}
+
+#[test]
+fn a_key_for_tests_is_set_by_its_bare_name_and_written_only_if_set() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    draft(2, 1, &[]).write(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(!text.contains("testing") && !text.contains("allow_faults"), "{text}");
+
+    Draft::read(&path).unwrap().with(&[Override::new("allow_faults", true)]).write(&path).unwrap();
+    assert!(fs::read_to_string(&path).unwrap().contains("[testing]\nallow_faults = true\n"));
+    assert!(Cluster::load(&path).unwrap().allow_faults);
+}
+
+#[test]
+fn a_file_of_the_first_release_is_told_every_change_at_once() {
+    let text = "door_threads = 2\nturn_budget_per_s = 35000\nallow_faults = true\ncopy_streams = 4\n";
+    let error = Cluster::parse(text, Path::new("cluster.toml")).unwrap_err().to_string();
+    for advice in [
+        "rename `door_threads` to `router_threads` and move it to a [testing] table",
+        "rename `turn_budget_per_s` to `send_window_budget_per_s`",
+        "move `allow_faults` to a [testing] table",
+        "remove `copy_streams`",
+    ] {
+        assert!(error.contains(advice), "{error}");
+    }
 }
 
 #[test]
@@ -102,6 +126,7 @@ fn each_mistake_is_named_with_what_to_do() {
         ("disk_budget=2 GiB", "well over 2307 MiB"),
         ("frame_bytes=8 MiB", "to 8191 KiB"),
         ("checkpoint_every=65 MiB", "to 64 MiB"),
+        ("lane_bytes=1 MiB", "rename `lane_bytes` to `sequencer_bytes`"),
         ("crash_afer=4", "unknown field `crash_afer`"),
         ("nodes.r1s0.admin=127.0.0.1:7010", "r0s0.frames and r1s0.admin are both"),
         ("nodes.r1s0.data_dir=r0s0", "r0s0 and r1s0 share a data_dir"),

@@ -45,7 +45,7 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     }
     let node = cluster.node(me);
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
-    let disk = FileDisk::open(&node.data_dir)?;
+    let disk = FileDisk::open(&node.data_dir)?.reserving_space(cluster.reserve_disk);
     let ports = Ports::open(node)?;
     let disk_faults = disk.faults();
     let store = Arc::new(open_store(disk, cluster, me, machine)?);

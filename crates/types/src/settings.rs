@@ -88,6 +88,8 @@ pub struct Tuning {
     pub scrub_bytes_per_s: u64,
     /// The room for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
+    /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
+    pub enforce_retry_window: bool,
 }
 
 impl Tuning {
@@ -114,6 +116,7 @@ impl Default for Tuning {
             copy_streams: 4,
             scrub_bytes_per_s: 8 * MIB,
             feed_bytes: 0,
+            enforce_retry_window: false,
         }
     }
 }

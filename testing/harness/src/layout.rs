@@ -47,6 +47,20 @@ impl Layout {
         Ok(Self::sharing(grid, memory, disk).sharing_cores(cores))
     }
 
+    /// For `dev`, with the user's `overrides`: it has the limits of [`filling`](Self::filling) this machine, and a
+    /// feed, but takes disk space only as it is written.
+    ///
+    /// Light traffic never fills so large an idempotency table, and would never meet `too_old`. So the retry window is
+    /// enforced, unless the user has sized the table and can watch it fill as a deployed one does.
+    pub fn for_development(grid: Grid, folder: &Path, overrides: &[Override]) -> Result<Self, LocalError> {
+        let is_table_sized = overrides.iter().any(|it| it.sets("id_memory"));
+        Ok(Self::filling(grid, net::host::usable_memory(), folder)?
+            .with_feed()
+            .set("reserve_disk", false)
+            .set("enforce_retry_window", !is_table_sized)
+            .with(overrides))
+    }
+
     /// The shards that suit a machine of so many `cores`. One shard's thread cannot keep up with the bursts of
     /// what 32 cores can offer, and each further one costs every node more frames and the disk more syncs.
     pub fn shards_for(cores: usize) -> u8 {

@@ -88,7 +88,8 @@ impl Backup {
         let path = &cluster.node(node).data_dir;
         let identity = Identity { cluster: cluster.id, node, shard: cluster.grid.shard_of(node) };
         let memory = self.memory.clone();
-        let folder = Store::open(FileDisk::open(path)?, identity, cluster.settings, cluster.tuning, memory)?;
+        let disk = FileDisk::open(path)?.reserving_space(cluster.reserve_disk);
+        let folder = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
         match folder.run(Job::Recover)? {
             Done::Recovered(Recovery::Blank) => Ok(folder),
             _ => Err(BackupError::Occupied(path.clone())),

@@ -22,10 +22,10 @@ const SURVIVOR: NodeId = NodeId(1);
 const CARD: AccountId = AccountId(4242_4242_4242_4242);
 const ACCOUNTS: Accounts = Accounts { count: 20_000, opening_balance: 100_000, limit: 0, profile_bytes: 0 };
 const GATEWAYS: u32 = 16;
-/// How long each stretch of the load lasts.
-const SCENE: Duration = Duration::from_millis(1_500);
+/// How long each phase of the load lasts.
+const PHASE: Duration = Duration::from_millis(1_500);
 /// Longer than anything should take, even on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const INTERRUPTED: u8 = 130;
 
 pub fn run() -> anyhow::Result<ExitCode> {
@@ -83,9 +83,9 @@ impl<'a> Demo<'a> {
         let began = Instant::now();
         let mut local = LocalCluster::create(&env::current_exe()?, folder, &Layout::small(GRID))?;
         local.start_all()?;
-        local.wait_until_serving(GRID.nodes(), PATIENCE)?;
+        local.wait_until_serving(GRID.nodes(), TIMEOUT)?;
         let issuer = local.cluster().credentials_for(client::Role::Issuer)?;
-        let client = connect(local.cluster(), issuer)?.with_timeout(PATIENCE);
+        let client = connect(local.cluster(), issuer)?.with_timeout(TIMEOUT);
         say!("   r0s0 and r1s0 are serving after {} ms.", began.elapsed().as_millis());
         Ok(Self { client, local, history: folder.join("history"), stop })
     }
@@ -122,10 +122,10 @@ impl<'a> Demo<'a> {
             count(ACCOUNTS.count.into())
         );
         let plan = Plan { history: Some(self.history.clone()), ..Plan::new(ACCOUNTS, GATEWAYS) };
-        let traffic = Generated::new(rate as f64, 2 * PATIENCE, rand::random());
+        let traffic = Generated::new(rate as f64, 2 * TIMEOUT, rand::random());
         let load = Load::start(self.local.cluster(), plan, Source::Generated(traffic))?;
         self.wait_until(|| load.is_finished() || load.progress().stage >= Stage::Loading)?;
-        self.let_a_scene_pass()?;
+        self.let_a_phase_pass()?;
         say!("   {} decided so far.", count(load.progress().counts.decided));
         Ok(load)
     }
@@ -139,16 +139,16 @@ impl<'a> Demo<'a> {
             "   That answer came {} ms after the kill. r1s0 now carries the load alone.",
             killed.elapsed().as_millis()
         );
-        self.let_a_scene_pass()
+        self.let_a_phase_pass()
     }
 
     fn bring_it_back(&mut self) -> anyhow::Result<()> {
         say!("\n5. Restart r0s0. It answers nothing until it has caught up");
         let restarted = Instant::now();
         self.local.start(VICTIM)?;
-        self.local.wait_until_serving(GRID.nodes(), PATIENCE)?;
+        self.local.wait_until_serving(GRID.nodes(), TIMEOUT)?;
         say!("   It is serving again after {} ms.", restarted.elapsed().as_millis());
-        self.let_a_scene_pass()
+        self.let_a_phase_pass()
     }
 
     fn finish_load(&self, load: Load) -> anyhow::Result<()> {
@@ -165,7 +165,7 @@ impl<'a> Demo<'a> {
             figures.unknown
         );
         say!(
-            "   Half waited under {:.1} ms. The longest wait, crash included, was {:.0} ms.",
+            "   Median latency was {:.1} ms. The highest, crash included, was {:.0} ms.",
             figures.p50_ms,
             figures.max_decided_ms
         );
@@ -176,9 +176,9 @@ impl<'a> Demo<'a> {
         say!(
             "\n7. kill -9 r1s0. The replica that came back must know everything, even the lunch that it missed"
         );
-        self.local.wait_until_serving(GRID.nodes(), PATIENCE)?;
+        self.local.wait_until_serving(GRID.nodes(), TIMEOUT)?;
         self.local.kill(SURVIVOR);
-        self.local.wait_until_serving(NodeSet::only(VICTIM), PATIENCE)?;
+        self.local.wait_until_serving(NodeSet::only(VICTIM), TIMEOUT)?;
         self.retry(coffee)?;
         let balance = self.show("read the balance", self.client.balance(CARD))?.balance;
         ensure!(balance == 10_000 - 450 - 1_200, "the card's balance is wrong");
@@ -216,9 +216,9 @@ impl<'a> Demo<'a> {
         Ok(decision)
     }
 
-    fn let_a_scene_pass(&self) -> anyhow::Result<()> {
+    fn let_a_phase_pass(&self) -> anyhow::Result<()> {
         let began = Instant::now();
-        self.wait_until(|| began.elapsed() >= SCENE)
+        self.wait_until(|| began.elapsed() >= PHASE)
     }
 
     fn wait_until(&self, is_over: impl Fn() -> bool) -> anyhow::Result<()> {

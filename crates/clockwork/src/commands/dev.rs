@@ -22,10 +22,10 @@ pub struct Args {
     /// The folder for the cluster file, the data and the logs. A cluster that is there is resumed
     #[arg(long)]
     dir: PathBuf,
-    /// Full replicas of the ledger [default: 2]
+    /// Replicas of each shard [default: 2]
     #[arg(long, value_name = "R")]
     replicas: Option<u8>,
-    /// Nodes in each replica [default: one for each 16 cores, up to 4]
+    /// Shards that the accounts are hashed to [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P")]
     shards: Option<u8>,
     /// How many missed frames mark a node as crashed [default: 50]
@@ -53,7 +53,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let mut has_served = false;
     loop {
         let ended = local.reap();
-        // Ctrl-C reaches the children too, and their ends are then no news.
+        // Ctrl-C reaches the children too, and their ends need no report then.
         if stop.is_asked() {
             break;
         }
@@ -70,7 +70,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             has_served = true;
             suggest(&binary, &local.file());
             suggest_page(local.cluster());
-            suggest_curl(&http, &iso8583);
+            suggest_curl(local.cluster(), &http, &iso8583);
         }
         thread::sleep(BETWEEN_LOOKS);
     }
@@ -91,8 +91,7 @@ impl Args {
         let grid =
             config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let layout = Layout::filling(grid, net::host::usable_memory(), &self.dir)?;
-        let layout = layout.with_feed().with(&self.overrides());
+        let layout = Layout::for_development(grid, &self.dir, &self.overrides())?;
         let arbiter_kind =
             if self.etcd.is_empty() { ArbiterKind::BuiltIn } else { ArbiterKind::Etcd(self.etcd.clone()) };
         Ok(LocalCluster::create(binary, &self.dir, &layout.with_arbiter(arbiter_kind))?)
@@ -122,14 +121,16 @@ fn describe(local: &LocalCluster, is_new: bool) {
 }
 
 fn suggest(binary: &Path, file: &Path) {
+    const LOAD: &str = "
+  clockwork load --accounts 100000 --opening-balance 10000 --limit 0 --gateways 20 --rate 50000 --seconds 5";
+    let load = if cfg!(feature = "rigs") { LOAD } else { "" };
     say!(
         "Every node is serving. Ctrl-C stops them. In another terminal, try:
 
   export CLOCKWORK_CLUSTER='{}' PATH=\"{}:$PATH\"
   clockwork open --account 4242424242 --balance 10000
   clockwork authorize --account 4242424242 --amount 1250
-  clockwork feed --from start --until-now
-  clockwork load --accounts 100000 --opening-balance 10000 --limit 0 --gateways 20 --rate 50000 --seconds 5
+  clockwork feed --from start --until-now{load}
   clockwork status
 ",
         file.display(),
@@ -137,7 +138,7 @@ fn suggest(binary: &Path, file: &Path) {
     );
 }
 
-/// Every node serves the same page. One of each replica is named, as the first may be what gets killed.
+/// Every node serves the same page. One of each replica set is named, as the first may be what gets killed.
 fn suggest_page(cluster: &Cluster) {
     let url = |node| format!("http://{}/", cluster.node(node).metrics);
     let urls: Vec<_> = cluster.grid.replicas_of(ShardId(0)).iter().map(url).collect();
@@ -148,9 +149,9 @@ fn is_listening(address: &Address) -> bool {
     TcpStream::connect((address.host(), address.port())).is_ok()
 }
 
-/// The keys are spelled out, so that a line run twice shows a retry. A ledger with little to do remembers them
-/// for much longer than it promises.
-fn suggest_curl(http: &Address, iso8583: &Address) {
+/// The keys are spelled out, so that a line run twice shows a retry. After the retry window they are `too_old`.
+fn suggest_curl(cluster: &Cluster, http: &Address, iso8583: &Address) {
+    let window = cluster.settings.retry_window().as_secs();
     let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let headers = || {
         let key = Key(RequestId::new(now, rand::random()));
@@ -163,6 +164,8 @@ fn suggest_curl(http: &Address, iso8583: &Address) {
   curl -X PUT {account} {} -d '{{"balance":"10000"}}'
   curl {account}/authorizations {} -d '{{"amount":"1250"}}'
   curl {account}
+
+These idempotency keys are good for {window} s, the retry window. Later requests need new ones: see docs/http.md.
 "#,
         headers(),
         headers()

@@ -50,15 +50,15 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         Some((cluster, node)) => (cluster.node(node).transfer.listen_on()?, peers_of(cluster, node)?),
         None => ((Ipv4Addr::LOCALHOST, 0).into(), Vec::new()),
     };
-    let [patience, length] = [args.wait, args.seconds].map(|seconds| Duration::from_secs(seconds.into()));
+    let [timeout, length] = [args.wait, args.seconds].map(|seconds| Duration::from_secs(seconds.into()));
     if peers.is_empty() {
         eprintln!("Measuring for {length:?}.");
     } else {
         eprintln!(
-            "Waiting up to {patience:?} for the other hosts' doctors, and then measuring for {length:?}."
+            "Waiting up to {timeout:?} for the other hosts' doctors, and then measuring for {length:?}."
         );
     }
-    let findings = Examination { folder: &folder, address, peers, patience, length }.run()?;
+    let findings = Examination { folder: &folder, address, peers, patience: timeout, length }.run()?;
     let advice = Advice::new(&findings, &baseline(cluster.as_ref()));
     if args.json {
         say!("{}", json!({ "findings": findings, "advice": advice }));

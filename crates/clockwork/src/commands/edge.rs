@@ -31,7 +31,7 @@ pub struct Args {
     /// Serve /metrics, /healthz and /readyz here, as plain HTTP for anybody, such as 0.0.0.0:7405
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     metrics: Option<SocketAddr>,
-    /// Speak TLS, and hold each caller to the role in its certificate. Without it, only loopback addresses are
+    /// Speak TLS, and limit each caller to the role in its certificate. Without it, only loopback addresses are
     /// allowed, and callers have the edge's own role
     #[arg(long)]
     tls: bool,

@@ -40,7 +40,7 @@ enum Fault {
         #[command(flatten)]
         quality: Quality,
     },
-    /// Hold all of the nodes' traffic for a while, once
+    /// Delay all of the nodes' traffic for a while, once
     Pause {
         nodes: String,
         /// For how long
@@ -152,7 +152,10 @@ enum Disk {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = &args.cluster.load()?;
-    ensure!(cluster.allow_faults, "this cluster takes no faults; that needs allow_faults = true in its file");
+    ensure!(
+        cluster.allow_faults,
+        "this cluster takes no faults; that needs allow_faults = true in [testing] of its file"
+    );
     let outcomes = inject(cluster, &args.fault)?;
     for (node, outcome) in &outcomes {
         match outcome {

@@ -22,7 +22,7 @@ use crate::survey::survey;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// A host for each node: all of replica 0, then all of replica 1, and so on. A host may repeat
+    /// A host for each node: all of replica set 0, then all of replica set 1, and so on. A host may repeat
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter_kind")]
     #[arg(required_unless_present_any = ["configuration", "accounts"])]
     hosts: Vec<String>,
@@ -32,7 +32,7 @@ pub struct Args {
     /// Keep the configuration in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "arbiter_kind")]
     etcd: Vec<EtcdUrl>,
-    /// Full replicas of the ledger. The number of hosts, divided by this, is the number of shards
+    /// Replicas of each shard. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
     /// The first port on each host. A node takes five
@@ -171,7 +171,7 @@ impl Args {
             Spread { nodes_on_a_machine: placement.most_nodes_on_a_machine(), ..Spread::of(&cluster) };
         let budgets = demand.budgets(spread).or_else(|shortage| {
             let shards = demand.fewest_shards(self.replicas, spread)?;
-            bail!("{shortage}; give each replica {shards} hosts of its own")
+            bail!("{shortage}; give each replica set {shards} hosts of its own")
         })?;
         warnings.extend(demand.lack_of_cores(spread));
         let slot = draft.check(path)?.settings.slot();
@@ -186,7 +186,7 @@ impl Args {
         let (hosts, replicas) = (self.hosts.len(), usize::from(self.replicas));
         ensure!(
             hosts.is_multiple_of(replicas),
-            "{hosts} hosts cannot be shared evenly by {replicas} replicas; change --hosts or --replicas"
+            "{hosts} hosts cannot be shared evenly by {replicas} replica sets; change --hosts or --replicas"
         );
         let grid = config::grid(self.replicas, u8::try_from(hosts / replicas).unwrap_or(u8::MAX))?;
 

@@ -91,7 +91,7 @@ fn summarize_checkpoint(checkpoint: &CheckpointReport) {
 fn summarize_log(log: &LogReport) {
     say!("{:<12}{} entries in {} of {}", "log", count(log.entries), size(log.bytes), size(log.capacity));
     say!("{:<12}known to be committed up to {}", "", describe_point(log.committed));
-    say!("{:<12}held up to {}", "", describe_point(log.end));
+    say!("{:<12}durable up to {}", "", describe_point(log.end));
     if log.has_torn_tail {
         say!("{:<12}its last write was cut off before the sync, which is harmless", "");
     }

@@ -35,10 +35,10 @@ pub struct Args {
     /// Make a whole new cluster on this machine, in this new folder, for `clockwork dev` to run
     #[arg(long, group = "task")]
     dir: Option<PathBuf>,
-    /// With --dir: full replicas of the ledger
+    /// With --dir: replicas of each shard
     #[arg(long, value_name = "R", default_value_t = 2, conflicts_with_all = ["name", "configuration"])]
     replicas: u8,
-    /// With --dir: nodes in each replica [default: as many as the backup has]
+    /// With --dir: the number of shards [default: as many as the backup has]
     #[arg(long, value_name = "P", conflicts_with_all = ["name", "configuration"])]
     shards: Option<u8>,
     /// With --dir: set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
@@ -94,10 +94,8 @@ impl Args {
     fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
         let old = backup.manifest().settings;
         let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
-        let layout = Layout::filling(grid, net::host::usable_memory(), folder)?
-            .with_feed()
-            .set("retry_window_millis", old.retry_window_millis)
-            .with(&self.overrides)
+        let window = Override::new("retry_window_millis", old.retry_window_millis);
+        let layout = Layout::for_development(grid, folder, &[&[window], &self.overrides[..]].concat())?
             .with_arbiter(ArbiterKind::BuiltInWithoutConfiguration);
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();

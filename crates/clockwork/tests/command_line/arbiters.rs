@@ -30,7 +30,7 @@ pub fn connect(cluster: &Cluster, name: &str) -> Box<dyn Arbiter> {
     arbiter::connect(cluster, tls::Credentials::load(folder, &folder.holder(name)).unwrap())
 }
 
-/// `mark` tells rival records of one epoch apart.
+/// `mark` tells rival configurations of one epoch apart.
 pub fn configuration(cluster: &Cluster, epoch: u64, mark: u64) -> Configuration {
     Configuration {
         epoch: Epoch(epoch),

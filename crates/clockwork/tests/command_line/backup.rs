@@ -56,7 +56,7 @@ fn retry_of(record: &Record) -> Request<'static> {
     Request { kind, id, account, amount: record.amount, payload: &[] }
 }
 
-/// Holds a restored cluster against the changes that it should have, which are in order.
+/// Compares a restored cluster with the changes that it should have, which are in order.
 fn assert_remembers(within: &[&Record], cluster: &Cluster) {
     let retries: Vec<_> = within.iter().map(|record| retry_of(record)).collect();
     for (retry, first) in decide_all(cluster, &retries).into_iter().zip(within) {
@@ -76,7 +76,7 @@ fn assert_remembers(within: &[&Record], cluster: &Cluster) {
     );
 }
 
-/// Backs up into `saved` while replica 0, which it copies from, is killed. Loads follow each other from before it
+/// Backs up into `saved` while replica set 0, which it copies from, is killed. Loads follow each other from before it
 /// until after it, and it returns when it began and their checked history.
 fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
     let folder = &harness.path().to_owned();

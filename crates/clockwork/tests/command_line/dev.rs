@@ -1,6 +1,7 @@
 //! `clockwork dev`.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -34,6 +35,29 @@ fn sigterm_stops_every_process_and_the_same_command_resumes_the_ledger() {
     let _resumed = start(folder, "--crash-after 60");
     assert_eq!(decide(folder, "balance --account 7").json()["balance"], 70);
     assert!(fs::read_to_string(folder.join("cluster.toml")).unwrap().contains("\ncrash_after = 60\n"));
+}
+
+#[test]
+fn with_no_sizes_given_it_reserves_no_disk_and_refuses_an_id_older_than_the_retry_window() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let mut dev = Background::start(folder, "dev --dir . --shards 1");
+    dev.wait_for("Every node is serving");
+    decide(folder, "open --account 7 --balance 70").exits(0);
+    let log = fs::metadata(folder.join("r0s0/log")).unwrap();
+    assert!(log.blocks() * 512 < log.len() / 2, "{log:?}");
+
+    let authorize = |seconds_old: u64| {
+        let millis = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - seconds_old * 1_000;
+        format!("authorize --account 7 --amount 1 --id {:032x}", types::RequestId::new(millis, 1).0)
+    };
+    decide(folder, &authorize(30)).exits(0);
+    let answer = eventually("an answer from a serving node", || {
+        let answer = clockwork(folder, &format!("{} --json", authorize(125))).json();
+        (!["unavailable", "unknown"].contains(&answer["outcome"].as_str().unwrap())).then_some(answer)
+    });
+    assert_eq!(answer["outcome"], "too_old");
+    assert_eq!(decide(folder, "balance --account 7").json()["balance"], 69);
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn flip_a_bit(harness: &Harness, node: NodeId) {
     assert!(flips > 0, "the account was not found in the node's memory");
 }
 
-/// A cluster in which the first copy of the card's shard has a wrong balance, and that shard's replicas.
+/// A cluster in which the first replica of the card's shard has a wrong balance, and that shard's replicas.
 fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
     let key = types::HashKey::new([1; 16]);
     // A failover before the bit is noticed would leave only one replica, and nothing to compare it with.

@@ -1,4 +1,4 @@
-//! The feed, held against what the load's gateways were told.
+//! The feed, compared with what the load's gateways were told.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -217,7 +217,7 @@ fn a_running_reader_finds_nodes_that_have_all_moved() {
 fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     let mut harness = start(PAIR, "16MiB");
     load(harness.path(), "--rate 20000 --seconds 3");
-    // A new disk, and a feed too short to hold what the other replica has, as if it had yet to fetch that.
+    // A new disk, and a feed too short for what the other replica has, as if it had yet to fetch that.
     harness.kill(R0S0);
     harness.wipe(R0S0).unwrap();
     let file = fs::read_to_string(harness.local().file()).unwrap();

@@ -1,4 +1,4 @@
-//! What a monitoring system sees of a node, and what strangers can do to one.
+//! What a monitoring system sees of a node, and what unauthenticated callers can do to one.
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};

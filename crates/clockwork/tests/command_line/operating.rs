@@ -37,7 +37,7 @@ fn init_sizes_the_grid_and_the_budgets_from_the_ledger_and_the_machines() {
         clockwork(folder.path(), &format!("init {demand} {more}"))
     };
     init("").exits(0).says("2 replicas of 2 shards");
-    init("--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9").fails_with("give each replica 2 hosts");
+    init("--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9").fails_with("give each replica set 2 hosts");
     init("--hosts 192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4 --arbiter 192.0.2.9 --set id_memory=3GiB").exits(0);
     let Cluster { settings, tuning, .. } = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     assert!((8_460_000_000..10_000_000_000).contains(&settings.account_memory));

@@ -140,12 +140,27 @@ impl Node {
     /// Takes a gateway's request. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
     #[inline]
     pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
+        if self.cx.config.tuning.enforce_retry_window && self.is_past_retry_window(request) {
+            return self.sequencer.refuse(ticket, Outcome::TOO_OLD);
+        }
         match self.shard_map().map(|map| map.shard_for(request.account)) {
             Some(shard) if self.served_shards.contains(shard) => {
                 self.sequencer.accept(shard, ticket, request)
             }
             _ => self.sequencer.refuse(ticket, Outcome::UNAVAILABLE),
         }
+    }
+
+    /// Whether the horizon could have passed the request's ID by the earliest slot that it can get (Rule 12). Ledger time
+    /// decides, because no one machine's clock can carry that far ahead (Rule 5).
+    fn is_past_retry_window(&self, request: Request<'_>) -> bool {
+        let (Some(configuration), ShardState::Replica(_, Role::Open(open))) =
+            (&self.configuration, &self.shard_state)
+        else {
+            return false;
+        };
+        let age_millis = configuration.time_of(open.next_slot()).millis().saturating_sub(request.id.millis());
+        !request.kind.is_read() && age_millis > self.cx.config.settings.retry_window_millis
     }
 
     /// Which shard has each account, once the node has a configuration.

@@ -70,6 +70,11 @@ impl OpenEpoch {
         }
     }
 
+    /// The first slot that this node's sequencer has not closed.
+    pub fn next_slot(&self) -> Slot {
+        Slot(self.closed.0 + 1)
+    }
+
     /// The link to `node`, if that is a member.
     pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
         self.links.get_mut(node.index())?.as_mut()

@@ -78,9 +78,10 @@ impl AdminService {
 
     fn check(&self, request: &Request) -> Result<(), String> {
         match request {
-            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => {
-                Err("faults are off; set allow_faults = true in its cluster file and start it again".into())
-            }
+            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => Err(
+                "faults are off; set allow_faults = true in [testing] of its cluster file, and restart it"
+                    .into(),
+            ),
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
             Request::Drain(AfterDrain::Restart) => {
                 self.check_files().map_err(|error| format!("it would not start again: {error}"))

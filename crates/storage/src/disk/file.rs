@@ -20,6 +20,8 @@ pub struct FileDisk {
     root: PathBuf,
     /// Held for as long as the disk is. A read-only disk has none.
     lock: Option<File>,
+    /// Whether a new file takes all its space at once.
+    reserves_space: bool,
     faults: DiskFaults,
     io_priority: Arc<IoPriority>,
 }
@@ -43,7 +45,19 @@ impl FileDisk {
 
     /// A view of the folder that takes no lock and opens files only for reading.
     pub(crate) fn read_only(root: &Path) -> Self {
-        Self { root: root.to_owned(), lock: None, faults: DiskFaults::default(), io_priority: Arc::default() }
+        Self {
+            root: root.to_owned(),
+            lock: None,
+            reserves_space: true,
+            faults: DiskFaults::default(),
+            io_priority: Arc::default(),
+        }
+    }
+
+    /// With `false`, new files are sparse. They take space only as they are written, so a full disk is found late.
+    #[must_use]
+    pub fn reserving_space(self, reserves_space: bool) -> Self {
+        Self { reserves_space, ..self }
     }
 
     /// The handle by which a test makes this disk misbehave.
@@ -92,10 +106,10 @@ impl Disk for FileDisk {
     fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<OpenFile> {
         self.faults.before_write()?;
         let file = File::create_new(self.root.join(name))?;
-        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes) {
-            // The file system cannot set space aside, or there is none to set aside.
-            Err(Errno::OPNOTSUPP | Errno::INVAL) => file.set_len(bytes)?,
-            other => other?,
+        match self.reserves_space.then(|| rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes)) {
+            // No space is wanted yet, the file system cannot set it aside, or there is none to set aside.
+            None | Some(Err(Errno::OPNOTSUPP | Errno::INVAL)) => file.set_len(bytes)?,
+            Some(other) => other?,
         }
         self.wrap(name, file, access)
     }

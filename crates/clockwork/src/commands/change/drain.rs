@@ -10,7 +10,7 @@ use tls::Role;
 use types::{Configuration, NodeSet};
 
 use super::output_mode::{OutputMode, name_list};
-use super::wait::Patience;
+use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::survey::survey;
 
@@ -18,11 +18,11 @@ use crate::survey::survey;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Such as r1s0, or r1 for a whole replica
+    /// Such as r1s0, or r1 for a whole replica set
     #[arg(required = true, value_delimiter = ',')]
     nodes: Vec<String>,
     #[command(flatten)]
-    patience: Patience,
+    timeout: Timeout,
     #[command(flatten)]
     output_mode: OutputMode,
 }
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
-    drain(&cluster, nodes, args.patience, args.output_mode)?;
+    drain(&cluster, nodes, args.timeout, args.output_mode)?;
     args.output_mode.report(&json!({ "drained": name_list(&cluster, nodes) }));
     Ok(())
 }
@@ -39,7 +39,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 pub fn drain(
     cluster: &Cluster,
     nodes: NodeSet,
-    patience: Patience,
+    timeout: Timeout,
     output_mode: OutputMode,
 ) -> anyhow::Result<()> {
     let members = expect_spare(cluster, nodes)?.member_set();
@@ -52,7 +52,7 @@ pub fn drain(
             outcome => outcome?,
         }
     }
-    patience.until(|| {
+    timeout.until(|| {
         for (node, report) in survey(nodes, |node| admin::status(cluster, node)) {
             let Some(stage) = report.ok().and_then(|report| report.status.drain) else { continue };
             anyhow::bail!("{} is still draining: {stage}", cluster.grid.name(node));

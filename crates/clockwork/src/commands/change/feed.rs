@@ -9,7 +9,7 @@ use config::Cluster;
 use tls::Role;
 use types::NodeSet;
 
-use super::wait::Patience;
+use super::wait::Timeout;
 use crate::feed_survey::FeedSurvey;
 use crate::output::one_sentence;
 
@@ -55,7 +55,7 @@ impl OlderFeed {
     }
 
     /// Returns once each replica has read its whole feed, has no gap, and has as much as the others of its shard.
-    pub fn wait_until_whole(self, cluster: &Cluster, patience: Patience) -> anyhow::Result<()> {
+    pub fn wait_until_whole(self, cluster: &Cluster, timeout: Timeout) -> anyhow::Result<()> {
         if self.lose_older_feed || cluster.tuning.feed_bytes == 0 {
             return Ok(());
         }
@@ -67,7 +67,7 @@ impl OlderFeed {
             }
         };
         let mut to_scrub = cluster.grid.nodes();
-        patience.until(|| {
+        timeout.until(|| {
             let survey = FeedSurvey::take(cluster, &sources, to_scrub);
             to_scrub = cluster.grid.nodes() - survey.answered();
             expect_whole(cluster, &survey)
@@ -114,7 +114,7 @@ fn can_replace(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
     is_level(ours, theirs, feed_bytes) && !ours.has_gap && (!theirs.has_gap || ours.oldest < theirs.oldest)
 }
 
-/// Whether `ours` reaches back as far as `theirs`, or nearly so and has no room for more. Full replicas never agree
+/// Whether `ours` reaches back as far as `theirs`, or nearly so and has no space for more. Full replicas never agree
 /// exactly, since each drops up to a sixteenth at a moment of its own.
 fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
     let lacking = ours.oldest.0.saturating_sub(theirs.oldest.0);
@@ -144,7 +144,7 @@ mod tests {
         };
         let is_level = |oldest, bytes| is_level(&reach(oldest, bytes), &reach(1_000, 160), 160);
         assert!(is_level(1_000, 20) && is_level(1_100, 150));
-        assert!(!is_level(1_001, 100), "it has room for more");
+        assert!(!is_level(1_001, 100), "it has space for more");
         assert!(!is_level(1_900, 160), "it is full of what lies before a gap");
     }
 

@@ -15,7 +15,7 @@ use types::{Grid, NodeSet};
 use super::drain::{drain, expect_spare};
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
-use super::wait::Patience;
+use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
 use crate::output::table;
@@ -34,7 +34,7 @@ pub struct MoveArgs {
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
     #[command(flatten)]
-    patience: Patience,
+    timeout: Timeout,
     #[command(flatten)]
     older_feed: OlderFeed,
     #[command(flatten)]
@@ -43,7 +43,7 @@ pub struct MoveArgs {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ReplicaCommand {
-    /// Put one more replica in the cluster file, and issue its certificates
+    /// Put one more replica set (a node of every shard) in the cluster file, and issue its certificates
     Add {
         #[command(flatten)]
         cluster: ClusterFile,
@@ -56,12 +56,12 @@ pub enum ReplicaCommand {
         #[command(flatten)]
         output_mode: OutputMode,
     },
-    /// Drain the replica with the highest number, take it out of the cluster file, and revoke its certificates
+    /// Drain the replica set with the highest number, take it out of the cluster file, and revoke its certificates
     Remove {
         #[command(flatten)]
         cluster: ClusterFile,
         #[command(flatten)]
-        patience: Patience,
+        timeout: Timeout,
         #[command(flatten)]
         older_feed: OlderFeed,
         #[command(flatten)]
@@ -78,7 +78,7 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     draft()?.check(path)?;
     expect_spare(&before, moved)?;
     args.older_feed.expect_kept_without(&before, moved)?;
-    drain(&before, moved, args.patience, args.output_mode)?;
+    drain(&before, moved, args.timeout, args.output_mode)?;
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.output_mode)?;
     let after = write(&draft()?, &args.cluster, args.output_mode)?;
@@ -90,8 +90,8 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
     match command {
         ReplicaCommand::Add { cluster, hosts, port, output_mode } => add(cluster, hosts, *port, *output_mode),
-        ReplicaCommand::Remove { cluster, patience, older_feed, output_mode } => {
-            remove(cluster, *patience, *older_feed, *output_mode)
+        ReplicaCommand::Remove { cluster, timeout, older_feed, output_mode } => {
+            remove(cluster, *timeout, *older_feed, *output_mode)
         }
     }
 }
@@ -99,7 +99,10 @@ pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
 fn add(file: &ClusterFile, hosts: &[String], port: u16, output_mode: OutputMode) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
     let Grid { replicas, shards } = before.grid;
-    ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
+    ensure!(
+        hosts.len() == usize::from(shards),
+        "a replica set has {shards} nodes; give --hosts one for each"
+    );
     let grid = config::grid(replicas + 1, shards)?;
     let added = grid.nodes() - before.grid.nodes();
     let mut draft = with_replicas(file, &before, grid.replicas)?;
@@ -121,7 +124,7 @@ fn add(file: &ClusterFile, hosts: &[String], port: u16, output_mode: OutputMode)
 
 fn remove(
     file: &ClusterFile,
-    patience: Patience,
+    timeout: Timeout,
     older_feed: OlderFeed,
     output_mode: OutputMode,
 ) -> anyhow::Result<()> {
@@ -136,12 +139,12 @@ fn remove(
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_spare(&before, removed)?;
     older_feed.expect_kept_without(&before, removed)?;
-    drain(&before, removed, patience, output_mode)?;
+    drain(&before, removed, timeout, output_mode)?;
     let revoked = revoke(&before, removed, output_mode)?;
     let after = write(&draft()?, file, output_mode)?;
     if grid.replicas == 1 {
         eprintln!(
-            "warning: one replica is left, so any failure stops payments, and a lost disk loses accounts"
+            "warning: one replica of each shard is left, so any failure stops payments, and a lost disk loses accounts"
         );
     }
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);

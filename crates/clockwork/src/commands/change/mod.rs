@@ -13,13 +13,13 @@ use std::process::ExitCode;
 pub enum Command {
     /// Have nodes hand over and exit. Refuses if a shard would be short of replicas
     Drain(drain::Args),
-    /// Restart nodes in place and in turn, each once the cluster is whole again
+    /// Restart nodes in place, one at a time, each once the cluster is whole again
     Restart(restart::Args),
     /// Wait until every node serves, and has fetched the older feed
     Wait(wait::Args),
     /// Drain a node, and give it another host in the cluster file
     Move(layout::MoveArgs),
-    /// Add a replica, or remove the last one
+    /// Add a replica set (a node of every shard), or remove the last one
     #[command(subcommand)]
     Replica(layout::ReplicaCommand),
 }

@@ -11,7 +11,7 @@ use types::{NodeId, NodeSet};
 
 use super::drain::{expect_spare, read_configuration};
 use super::output_mode::OutputMode;
-use super::wait::{Patience, expect_whole};
+use super::wait::{Timeout, expect_whole};
 use crate::cluster_file::{ClusterFile, select};
 
 #[derive(Debug, clap::Args)]
@@ -21,11 +21,11 @@ use crate::cluster_file::{ClusterFile, select};
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Such as r1s0, or r1 for a whole replica
+    /// Such as r1s0, or r1 for a whole replica set
     #[arg(default_value = "all", value_delimiter = ',')]
     nodes: Vec<String>,
     #[command(flatten)]
-    patience: Patience,
+    timeout: Timeout,
     #[command(flatten)]
     output_mode: OutputMode,
 }
@@ -35,11 +35,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
     if expect_whole(&cluster).is_err() {
         args.output_mode.say("Waiting until every node serves.");
-        args.patience.until_whole(&cluster).context("no node was restarted")?;
+        args.timeout.until_whole(&cluster).context("no node was restarted")?;
     }
     for node in nodes.iter() {
         let (name, started) = (cluster.grid.name(node), Instant::now());
-        restart(&cluster, node, args.patience).with_context(|| format!("stopped at {name}"))?;
+        restart(&cluster, node, args.timeout).with_context(|| format!("stopped at {name}"))?;
         let version = admin::status(&cluster, node)?.version;
         let seconds = started.elapsed().as_secs_f64();
         args.output_mode.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
@@ -48,10 +48,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn restart(cluster: &Cluster, node: NodeId, patience: Patience) -> anyhow::Result<()> {
+fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<()> {
     let before = expect_spare(cluster, NodeSet::only(node))?;
     admin::drain(cluster, node, AfterDrain::Restart)?;
-    patience.until(|| {
+    timeout.until(|| {
         if let Some(stage) = admin::status(cluster, node)?.status.drain {
             anyhow::bail!("it is still draining: {stage}");
         }
@@ -61,5 +61,5 @@ fn restart(cluster: &Cluster, node: NodeId, patience: Patience) -> anyhow::Resul
         );
         Ok(())
     })?;
-    patience.until_whole(cluster)
+    timeout.until_whole(cluster)
 }

@@ -21,7 +21,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     #[command(flatten)]
-    patience: Patience,
+    timeout: Timeout,
     #[command(flatten)]
     older_feed: OlderFeed,
     #[command(flatten)]
@@ -29,7 +29,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
-pub struct Patience {
+pub struct Timeout {
     /// Give up any one wait after this long
     #[arg(long, default_value_t = 900)]
     seconds: u32,
@@ -37,14 +37,14 @@ pub struct Patience {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    args.patience.until_whole(&cluster)?;
-    args.older_feed.wait_until_whole(&cluster, args.patience)?;
+    args.timeout.until_whole(&cluster)?;
+    args.older_feed.wait_until_whole(&cluster, args.timeout)?;
     args.output_mode.say(format!("All {} nodes serve.", cluster.grid.size()));
     args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
     Ok(())
 }
 
-impl Patience {
+impl Timeout {
     pub fn until_whole(self, cluster: &Cluster) -> anyhow::Result<()> {
         self.until(|| expect_whole(cluster))
     }

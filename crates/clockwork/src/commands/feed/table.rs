@@ -45,7 +45,7 @@ const GROUP_RECORDS: usize = 1 << 16;
 
 pub struct Table {
     writer: SerializedFileWriter<File>,
-    /// The row group that is being gathered.
+    /// The row group that is being filled.
     group: Vec<Change>,
 }
 
@@ -92,7 +92,7 @@ impl Table {
         write_ids(&mut group, changes.iter().filter_map(|change| change.hold), Some(&has_hold))?;
         group.close()?;
         self.group.clear();
-        // One sync of a whole file would hold up the log of a node that shares the disk.
+        // One sync of a whole file would delay the log of a node that shares the disk.
         self.writer.flush()?;
         Ok(self.writer.inner().sync_data()?)
     }

@@ -52,7 +52,7 @@ pub enum Command {
     /// Add to an account
     #[command(after_help = EXIT_CODES)]
     Credit(Payment),
-    /// Give back an authorization, hold, increase or capture, or have it declined if it has not arrived yet
+    /// Give back an authorization, hold, increase or capture, or decline it if it has yet to arrive
     #[command(after_help = EXIT_CODES)]
     Reverse {
         #[command(flatten)]
@@ -230,7 +230,7 @@ struct Receipt<'a> {
     reply: Reply,
 }
 
-/// What an answer holds besides the balance. The request decides which of these that is.
+/// What an answer contains besides the balance. The request decides which of these that is.
 #[derive(Default)]
 struct Payload {
     /// In hexadecimal.
