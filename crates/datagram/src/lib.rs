@@ -6,9 +6,9 @@
 //! messages, each exactly once.
 //!
 //! ```text
-//! client::Gateway                                        router's Connection
-//!   Path monitor: when to ask, when to give up                    |
-//!   Reliable channel: numbers, acknowledgments, repairs  <------>  Reliable channel
+//! client::Gateway                                                   router's Connection
+//!   Path monitor: when to ask, when to give up                              |
+//!   Reliable channel: numbers, acknowledgments, retransmission  <---->  Reliable channel
 //! ```
 //!
 //! [`ReliableChannel`] and [`PathMonitor`] do no I/O and know no cipher. `net::udp` has the system calls.
@@ -24,5 +24,5 @@ pub use reliable_channel::{Heard, ReliableChannel, Way};
 /// The most that a datagram holds, envelope and all. It fits an MTU of 1,500, through a tunnel too.
 pub const MAX_DATAGRAM_BYTES: usize = 1_400;
 
-/// The most that a reliable channel puts in one, which leaves room for the envelope.
+/// The most that a reliable channel puts in one, which leaves space for the envelope.
 pub const MAX_NOTE_BYTES: usize = MAX_DATAGRAM_BYTES - 32;

@@ -1,4 +1,4 @@
-//! What reliable channels say to each other, by datagram or on the stream: a head, and perhaps a payload.
+//! A *note* is what one reliable channel sends the other, by datagram or on the stream: a header, and perhaps a payload.
 
 use types::gateway::{Framed, Outbox};
 use types::{Malformed, Reader};

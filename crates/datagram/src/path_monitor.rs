@@ -15,7 +15,7 @@ use types::{Malformed, Moment};
 
 use crate::{ReliableChannel, Way};
 
-/// Nearly every answer comes sooner than this, counted from the gateway's next turn.
+/// Nearly every answer comes sooner than this, counted from the gateway's next send window.
 const FIRST_WAIT: Duration = Duration::from_millis(7);
 /// The wait doubles up to this while the node says that nothing is lost.
 const LONGEST_WAIT: Duration = Duration::from_millis(28);
@@ -81,7 +81,7 @@ impl PathMonitor {
     /// Asks the node for a note if it is time, and returns when to come back. Call it after every note, and
     /// whenever `awaits_answers` changes.
     ///
-    /// Answers come a `period` of turns apart. Were that taken for silence, a node that lengthens the turns to get
+    /// Answers come one `period` of the send windows apart. Were that taken for silence, a node that lengthens it to get
     /// fewer packets would get a question in each.
     #[inline]
     pub fn advance(&mut self, now: Moment, awaits_answers: bool, period: Duration) -> Option<Moment> {

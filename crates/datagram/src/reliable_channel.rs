@@ -102,7 +102,7 @@ impl ReliableChannel {
         self.owed.is_some() || self.lost != self.retransmitted
     }
 
-    /// Sends whole `messages`, each by the way that suits it, then the repairs that are due, and a note if one is
+    /// Sends whole `messages`, each by the way that suits it, then the retransmissions that are due, and a note if one is
     /// still owed. `datagram` is given a note in pieces, and need not succeed.
     #[inline]
     pub fn send(&mut self, mut messages: &[u8], stream: &mut Outbox, mut datagram: impl FnMut(&[&[u8]])) {
@@ -154,7 +154,7 @@ impl ReliableChannel {
         self.owed = self.owed.max(Some(way));
     }
 
-    /// Forgets the payloads before the first that the other end lacks. Returns how many more are to be repaired.
+    /// Forgets the payloads before the first that the other end lacks. Returns how many more are to be retransmitted.
     #[inline]
     fn handle_acknowledgment(&mut self, Header { known, missing, .. }: Header) -> Result<u32, Malformed> {
         let first_lacking = known.checked_sub((u32::BITS - missing.leading_zeros()).into());
@@ -192,18 +192,18 @@ impl ReliableChannel {
     /// The items of each datagram that `message` would take, if it is to go that way.
     #[inline]
     fn cut<'a>(&self, message: Framed<'a>) -> Option<[&'a [u8]; MOST_PIECES]> {
-        let room = (WINDOW - (self.sent - self.oldest)).min(MOST_PIECES as u64) as usize;
+        let most = (WINDOW - (self.sent - self.oldest)).min(MOST_PIECES as u64) as usize;
         let (mut pieces, mut items) = ([&[][..]; MOST_PIECES], message.fields());
-        if !(self.is_open() && message.is_batch() && (1..=room * MAX_ITEM_BYTES).contains(&items.len())) {
+        if !(self.is_open() && message.is_batch() && (1..=most * MAX_ITEM_BYTES).contains(&items.len())) {
             return None;
         }
-        for piece in &mut pieces[..room] {
+        for piece in &mut pieces[..most] {
             (*piece, items) = items.split_at(message.whole_items(items, MAX_ITEM_BYTES));
         }
         items.is_empty().then_some(pieces)
     }
 
-    /// A repair says nothing of later payloads. It may overtake them, and would then call for more repairs.
+    /// A retransmission says nothing of later payloads. It may overtake them, and would then call for more.
     #[cold]
     fn retransmit(&mut self, stream: &mut Outbox) {
         let due = self.lost & !mem::replace(&mut self.retransmitted, self.lost);
@@ -216,7 +216,7 @@ impl ReliableChannel {
         }
     }
 
-    /// The head of a note that is about to go by `way`, and so pays what is owed that way.
+    /// The header of a note that is about to go by `way`, and so pays what is owed that way.
     #[inline]
     fn header_for(&mut self, way: Way) -> Header {
         let asks = self.owed.take_if(|owed| *owed == way).is_some() && mem::take(&mut self.asks);

@@ -49,7 +49,7 @@ pub fn serve(listener: TcpListener, edge: &Edge) -> io::Result<()> {
         "/readyz" => verdict("serving", readiness.objection(&closing)),
         _ => Response::text(Response::NOT_FOUND, "try /metrics, /healthz or /readyz"),
     };
-    thread::Builder::new().name("monitor".into()).spawn(move || http::serve(&listener, get))?;
+    thread::Builder::new().name("monitor".into()).spawn(move || http::serve(listener, get))?;
     Ok(())
 }
 

@@ -1,34 +1,37 @@
 //! Where every caller waits until its handshake has shown who it is.
 //!
-//! One thread serves a port's whole handshake queue, so strangers can use one core at most, and never a thread, a
-//! seat or a moment of those who are inside. A stranger who says nothing costs only a descriptor.
+//! One thread serves a port's whole handshake queue, so unauthenticated callers can use one core at most, and never the
+//! threads or connections of those who are authenticated. A caller that says nothing costs only a descriptor.
 //!
 //! When the handshake queue is full, a newcomer pushes out whoever has waited longest. Refusing the newcomer would let
 //! idle sockets lock everybody out. This way a flood must outrun a whole handshake to stop it.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tls::{Credentials, Session, SessionError};
 
+use crate::Wakeup;
+
 const LISTENER: Token = Token(0);
-const WAKER: Token = Token(1);
 
 /// Every gateway of a dead node may call at once.
 const BACKLOG: i32 = 4_096;
-/// Handshakes get a turn after this many arrivals, or after a quarter of a smaller handshake queue.
+/// Handshakes are continued after this many arrivals, or after a quarter of a smaller handshake queue.
 const ARRIVALS_PER_ROUND: usize = 64;
 /// How long to wait when accepting fails, which it does at once for as long as descriptors are short.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// Whoever can reach the port decides how many are turned away, and must not decide how long the log is.
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
-/// What strangers may cost.
+/// What unauthenticated callers may cost.
 #[derive(Clone, Copy, Debug)]
 pub struct HandshakeQueueLimits {
     /// The most handshakes at one time.
@@ -49,9 +52,10 @@ pub struct HandshakeQueue {
     credentials: Credentials,
     limits: HandshakeQueueLimits,
     poll: Poll,
+    wakeup: Arc<Wakeup>,
     events: Events,
     /// In order of arrival.
-    visitors: BTreeMap<Token, PendingConnection>,
+    pending: BTreeMap<Token, PendingConnection>,
     newest: Token,
     /// When to accept again without being told that somebody is waiting.
     accept_at: Option<Instant>,
@@ -84,18 +88,19 @@ impl HandshakeQueue {
             credentials,
             limits,
             poll,
+            wakeup: Arc::new(Wakeup::new()?),
             events: Events::with_capacity(4 * ARRIVALS_PER_ROUND),
-            visitors: BTreeMap::new(),
-            newest: WAKER,
+            pending: BTreeMap::new(),
+            newest: LISTENER,
             accept_at: None,
             turned_away: 0,
             quiet_until: Instant::now(),
         })
     }
 
-    /// What ends the wait of a [`round`](Self::round) from another thread. There can be only one.
-    pub fn waker(&self) -> io::Result<Waker> {
-        Waker::new(self.poll.registry(), WAKER)
+    /// What ends the wait of a [`round`](Self::round) from another thread.
+    pub fn wakeup(&self) -> Arc<Wakeup> {
+        Arc::clone(&self.wakeup)
     }
 
     /// How many callers have failed their handshake, run out of time or been pushed out.
@@ -103,17 +108,17 @@ impl HandshakeQueue {
         self.turned_away
     }
 
-    /// Waits for news, and hands each holder of a good certificate to `admit`. Its socket does not block.
+    /// Waits for events, and hands each holder of a good certificate to `admit`. Its socket does not block.
     pub fn round(&mut self, mut admit: impl FnMut(TcpStream, Session)) {
-        let first_deadline = self.visitors.first_key_value().map(|(_, visitor)| visitor.deadline);
+        let first_deadline = self.pending.first_key_value().map(|(_, caller)| caller.deadline);
         let until = first_deadline.into_iter().chain(self.accept_at).min();
-        let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));
-        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
+        let timeout = until.map_or(Duration::MAX, |until| until.saturating_duration_since(Instant::now()));
+        self.wakeup.wait(Some(self.poll.registry().as_fd()), timeout);
+        if let Err(error) = self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             assert_eq!(error.kind(), ErrorKind::Interrupted, "an open poll can be read");
         }
-        let stirred: Vec<_> =
-            self.events.iter().map(|event| (event.token(), event.is_read_closed())).collect();
-        for &(token, has_left) in &stirred {
+        let ready: Vec<_> = self.events.iter().map(|event| (event.token(), event.is_read_closed())).collect();
+        for &(token, has_left) in &ready {
             match self.attend(token, has_left) {
                 Ok(Some((socket, session))) => admit(socket, session),
                 Ok(None) => {}
@@ -121,24 +126,23 @@ impl HandshakeQueue {
             }
         }
         let now = Instant::now();
-        while let Some((&token, _)) = self.visitors.first_key_value().filter(|(_, it)| it.deadline <= now) {
+        while let Some((&token, _)) = self.pending.first_key_value().filter(|(_, it)| it.deadline <= now) {
             self.turn_away(token, &"its handshake took too long");
         }
-        if stirred.iter().any(|&(token, _)| token == LISTENER) || self.accept_at.is_some_and(|due| due <= now)
-        {
+        if ready.iter().any(|&(token, _)| token == LISTENER) || self.accept_at.is_some_and(|due| due <= now) {
             self.accept_at = self.take_arrivals(now);
         }
     }
 
     /// Goes on with a handshake, and returns the caller if that is over.
     fn attend(&mut self, token: Token, has_left: bool) -> Result<Option<(TcpStream, Session)>, SessionError> {
-        let Some(PendingConnection { socket, session, .. }) = self.visitors.get_mut(&token) else {
+        let Some(PendingConnection { socket, session, .. }) = self.pending.get_mut(&token) else {
             return Ok(None);
         };
         let session = match session {
             Some(session) => session,
             // Callers that give up and dial again would otherwise keep a crowded handshake queue busy with the dead.
-            None if has_left => return Err(io::Error::other("it left before its turn").into()),
+            None if has_left => return Err(io::Error::other("it left before its handshake began").into()),
             None => {
                 self.poll.registry().reregister(socket, token, Interest::READABLE | Interest::WRITABLE)?;
                 session.insert(Box::new(Session::accept(&self.credentials)?))
@@ -148,7 +152,7 @@ impl HandshakeQueue {
             return Ok(None);
         }
         self.poll.registry().deregister(socket)?;
-        Ok(self.visitors.remove(&token).and_then(|visitor| Some((visitor.socket, *visitor.session?))))
+        Ok(self.pending.remove(&token).and_then(|caller| Some((caller.socket, *caller.session?))))
     }
 
     /// Returns when to come back for more.
@@ -171,15 +175,15 @@ impl HandshakeQueue {
     }
 
     fn let_in(&mut self, mut socket: TcpStream, now: Instant) -> io::Result<()> {
-        if self.visitors.len() >= self.limits.places
-            && let Some((&oldest, _)) = self.visitors.first_key_value()
+        if self.pending.len() >= self.limits.places
+            && let Some((&oldest, _)) = self.pending.first_key_value()
         {
             self.turn_away(oldest, &"too many others are waiting");
         }
         self.newest.0 += 1;
         socket.set_nodelay(true)?;
         self.poll.registry().register(&mut socket, self.newest, Interest::READABLE)?;
-        self.visitors.insert(
+        self.pending.insert(
             self.newest,
             PendingConnection { socket, session: None, deadline: now + self.limits.patience },
         );
@@ -187,9 +191,9 @@ impl HandshakeQueue {
     }
 
     fn turn_away(&mut self, token: Token, why: &dyn std::fmt::Display) {
-        let visitor = self.visitors.remove(&token).expect("a visitor leaves once");
+        let caller = self.pending.remove(&token).expect("a caller leaves once");
         self.turned_away += 1;
-        if let Ok(address) = visitor.socket.peer_addr() {
+        if let Ok(address) = caller.socket.peer_addr() {
             let count = self.turned_away;
             self.log_now_and_then(format_args!("turned away {address} ({count} callers so far): {why}"));
         }

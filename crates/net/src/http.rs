@@ -1,30 +1,34 @@
-//! Just enough HTTP for a monitoring system: one `GET` on each connection, answered by one thread.
+//! The HTTP server for a monitoring system: one `GET` on each connection, answered by one thread.
 //!
-//! The thread waits on all its connections at once, and a newcomer pushes out the oldest. So callers that
+//! Anybody may call. The thread serves all its connections at once, and a newcomer pushes out the oldest. So callers that
 //! say nothing, or read nothing, cost a bounded amount, and cannot make a healthy process fail its health check.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, Cursor, ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::thread;
+use std::convert::Infallible;
+use std::future;
+use std::net::TcpListener;
+use std::rc::Rc;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::{self, JoinHandle, LocalSet};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const MAX_HEADERS: usize = 64;
-
-/// The pages are public, and one node's status page reads the metrics of all the others.
-const HEADERS: &str = "Access-Control-Allow-Origin: *\r\nCache-Control: no-store\r\nConnection: close";
 
 /// Out of descriptors, a retry at once would only spin.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
 
 /// The answer to a `GET`.
 pub struct Response {
-    /// Such as `200 OK`.
-    pub status: &'static str,
+    /// Such as [`Self::OK`].
+    pub status: StatusCode,
     /// The media type of the body.
     pub content_type: &'static str,
     /// The page.
@@ -33,105 +37,81 @@ pub struct Response {
 
 impl Response {
     /// Here is the page, or the check passes.
-    pub const OK: &str = "200 OK";
+    pub const OK: StatusCode = StatusCode::OK;
     /// There is no such page.
-    pub const NOT_FOUND: &str = "404 Not Found";
+    pub const NOT_FOUND: StatusCode = StatusCode::NOT_FOUND;
     /// The check fails.
-    pub const UNAVAILABLE: &str = "503 Service Unavailable";
+    pub const UNAVAILABLE: StatusCode = StatusCode::SERVICE_UNAVAILABLE;
 
     /// One line of plain text.
-    pub fn text(status: &'static str, line: &str) -> Self {
+    pub fn text(status: StatusCode, line: &str) -> Self {
         Self { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
     }
 
-    fn encode(&self) -> String {
-        let Self { status, content_type, body } = self;
-        let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}\r\n{HEADERS}", body.len());
-        format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}")
+    fn with_headers(self) -> hyper::Response<String> {
+        hyper::Response::builder()
+            .status(self.status)
+            .header(CONTENT_TYPE, self.content_type)
+            // The pages are public, and one node's status page reads the metrics of all the others.
+            .header(ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+            .header(CACHE_CONTROL, "no-store")
+            .body(self.body)
+            .expect("a media type is a valid header")
     }
 }
 
-/// Answers each request with what `get` gives for its path.
-pub fn serve(listener: &TcpListener, get: impl Fn(&str) -> Response) -> ! {
+/// Answers each request with what `get` gives for its path, on the calling thread.
+pub fn serve(listener: TcpListener, get: impl Fn(&str) -> Response + 'static) -> ! {
     listener.set_nonblocking(true).expect("an open socket can be made non-blocking");
-    let mut visitors = VecDeque::<PendingConnection>::new();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match LocalSet::new()
+        .block_on(&runtime.expect("a starting process has descriptors"), accept(listener, get)) {}
+}
+
+async fn accept(listener: TcpListener, get: impl Fn(&str) -> Response + 'static) -> Infallible {
+    let listener = tokio::net::TcpListener::from_std(listener).expect("an open socket can be polled");
+    let (get, mut connections) = (Rc::new(get), VecDeque::<JoinHandle<()>>::new());
     loop {
-        let mut watched: Vec<_> =
-            visitors.iter().map(|visitor| PollFd::new(&visitor.stream, visitor.awaits())).collect();
-        watched.push(PollFd::new(listener, PollFlags::IN));
-        // Nothing below blocks, so an interrupted wait does no harm.
-        _ = poll(&mut watched, None);
-        visitors.retain_mut(|visitor| {
-            visitor.attend(&get).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-        });
-        match listener.accept().and_then(|(stream, _)| PendingConnection::new(stream)) {
-            Ok(visitor) => visitors.push_back(visitor),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(_) => thread::sleep(PAUSE_AFTER_ERROR),
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+            continue;
+        };
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() == MAX_CONNECTIONS {
+            connections.pop_front().inspect(JoinHandle::abort);
         }
-        if visitors.len() > MAX_CONNECTIONS {
-            visitors.pop_front();
-        }
+        let get = Rc::clone(&get);
+        connections.push_back(task::spawn_local(async move { answer(stream, &*get).await }));
+        // A flood of newcomers must not push out a caller whose request is already here.
+        task::yield_now().await;
     }
 }
 
-/// The response to what a caller has sent so far, or `None` while more must come.
-pub fn answer(received: &[u8], get: impl Fn(&str) -> Response) -> Option<Response> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-    let mut request = httparse::Request::new(&mut headers);
-    match (request.parse(received), request.method, request.path) {
-        (Ok(httparse::Status::Partial), ..) => None,
-        (Ok(_), Some("GET"), Some(target)) => {
-            Some(get(target.split_once('?').map_or(target, |(path, _)| path)))
-        }
-        _ => Some(Response::text("400 Bad Request", "send an HTTP GET")),
-    }
-}
-
-struct PendingConnection {
-    stream: TcpStream,
-    request: Vec<u8>,
-    /// What is left to send, once the request is whole.
-    response: Option<Cursor<String>>,
-}
-
-impl PendingConnection {
-    fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nonblocking(true)?;
-        Ok(Self { stream, request: Vec::new(), response: None })
-    }
-
-    fn awaits(&self) -> PollFlags {
-        if self.response.is_some() { PollFlags::OUT } else { PollFlags::IN }
-    }
-
-    /// Reads or writes as far as the socket allows. `WouldBlock` until the visit is over.
-    fn attend(&mut self, get: impl Fn(&str) -> Response) -> io::Result<()> {
-        if self.response.is_none() {
-            self.response = self.read_request(get)?.map(|response| Cursor::new(response.encode()));
-        }
-        let Some(response) = &mut self.response else { return Ok(()) };
-        while let unsent @ [_, ..] = response.fill_buf()? {
-            let count = self.stream.write(unsent)?;
-            response.consume(count);
-        }
-        Ok(())
-    }
-
-    /// `None` if the request ends, or reaches the limit, before it is whole.
-    fn read_request(&mut self, get: impl Fn(&str) -> Response) -> io::Result<Option<Response>> {
-        let room = MAX_REQUEST_BYTES - self.request.len();
-        let read = (&self.stream).take(room as u64).read_to_end(&mut self.request);
-        match answer(&self.request, get) {
-            None => read.map(|_| None),
-            whole => Ok(whole),
-        }
-    }
+/// Answers the one request of a connection. A caller that breaks off or sends nonsense is its own problem.
+pub async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, get: impl Fn(&str) -> Response) {
+    let respond = |request: Request<_>| {
+        let response = match *request.method() {
+            Method::GET => get(request.uri().path()),
+            _ => Response::text(StatusCode::BAD_REQUEST, "send an HTTP GET"),
+        };
+        future::ready(Ok::<_, Infallible>(response.with_headers()))
+    };
+    _ = http1::Builder::new()
+        .keep_alive(false)
+        .half_close(true)
+        .title_case_headers(true)
+        .auto_date_header(false)
+        .max_buf_size(MAX_REQUEST_BYTES)
+        .max_headers(MAX_HEADERS)
+        .serve_connection(TokioIo::new(stream), service_fn(respond))
+        .await;
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
+    use std::io::{self, Read, Write};
+    use std::net::{SocketAddr, TcpStream};
+    use std::thread;
 
     use super::*;
 
@@ -142,7 +122,7 @@ mod tests {
     fn server(get: fn(&str) -> Response) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        thread::spawn(move || serve(&listener, get));
+        thread::spawn(move || serve(listener, get));
         address
     }
 
@@ -182,9 +162,10 @@ mod tests {
     #[test]
     fn idle_endless_and_garbled_requests_do_not_keep_others_out() {
         let address = echo_server();
-        let _idle: Vec<_> = (0..MAX_CONNECTIONS + 8).map(|_| TcpStream::connect(address).unwrap()).collect();
+        let idle: Vec<_> = (0..MAX_CONNECTIONS + 8).map(|_| TcpStream::connect(address).unwrap()).collect();
         assert!(exchange(address, &[b"\x00\xff\x16\x03"]).starts_with("HTTP/1.1 400"));
-        assert_eq!(exchange(address, &[b"GET /", &[b'a'; 2 * MAX_REQUEST_BYTES]]), "");
+        assert!(exchange(address, &[b"GET /", &[b'a'; 2 * MAX_REQUEST_BYTES]]).starts_with("HTTP/1.1 431"));
         assert!(exchange(address, &[b"GET /health HTTP/1.0\r\n\r\n"]).ends_with("/health\n"));
+        assert_eq!(idle[0].peek(&mut [0]).unwrap(), 0, "the oldest is pushed out");
     }
 }

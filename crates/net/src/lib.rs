@@ -10,6 +10,7 @@ mod error;
 pub mod greeting;
 mod handshake_queue;
 pub mod host;
+#[cfg(feature = "http")]
 pub mod http;
 mod link;
 pub mod metrics;
@@ -17,6 +18,7 @@ mod quota;
 mod server;
 mod timed_stream;
 pub mod udp;
+mod wakeup;
 
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ pub use link::{Link, look_up};
 pub use quota::{RolePermit, RoleQuotas};
 pub use server::Server;
 pub use timed_stream::TimedStream;
+pub use wakeup::Wakeup;
 
 /// What the two ends of a stream agree on, and how much each puts up with from the other.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +49,7 @@ impl Terms {
         Self { service: Service::Feed, message_bytes: 64 << 20, timeout: Duration::from_secs(2) };
 
     /// The longest request that a server takes in. Some services give much for a few bytes, and their callers, who
-    /// may only read, must not be able to fill a node's memory with a message in every seat.
+    /// may only read, must not be able to fill a node's memory with a message on every connection.
     fn request_bytes(self) -> usize {
         match self.service {
             Service::Transfer | Service::Feed => 4 << 10,

@@ -1,8 +1,8 @@
 //! Answering calls, with a thread for each stream and a bound on the streams.
 //!
-//! Only a caller whose certificate has the right role gets a seat. When every seat is taken, the newcomer is let
+//! Only a caller whose certificate has the right role is served. At the limit of connections, the newcomer is let
 //! in and the oldest is hung up on. That is most likely a stream of some process's former self, and a caller
-//! that is hung up on just dials again. Each role has seats of its own, so no backup can push a node out.
+//! that is hung up on just dials again. Each role has a limit of its own, so no backup can push a node out.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -143,7 +143,7 @@ impl ServicePool {
         if guests.values().filter(|guest| is_rival(guest)).count() >= self.max_connections
             && let Some((_, oldest)) = guests.extract_if(.., |_, guest| is_rival(guest)).next()
         {
-            // This wakes the guest's thread, which ends. It fails only if the stream is already shut.
+            // This wakes the connection's thread, which ends. It fails only if the stream is already shut.
             _ = oldest.socket.shutdown(Shutdown::Both);
         }
         guests.insert(arrival, newcomer);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use net::{HandshakeQueueLimits, descriptor_limit};
 use types::{ClusterId, Grid, NodeId};
 
 use crate::SendWindows;
@@ -16,7 +15,7 @@ pub struct RouterConfig {
     pub grid: Grid,
     /// The node.
     pub me: NodeId,
-    /// How many threads share the connections, from 1 to 64.
+    /// How many threads share the connections, from 1 to [`MAX_IO_THREADS`](crate::MAX_IO_THREADS).
     pub threads: usize,
     /// The most that the unanswered requests for any one shard may [cost](types::Request::cost), over all connections.
     pub in_flight_limit: usize,
@@ -26,31 +25,19 @@ pub struct RouterConfig {
     pub send_windows: SendWindows,
 }
 
-/// What gateways may cost the node.
+/// What gateways' connections may cost the router.
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct ConnectionLimits {
     /// The most connections at one time. One certificate may have three quarters of them.
     pub connections: usize,
-    /// What callers may cost until their handshakes are over.
-    pub handshake_queue: HandshakeQueueLimits,
-    /// How long a connection then has to say hello.
+    /// How long a new connection has to say hello.
     pub hello: Duration,
     /// How long a connection may go without reading any of the answers that wait for it.
     pub reading: Duration,
 }
 
-impl Default for Limits {
-    /// Leaves an eighth of the process's descriptors alone: a node that cannot open its own files stops.
+impl Default for ConnectionLimits {
     fn default() -> Self {
-        let descriptors = descriptor_limit();
-        Self {
-            connections: (descriptors / 4 * 3).min(16_384),
-            handshake_queue: HandshakeQueueLimits {
-                places: (descriptors / 8).min(4_096),
-                patience: Duration::from_secs(5),
-            },
-            hello: Duration::from_secs(5),
-            reading: Duration::from_secs(10),
-        }
+        Self { connections: 16_384, hello: Duration::from_secs(5), reading: Duration::from_secs(10) }
     }
 }

@@ -1,20 +1,19 @@
-//! The node's half of the talk with one gateway. It does no I/O.
+//! The router's half of the conversation with one gateway.
 
 use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use datagram::{Streamed, Way};
-use net::udp::Departures;
-use tls::Role;
 use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGateway, ToNode, VERSION};
-use types::{Answer, ClusterId, Malformed, Moment, Outcome, Request};
+use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
 
-use crate::handoff::BatchSender;
-use crate::in_flight_limit::ByShard;
+use crate::connection_limits::{Admitted, Permissions};
+use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
 use crate::response_batch::{Progress, ResponseBatch};
 use crate::send_window::Phase;
+use crate::shard_costs::ShardCosts;
 use crate::shared::{Shared, Tally};
 use crate::tickets::{Origin, Tickets};
 
@@ -26,7 +25,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// Why the router ends a connection.
 #[derive(Debug)]
 pub struct Goodbye {
+    /// For programs.
     pub reason: Reason,
+    /// For people.
     pub text: String,
 }
 
@@ -37,59 +38,62 @@ impl From<Malformed> for Goodbye {
 }
 
 impl Goodbye {
+    /// Appends the message that tells the gateway.
     pub fn encode(&self, out: &mut Outbox) {
         ToGateway::Goodbye { reason: self.reason, text: &self.text }.encode(out);
     }
 }
 
-/// What an I/O thread lends its connections while they take in messages.
-pub struct Intake<'a> {
+/// What connections use while they take in messages.
+pub struct Intake<'a, Q> {
     pub now: Moment,
     pub shared: &'a Shared,
-    pub core: &'a mut BatchSender,
+    pub core: &'a mut Q,
     pub tickets: &'a mut Tickets,
+    /// What the in-flight limits have granted to the message that is being admitted. Empty between messages.
+    pub granted: &'a mut ShardCosts,
     pub tally: Tally,
 }
 
 #[derive(Debug)]
-pub struct Connection {
+pub struct Connection<C> {
     io_thread: u8,
     connection_index: usize,
-    role: Role,
+    permissions: Permissions,
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
-    /// The cost of its requests that the core has yet to answer.
-    in_flight: ByShard,
+    /// The cost of its requests that the core has yet to answer, by shard.
+    in_flight: Box<[u32]>,
     response_batch: ResponseBatch,
-    path: Option<Path>,
+    path: Option<Path<C>>,
     owes_pong: bool,
     told_serving: bool,
     told_period: Duration,
-    /// Since when the socket has had no room for what waits.
+    /// Since when the socket has been too full to take what waits.
     blocked_since: Option<Moment>,
     inbox: Inbox,
     /// What waits for the stream.
     outbox: Outbox,
 }
 
-impl Connection {
+impl<C: Cipher> Connection<C> {
     pub fn new(
         io_thread: u8,
         connection_index: usize,
-        role: Role,
-        phase: Phase,
-        path: Option<Path>,
+        Admitted { permissions, phase, .. }: Admitted,
+        grid: Grid,
+        path: Option<Path<C>>,
         now: Moment,
     ) -> Self {
         Self {
             io_thread,
             connection_index,
-            role,
+            permissions,
             phase,
             opened: now,
             is_greeted: false,
-            in_flight: ByShard::default(),
+            in_flight: grid.shard_ids().map(|_| 0).collect(),
             response_batch: ResponseBatch::default(),
             path,
             owes_pong: false,
@@ -102,7 +106,7 @@ impl Connection {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight.total()
+        self.in_flight.iter().map(|&cost| cost as usize).sum()
     }
 
     #[inline]
@@ -111,7 +115,11 @@ impl Connection {
     }
 
     /// Takes the next bytes of the stream.
-    pub fn handle_bytes(&mut self, bytes: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+    pub fn handle_bytes(
+        &mut self,
+        bytes: &[u8],
+        intake: &mut Intake<'_, impl CoreQueues>,
+    ) -> Result<(), Goodbye> {
         let mut inbox = mem::take(&mut self.inbox);
         inbox.receive_framed(bytes, |message| match Streamed::sort(message)? {
             Streamed::Note(note) => self.handle_note(Way::Stream, note, intake),
@@ -127,11 +135,11 @@ impl Connection {
         &mut self,
         from: SocketAddr,
         datagram: &mut [u8],
-        intake: &mut Intake<'_>,
+        intake: &mut Intake<'_, impl CoreQueues>,
     ) -> Result<(), Goodbye> {
         let takes_input = self.takes_input();
         let path = self.path.as_mut().filter(|_| takes_input);
-        let Some(note) = path.and_then(|path| path.open(from, datagram)) else { return Ok(()) };
+        let Some(note) = path.and_then(|path| path.decrypt(from, datagram)) else { return Ok(()) };
         intake.tally.datagrams += 1;
         self.handle_note(Way::Datagram, note, intake)
     }
@@ -140,12 +148,12 @@ impl Connection {
     pub fn handle_answer(
         &mut self,
         now: Moment,
-        patience: Duration,
+        batching_timeout: Duration,
         origin: Origin,
         answer: &Answer<'_>,
     ) -> Result<Progress, Goodbye> {
-        self.in_flight[origin.shard] -= origin.cost;
-        let progress = self.response_batch.add(now, patience, origin.party, origin.tag, answer);
+        self.in_flight[origin.shard.index()] -= origin.cost;
+        let progress = self.response_batch.add(now, batching_timeout, origin.group, origin.tag, answer);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
         }
@@ -171,10 +179,10 @@ impl Connection {
 
     /// Sends what can go by datagram, and returns what to write to the stream.
     #[inline]
-    pub fn output(&mut self, now: Moment, shared: &Shared, departures: &mut Departures) -> &[u8] {
+    pub fn output(&mut self, now: Moment, shared: &Shared, socket: &mut impl DatagramSocket) -> &[u8] {
         let has_answers = self.response_batch.is_due(now);
         self.response_batch.release(now, |answers| match &mut self.path {
-            Some(path) => path.send(answers, &mut self.outbox, departures),
+            Some(path) => path.send(answers, &mut self.outbox, socket),
             None => self.outbox.push_framed(answers),
         });
         let (serving, period) = (shared.is_serving(), shared.period());
@@ -211,7 +219,12 @@ impl Connection {
     }
 
     #[inline]
-    fn handle_note(&mut self, way: Way, note: &[u8], intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+    fn handle_note(
+        &mut self,
+        way: Way,
+        note: &[u8],
+        intake: &mut Intake<'_, impl CoreQueues>,
+    ) -> Result<(), Goodbye> {
         let path = self.path.as_mut().filter(|_| self.is_greeted);
         let heard = path.ok_or(Malformed("a note must follow an offer"))?.handle_note(way, note)?;
         intake.shared.counters.retransmissions.add(heard.losses as usize);
@@ -221,7 +234,11 @@ impl Connection {
             .map_or(Ok(()), |payload| self.handle_message(ToNode::decode(payload.message())?, intake))
     }
 
-    fn handle_message(&mut self, message: ToNode<'_>, intake: &mut Intake<'_>) -> Result<(), Goodbye> {
+    fn handle_message(
+        &mut self,
+        message: ToNode<'_>,
+        intake: &mut Intake<'_, impl CoreQueues>,
+    ) -> Result<(), Goodbye> {
         match (message, self.is_greeted) {
             (ToNode::Hello { version, cluster }, false) => {
                 check_hello(version, cluster, intake.shared)?;
@@ -240,76 +257,72 @@ impl Connection {
     }
 
     /// Passes on as many requests as are fair, allowed and valid, and refuses the rest.
-    fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_>) {
-        let Intake { now, shared, ref mut core, ref mut tickets, ref mut tally } = *intake;
+    fn admit<'a>(&mut self, requests: Batch<'a, Request<'a>>, intake: &mut Intake<'_, impl CoreQueues>) {
+        let Intake { now, shared, ref mut core, ref mut tickets, ref mut granted, ref mut tally } = *intake;
         let counters = &shared.counters;
         tally.messages += 1;
         tally.requests += requests.len();
 
-        let (grid, serving) = (shared.config.grid, shared.is_serving());
-        let mut granted = if serving && !core.is_full() {
-            self.reserve_in_flight(requests.clone(), shared)
-        } else {
-            ByShard::default()
-        };
+        let serving = shared.is_serving();
+        if serving && !core.is_full() {
+            self.reserve_in_flight(requests.clone(), shared, granted);
+        }
         let (refusal, refusals) = match serving {
             true => (Outcome::OVERLOADED, &counters.overloaded),
             false => (Outcome::UNAVAILABLE, &counters.unavailable),
         };
-        let (party, mut refused, mut invalid) = (self.response_batch.party(now), 0, 0);
+        let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
         for (tag, request) in requests {
             let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
-            if !self.role.may_request(request.kind) {
+            if !self.permissions.allow(request.kind) {
                 counters.forbidden.add(1);
                 self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
             } else if !request.is_valid() && serving {
                 invalid += 1;
                 self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
-            } else if granted[shard] < cost {
+            } else if !granted.try_spend(shard, cost) {
                 refused += 1;
                 self.response_batch.refuse(now, tag, &Answer::undecided(refusal));
             } else {
-                granted[shard] -= cost;
-                self.in_flight[shard] += cost;
-                self.response_batch.expect(party);
+                self.in_flight[shard.index()] += cost;
+                self.response_batch.expect(group);
                 let origin = Origin {
                     io_thread: self.io_thread,
                     connection_index: self.connection_index,
-                    party,
+                    group,
                     shard,
                     tag,
                     cost,
                 };
-                core.push(tickets.issue(origin), &request);
+                core.push_request(tickets.issue(origin), &request);
             }
         }
-        if refused > 0 {
-            granted
-                .among(grid)
-                .for_each(|(shard, rest)| shared.in_flight_limits[shard.index()].give_back_unused(rest));
-        }
+        granted.drain(|shard, rest| shared.in_flight_limits[shard.index()].give_back_unused(rest));
         refusals.add(refused);
         counters.invalid.add(invalid);
     }
 
-    /// Takes as much of each shard's room as is fair, for the requests that are allowed and valid.
+    /// Takes as much of each shard's in-flight limit as is fair, for the requests that are allowed and valid.
     #[inline]
-    fn reserve_in_flight<'a>(&self, requests: Batch<'a, Request<'a>>, shared: &Shared) -> ByShard {
-        let (grid, mut wanted, mut granted) = (shared.config.grid, ByShard::default(), ByShard::default());
+    fn reserve_in_flight<'a>(
+        &self,
+        requests: Batch<'a, Request<'a>>,
+        shared: &Shared,
+        granted: &mut ShardCosts,
+    ) {
         let mut dearest = 0;
-        for (_, request) in requests {
-            if self.role.may_request(request.kind) && request.is_valid() {
-                let cost = request.cost();
-                wanted[shared.shard_for(request.account)] += cost as u32;
-                dearest = dearest.max(cost);
-            }
+        for (_, request) in requests.filter(|(_, it)| self.permissions.allow(it.kind) && it.is_valid()) {
+            let cost = request.cost();
+            granted.add(shared.shard_for(request.account), cost as u32);
+            dearest = dearest.max(cost);
         }
-        for (shard, total) in wanted.among(grid) {
-            granted[shard] =
-                shared.in_flight_limits[shard.index()].take(self.in_flight[shard] as usize, total, dearest)
-                    as u32;
-        }
-        granted
+        granted.replace_each(|shard, wanted| {
+            shared.in_flight_limits[shard.index()].take(
+                self.in_flight[shard.index()] as usize,
+                wanted,
+                dearest,
+            )
+        });
     }
 }
 

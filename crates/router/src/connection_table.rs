@@ -1,7 +1,7 @@
-//! The connections of one I/O thread, by the number that their tickets carry.
+//! The connections of one I/O thread, by the index that their tickets carry.
 //!
-//! A seat is not given to another connection until every ticket of the last one is back. So a late answer
-//! finds its own connection or an empty seat, and never a stranger.
+//! An index is not given to another connection until every ticket of the last one is back. So a late answer
+//! finds its own connection or an empty entry, and never another gateway.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -11,160 +11,167 @@ use std::time::Duration;
 
 use types::{Answer, Moment};
 
-use crate::connection::{Connection, Goodbye, Intake};
+use crate::connection::{Connection, Intake};
+use crate::io::{CoreQueues, End, Stream};
 use crate::path;
 use crate::response_batch::Progress;
 use crate::shared::Shared;
-use crate::stream::{End, Stream};
-use crate::tickets::Origin;
+use crate::tickets::{MAX_CONNECTIONS_PER_THREAD, Origin};
 
 /// How long an answer may wait for the others of its message.
 const BATCHING_SLOTS: u32 = 2;
 
-pub struct ConnectionTable {
+/// A stream, and the state of the conversation on it.
+type Open<S> = (S, Connection<<S as Stream>::Cipher>);
+
+pub struct ConnectionTable<S: Stream> {
     shared: Arc<Shared>,
-    all: Vec<ConnectionEntry>,
+    all: Vec<ConnectionEntry<S>>,
     free: Vec<usize>,
-    /// The seats that have something to read or write.
-    stirred: Vec<usize>,
-    patience: Duration,
-    /// The seats whose answers began to gather within `patience`, and when that runs out for each.
-    response_batch: VecDeque<(Moment, usize)>,
+    /// The connections that have something to read or write.
+    ready: Vec<usize>,
+    batching_timeout: Duration,
+    /// The connections whose answers began to be batched within `batching_timeout`, and when that runs out for each.
+    batching: VecDeque<(Moment, usize)>,
 }
 
-#[derive(Default)]
-struct ConnectionEntry {
-    guest: Option<(Stream, Connection)>,
-    /// The cost of the requests that the core still holds for a connection that has ended.
+struct ConnectionEntry<S: Stream> {
+    open: Option<Open<S>>,
+    /// The cost of the requests that the core has yet to answer for a connection that has ended.
     orphans: usize,
-    is_stirred: bool,
+    is_ready: bool,
 }
 
-impl ConnectionTable {
+impl<S: Stream> ConnectionTable<S> {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let patience = BATCHING_SLOTS * shared.config.slot;
+        let batching_timeout = BATCHING_SLOTS * shared.config.slot;
         Self {
             shared,
             all: Vec::new(),
             free: Vec::new(),
-            stirred: Vec::new(),
-            patience,
-            response_batch: VecDeque::new(),
+            ready: Vec::new(),
+            batching_timeout,
+            batching: VecDeque::new(),
         }
     }
 
-    /// Seats a new connection, which `connect` makes from the seat's number.
-    pub fn add(&mut self, connect: impl FnOnce(usize) -> Option<(Stream, Connection)>) {
-        let number = self.free.pop().unwrap_or_else(|| {
-            self.all.push(ConnectionEntry::default());
+    /// Adds a new connection, which `connect` makes from its index.
+    pub fn add(&mut self, connect: impl FnOnce(usize) -> Option<Open<S>>) {
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.all.push(ConnectionEntry { open: None, orphans: 0, is_ready: false });
             self.all.len() - 1
         });
-        self.all[number].guest = if number < Origin::MAX_CONNECTIONS { connect(number) } else { None };
-        if self.all[number].guest.is_none() {
+        self.all[index].open = if index < MAX_CONNECTIONS_PER_THREAD { connect(index) } else { None };
+        if self.all[index].open.is_none() {
             self.shared.counters.connections.decrement();
-            self.free.push(number);
+            self.free.push(index);
         }
     }
 
-    /// Marks a seat as having something to do, and returns its connection if it has one.
+    /// Marks a connection as having something to do, and returns its stream if it is open.
     #[inline]
-    pub fn stir(&mut self, number: usize) -> Option<&mut (Stream, Connection)> {
-        let connection_index = &mut self.all[number];
-        if !mem::replace(&mut connection_index.is_stirred, true) {
-            self.stirred.push(number);
+    pub fn mark_ready(&mut self, index: usize) -> Option<&mut S> {
+        let entry = &mut self.all[index];
+        if !mem::replace(&mut entry.is_ready, true) {
+            self.ready.push(index);
         }
-        connection_index.guest.as_mut()
+        entry.open.as_mut().map(|(stream, _)| stream)
     }
 
-    pub fn stir_all(&mut self) {
-        for number in 0..self.all.len() {
-            self.stir(number);
+    pub fn mark_all_ready(&mut self) {
+        for index in 0..self.all.len() {
+            self.mark_ready(index);
         }
     }
 
-    pub fn any_is_stirred(&self) -> bool {
-        !self.stirred.is_empty()
+    pub fn any_is_ready(&self) -> bool {
+        !self.ready.is_empty()
     }
 
     pub fn any_is_batching(&self) -> bool {
-        !self.response_batch.is_empty()
+        !self.batching.is_empty()
     }
 
-    /// Stirs the seats whose answers have waited long enough for the rest.
-    pub fn stir_impatient(&mut self, now: Moment) {
-        while let Some((_, number)) = self.response_batch.pop_front_if(|(due, _)| *due <= now) {
-            if self.all[number].guest.as_ref().is_some_and(|(_, connection)| connection.has_output(now)) {
-                self.stir(number);
+    /// Marks the connections whose answers have waited long enough for the rest.
+    pub fn mark_overdue_ready(&mut self, now: Moment) {
+        while let Some((_, index)) = self.batching.pop_front_if(|(due, _)| *due <= now) {
+            if self.all[index].open.as_ref().is_some_and(|(_, connection)| connection.has_output(now)) {
+                self.mark_ready(index);
             }
         }
     }
 
     /// Hands a datagram to the connection that it names, if there is one.
     #[inline]
-    pub fn receive(&mut self, from: SocketAddr, datagram: &mut [u8], intake: &mut Intake<'_>) {
-        let Some(number) = path::connection_index_of(datagram) else { return };
-        let Some(ConnectionEntry { guest: Some((_, connection)), .. }) = self.all.get_mut(number) else {
+    pub fn receive(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        intake: &mut Intake<'_, impl CoreQueues>,
+    ) {
+        let Some(index) = path::connection_index_of(datagram) else { return };
+        let Some(ConnectionEntry { open: Some((_, connection)), .. }) = self.all.get_mut(index) else {
             return;
         };
         match connection.handle_datagram(from, datagram, intake) {
-            Ok(()) if connection.has_output(intake.now) => _ = self.stir(number),
+            Ok(()) if connection.has_output(intake.now) => _ = self.mark_ready(index),
             Ok(()) => {}
-            Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
+            Err(goodbye) => self.end(index, End::TurnedAway(goodbye)),
         }
     }
 
     #[inline]
     pub fn deliver(&mut self, now: Moment, origin: Origin, answer: &Answer<'_>) {
-        let number = origin.connection_index;
-        if let Some((_, connection)) = &mut self.all[number].guest {
-            match connection.handle_answer(now, self.patience, origin, answer) {
-                Ok(Progress::Begun(due)) => self.response_batch.push_back((due, number)),
+        let index = origin.connection_index;
+        if let Some((_, connection)) = &mut self.all[index].open {
+            match connection.handle_answer(now, self.batching_timeout, origin, answer) {
+                Ok(Progress::Begun(due)) => self.batching.push_back((due, index)),
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::Complete { came, requests }) => {
                     self.shared.latencies.record(now - came, requests.into());
-                    self.stir(number);
+                    self.mark_ready(index);
                 }
-                Err(goodbye) => self.end(number, End::TurnedAway(goodbye)),
+                Err(goodbye) => self.end(index, End::TurnedAway(goodbye)),
             }
         } else {
-            let orphans = self.all[number].orphans.checked_sub(origin.cost as usize);
-            self.leave_orphans(number, orphans.expect("a ticket is answered once"));
+            let orphans = self.all[index].orphans.checked_sub(origin.cost as usize);
+            self.leave_orphans(index, orphans.expect("a ticket is answered once"));
         }
     }
 
-    /// Calls `visit` for each stirred connection. It says whether the connection stays stirred, or ends it.
-    pub fn visit_stirred(
+    /// Calls `visit` for each ready connection. It says whether the connection stays ready, or ends it.
+    pub fn visit_ready(
         &mut self,
-        mut visit: impl FnMut(&mut Stream, &mut Connection) -> Result<bool, End>,
+        mut visit: impl FnMut(&mut S, &mut Connection<S::Cipher>) -> Result<bool, End>,
     ) {
-        let mut stirred = mem::take(&mut self.stirred);
-        stirred.retain(|&number| {
-            let guest = self.all[number].guest.as_mut();
-            let visited = guest.map_or(Ok(false), |(stream, connection)| visit(stream, connection));
-            self.all[number].is_stirred = visited.unwrap_or_else(|end| {
-                self.end(number, end);
+        let mut ready = mem::take(&mut self.ready);
+        ready.retain(|&index| {
+            let open = self.all[index].open.as_mut();
+            let visited = open.map_or(Ok(false), |(stream, connection)| visit(stream, connection));
+            self.all[index].is_ready = visited.unwrap_or_else(|end| {
+                self.end(index, end);
                 false
             });
-            self.all[number].is_stirred
+            self.all[index].is_ready
         });
-        self.stirred = stirred;
+        self.ready = ready;
     }
 
-    /// Ends each connection that fails `check`, or whose certificate is no longer trusted.
-    pub fn sweep(&mut self, check: impl Fn(&Connection) -> Result<(), Goodbye>) {
-        for number in 0..self.all.len() {
-            let Some((stream, connection)) = &self.all[number].guest else { continue };
-            if stream.peer().is_dismissed() {
+    /// Ends each connection that has passed a time limit, or whose certificate is no longer trusted.
+    pub fn sweep(&mut self, now: Moment) {
+        for index in 0..self.all.len() {
+            let Some((stream, connection)) = &self.all[index].open else { continue };
+            if stream.is_distrusted() {
                 // It will learn why from its next handshake.
-                self.end(number, End::Broken);
-            } else if let Err(goodbye) = check(connection) {
-                self.end(number, End::TurnedAway(goodbye));
+                self.end(index, End::Broken);
+            } else if let Err(goodbye) = connection.check_time(now, &self.shared) {
+                self.end(index, End::TurnedAway(goodbye));
             }
         }
     }
 
-    fn end(&mut self, number: usize, end: End) {
-        let (mut stream, mut connection) = self.all[number].guest.take().expect("a connection ends once");
+    fn end(&mut self, index: usize, end: End) {
+        let (mut stream, mut connection) = self.all[index].open.take().expect("a connection ends once");
         self.shared.counters.connections.decrement();
         if let End::TurnedAway(goodbye) = end {
             self.shared.counters.turned_away.add(1);
@@ -172,13 +179,13 @@ impl ConnectionTable {
             // A gateway that does not read gets no more than this one try.
             let _ = stream.write(connection.say_goodbye(&goodbye));
         }
-        self.leave_orphans(number, connection.in_flight());
+        self.leave_orphans(index, connection.in_flight());
     }
 
-    fn leave_orphans(&mut self, number: usize, orphans: usize) {
-        self.all[number].orphans = orphans;
+    fn leave_orphans(&mut self, index: usize, orphans: usize) {
+        self.all[index].orphans = orphans;
         if orphans == 0 {
-            self.free.push(number);
+            self.free.push(index);
         }
     }
 }

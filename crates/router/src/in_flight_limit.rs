@@ -1,61 +1,22 @@
 //! Sharing the in-flight limit among connections.
 //!
-//! Room is measured in [cost](types::Request::cost), as the sequencer's queue and its frames are.
+//! The limit is measured in [cost](types::Request::cost), as the sequencer's queue and its frames are.
 //!
-//! Each shard has a room of its own, and all that follows is by shard. In a common one, the requests that wait for a
+//! Each shard has a limit of its own, and all that follows is by shard. Under a common one, the requests that wait for a
 //! slow shard would use up each connection's share, and get its requests for the healthy ones refused.
 //!
-//! A connection may hold at most three times the room that is still free. A lone gateway can thus use three
-//! quarters of the room, and some is always left for the next. Threads need to share only one counter for that.
+//! A connection may have at most three times as much in flight as is still free. A lone gateway can thus use three
+//! quarters of the limit, and some is always left for the next. Threads need to share only one counter for that.
 //! (Switches share packet buffers this way: Choudhury and Hahne's dynamic thresholds.)
 //!
 //! That rule is not fair among hundreds of connections: it bites only when less is free than one slot's answers
 //! give back, and then whoever comes next gets it. So under overload there is also a *quota*: the most that any
-//! connection may hold. All who want more hold the same, and all who want less are never refused, which is a
+//! connection may have in flight. All who want more get the same, and all who want less are never refused, which is a
 //! max-min fair share. The `quota_controller` sets it.
 
-use std::ops::{Index, IndexMut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use types::{Grid, ShardId};
-
 const TIMES_FREE: usize = 3;
-
-/// A cost for each shard.
-#[derive(Debug)]
-pub struct ByShard([u32; Grid::MAX_NODES]);
-
-impl ByShard {
-    /// The counts that are not zero.
-    #[inline]
-    pub fn among(&self, grid: Grid) -> impl Iterator<Item = (ShardId, usize)> {
-        grid.shard_ids().map(|shard| (shard, self[shard] as usize)).filter(|&(_, count)| count > 0)
-    }
-
-    pub fn total(&self) -> usize {
-        self.0.iter().map(|&count| count as usize).sum()
-    }
-}
-
-impl Default for ByShard {
-    fn default() -> Self {
-        Self([0; Grid::MAX_NODES])
-    }
-}
-
-impl Index<ShardId> for ByShard {
-    type Output = u32;
-
-    fn index(&self, shard: ShardId) -> &u32 {
-        &self.0[shard.index()]
-    }
-}
-
-impl IndexMut<ShardId> for ByShard {
-    fn index_mut(&mut self, shard: ShardId) -> &mut u32 {
-        &mut self.0[shard.index()]
-    }
-}
 
 /// Adds up the cost of the requests that wait for one shard's answers. It shares no cache line with the next.
 #[derive(Debug)]
@@ -68,7 +29,7 @@ pub struct InFlightLimit {
     /// How many requests those were.
     answers: AtomicUsize,
     quota: AtomicUsize,
-    /// The most that a connection has held since the quota controller last asked.
+    /// The most that a connection has had in flight since the quota controller last asked.
     peak_in_flight: AtomicUsize,
     /// The cost refused since it last asked.
     refused: AtomicUsize,
@@ -103,9 +64,8 @@ impl InFlightLimit {
         granted
     }
 
-    /// Frees the room of requests that have been answered: `count` of them, of this `cost` together.
-    pub fn give_back(&self, cost: usize, count: usize) {
-        self.answers.fetch_add(count, Relaxed);
+    /// Frees the cost of requests that have been answered.
+    pub fn give_back(&self, cost: usize) {
         self.answered.fetch_add(cost, Relaxed);
         self.taken.fetch_sub(cost, Relaxed);
     }
@@ -113,6 +73,11 @@ impl InFlightLimit {
     /// Frees the rest of a grant, which was too small for any further request.
     pub fn give_back_unused(&self, cost: usize) {
         self.taken.fetch_sub(cost, Relaxed);
+    }
+
+    /// Notes how many requests those were.
+    pub fn count_answers(&self, count: usize) {
+        self.answers.fetch_add(count, Relaxed);
     }
 
     pub fn answers(&self) -> usize {
@@ -145,7 +110,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lone_gateway_may_use_most_of_the_room_but_leaves_some_for_the_next() {
+    fn a_lone_gateway_may_use_most_of_the_limit_but_leaves_some_for_the_next() {
         let in_flight_limit = InFlightLimit::new(1_000);
         assert_eq!(in_flight_limit.take(0, 5_000, 1), 750);
         assert_eq!(in_flight_limit.take(750, 1, 1), 0);
@@ -153,10 +118,10 @@ mod tests {
     }
 
     #[test]
-    fn the_room_is_used_to_the_last_place_and_never_beyond() {
+    fn the_limit_is_used_to_the_last_place_and_never_beyond() {
         let in_flight_limit = InFlightLimit::new(100);
         assert_eq!((0..500).map(|_| in_flight_limit.take(0, 7, 1)).sum::<usize>(), 100);
-        in_flight_limit.give_back(1, 1);
+        in_flight_limit.give_back(1);
         assert_eq!(in_flight_limit.take(0, 7, 1), 1);
     }
 
@@ -176,8 +141,7 @@ mod tests {
         let mut granted = [[0; STEPS_TO_ANSWER]; 5];
         for step in 0..50 * STEPS_TO_ANSWER {
             for (recent, asked) in granted.iter_mut().zip(asked_each_step) {
-                let answered = std::mem::take(&mut recent[step % STEPS_TO_ANSWER]);
-                in_flight_limit.give_back(answered, answered);
+                in_flight_limit.give_back(std::mem::take(&mut recent[step % STEPS_TO_ANSWER]));
                 recent[step % STEPS_TO_ANSWER] = in_flight_limit.take(recent.iter().sum(), asked, 1);
             }
         }

@@ -1,38 +1,44 @@
-//! Where gateways enter a node.
+//! The router: it holds gateways' sessions, admits their requests fairly, and returns their answers.
 //!
-//! Thousands of sockets cost more than everything else that a node does, so they get threads of their own.
-//! These read requests, refuse what the sequencer has no room for, and pass the rest to the node's core in batches.
-//! The core holds the other end, [`RouterHandle`], and never waits for a socket or a lock.
+//! This crate makes the decisions. It has no socket, thread or clock: the caller passes the time, and supplies streams,
+//! datagrams and queues through the traits in [`io`].
+//!
+//! Thousands of connections cost more than everything else that a node does, so the router is divided into values that
+//! can run on different threads, and that share only the counters in [`Shared`]:
 //!
 //! ```text
-//! acceptor --> I/O thread (one for each thread) == handoff ==> Routers (the core's thread)
-//!                |  stream: socket and TLS   <== handoff ==
-//!                |  connection: the messages, with no I/O
-//!                |  path: the datagram transport by datagram
+//!                      one for each I/O thread               on the core thread
+//! gateways <--streams-->  +----------+ --requests--> queue --> the protocol
+//!          <-datagrams->  | Sessions | <--answers--- queue <--
+//!                         +----------+ <-- quotas, send windows, heartbeat -- Controller
 //! ```
 //!
-//! One request: a `io_thread` reads it, and its `connection` checks that it is allowed and valid, and takes its cost from the
-//! shard's `in_flight_limit`. It crosses the `handoff` with one of the `tickets`. The answer comes back the same way, frees that room, and
-//! waits in the `response_batch` for the rest of its batch. Meanwhile the core's end sets each room's quota (`quota_controller`)
-//! and the gateways' `send_window`.
+//! A request's `connection` checks that it is allowed and valid, and charges its cost to its shard's `in_flight_limit`.
+//! It goes to the core with one of the `tickets`, which says where the answer belongs. The answer frees that cost, and
+//! waits in the `response_batch` for the others of its message.
 
-mod acceptor;
 mod config;
 mod connection;
+mod connection_limits;
 mod connection_table;
-mod core_handle;
-mod handoff;
+mod controller;
 mod in_flight_limit;
-mod io_thread;
+pub mod io;
 mod path;
 mod quota_controller;
 mod response_batch;
 mod send_window;
+mod sessions;
+mod shard_costs;
 mod shared;
-mod stream;
 mod tickets;
 
-pub use config::{Limits, RouterConfig};
-pub use core_handle::{RouterHandle, open, open_with_limits};
+pub use config::{ConnectionLimits, RouterConfig};
+pub use connection::Goodbye;
+pub use connection_limits::{Admitted, Caller, Permissions};
+pub use controller::Controller;
+pub use path::Path;
 pub use send_window::SendWindows;
-pub use shared::RouterStats;
+pub use sessions::Sessions;
+pub use shared::{RouterStats, Shared};
+pub use tickets::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of};

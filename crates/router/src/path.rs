@@ -6,71 +6,71 @@
 use std::net::SocketAddr;
 
 use datagram::{Heard, ReliableChannel, Way};
-use net::udp::Departures;
-use tls::{ENVELOPE_BYTES, GatewayKeys};
 use types::Malformed;
 use types::gateway::Outbox;
 
-const _: () = assert!(datagram::MAX_NOTE_BYTES + ENVELOPE_BYTES == datagram::MAX_DATAGRAM_BYTES);
+use crate::io::{Cipher, DatagramSocket};
 
 /// The number of a connection's keys. Its first byte steers a datagram to the I/O thread's socket.
 pub fn number_of(io_thread: u8, connection_index: usize) -> u64 {
     (connection_index as u64) << u8::BITS | u64::from(io_thread)
 }
 
-/// The seat that a datagram claims to be for.
+/// The connection that a datagram claims to be for.
 #[inline]
 pub fn connection_index_of(datagram: &[u8]) -> Option<usize> {
-    GatewayKeys::number_in(datagram).map(|number| (number >> u8::BITS) as usize)
+    datagram.first_chunk().map(|&number| (u64::from_le_bytes(number) >> u8::BITS) as usize)
 }
 
+/// The way by which one connection's datagrams travel.
 #[derive(Debug)]
-pub struct Path {
+pub struct Path<C> {
     channel: ReliableChannel,
-    keys: GatewayKeys,
+    keys: C,
     /// Its port is 0 until a datagram has come.
     gateway: SocketAddr,
 }
 
-impl Path {
-    pub fn new(keys: GatewayKeys, mut gateway: SocketAddr) -> Self {
+impl<C: Cipher> Path<C> {
+    /// A path to `gateway`, the address at the other end of the stream.
+    pub fn new(keys: C, mut gateway: SocketAddr) -> Self {
         gateway.set_port(0);
         Self { channel: ReliableChannel::default(), keys, gateway }
     }
 
-    pub fn offer(&self, stream: &mut Outbox) {
+    pub(crate) fn offer(&self, stream: &mut Outbox) {
         datagram::offer(self.keys.number(), stream);
     }
 
     /// The note in a datagram, if it is the gateway's and has not come before.
     #[inline]
-    pub fn open<'a>(&mut self, from: SocketAddr, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+    pub(crate) fn decrypt<'a>(&mut self, from: SocketAddr, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         if from.ip() != self.gateway.ip() {
             return None;
         }
-        let opened = self.keys.decrypt(datagram).ok()?;
-        if opened.is_newest {
+        let (note, is_newest) = self.keys.decrypt(datagram)?;
+        if is_newest {
             self.gateway = from;
         }
-        Some(opened.note)
+        Some(note)
     }
 
     #[inline]
-    pub fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Heard<'a>, Malformed> {
+    pub(crate) fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Heard<'a>, Malformed> {
         self.channel.handle_note(way, note)
     }
 
     #[inline]
-    pub fn has_output(&self) -> bool {
+    pub(crate) fn has_output(&self) -> bool {
         self.channel.has_output()
     }
 
     /// Sends `answers`, and whatever the reliable channel has to say.
     #[inline]
-    pub fn send(&mut self, answers: &[u8], stream: &mut Outbox, departures: &mut Departures) {
+    pub(crate) fn send(&mut self, answers: &[u8], stream: &mut Outbox, socket: &mut impl DatagramSocket) {
         let Self { channel, keys, gateway } = self;
         channel.send(answers, stream, |pieces| {
-            departures.push(*gateway, |out| gateway.port() != 0 && keys.encrypt(pieces, out));
+            socket.push(*gateway, |out| gateway.port() != 0 && keys.encrypt(pieces, out));
         });
     }
 }

@@ -1,15 +1,15 @@
-//! When a room has a quota, and how large it is.
+//! When an in-flight limit has a quota, and how large it is.
 //!
-//! The room is sized for the backlog of a failover at the peak. A shard that has more than it can do would keep every
+//! The limit is sized for the backlog of a failover at the peak. A shard that has more than it can do would keep every
 //! request waiting for all of it. So a quota begins when a long queue stands although answers flow, which takes two
 //! windows to tell from a failover.
 //!
-//! The wait is then proportional to what each connection holds. One request after another is timed, and the quota
-//! becomes what the greediest held *when that request came*, scaled by the wait wanted over the wait that it had.
+//! The latency is then proportional to what each connection has in flight. One request after another is timed, and the quota
+//! becomes what the greediest had in flight *when that request came*, scaled by the latency wanted over the latency that it had.
 //! (Scaling the present quota would cut it again and again while an old queue drains.)
 //!
-//! All sequencers feed the same queue and see the same wait. If all wanted the same wait too, any quotas that added
-//! up to it would last, however unequal. So a sequencer with a smaller quota accepts a longer wait. It then grows
+//! All sequencers feed the same queue and see the same latency. If all wanted the same latency too, any quotas that added
+//! up to it would last, however unequal. So a sequencer with a smaller quota accepts a longer latency. It then grows
 //! while the others shrink, until all have the same, and no sequencer need hear of another. (FAST TCP shares a link
 //! in much this way.)
 
@@ -19,26 +19,26 @@ use types::Moment;
 
 use crate::in_flight_limit::InFlightLimit;
 
-/// How long the sequencer is watched before it is judged again, and the wait that is allowed unless it is swamped.
+/// How long the sequencer is watched before it is evaluated again, and the latency that is allowed unless it is swamped.
 const WINDOW: Duration = Duration::from_millis(250);
-/// The wait that is allowed if it is, so that it is soon normal again.
-const SHORT_WAIT: Duration = Duration::from_millis(30);
+/// The latency that is allowed if it is, so that it is soon normal again.
+const SHORT_LATENCY: Duration = Duration::from_millis(30);
 /// This is allowed on top, divided by the root of the quota: 30 ms more for the usual few hundred.
-const WAIT_OF_THE_SMALLEST: Duration = Duration::from_millis(500);
-/// In this time every busy gateway has had a turn, and so has shown what it holds.
-const GLANCE: Duration = Duration::from_millis(16);
+const LATENCY_OF_THE_SMALLEST: Duration = Duration::from_millis(500);
+/// In this time every busy gateway has had a send window, and so has shown how much it keeps in flight.
+const SAMPLE_EVERY: Duration = Duration::from_millis(16);
 /// A quota is lifted after this many windows with no refusal and no queue. An overload has lulls, and is slow to
 /// detect again.
 const CALM_WINDOWS: usize = 4;
-/// It is also lifted after this many with under half the answers that there were. The wait may then be a slow disk's,
+/// It is also lifted after this many with under half the answers that there were. The latency may then be a slow disk's,
 /// which no quota shortens. Fewer can be another sequencer's backlog going through.
 const LEAN_WINDOWS: usize = 4;
-/// A quota never aims at a queue of fewer requests than this, as a slow disk makes long waits without any queue. It
+/// A quota never aims at a queue of fewer requests than this, as a slow disk makes long latencies without any queue. It
 /// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
 const LEAST_QUEUE: usize = 8_192;
 const MOST_GROWTH: f64 = 2.0;
 
-/// Sets a room's quota by how fast its shard answers. Requests and answers count by their cost, as in the room.
+/// Sets an in-flight limit's quota by how fast its shard answers. Requests and answers count by their cost, as in the limit.
 #[derive(Debug, Default)]
 pub struct QuotaController {
     answered: usize,
@@ -46,7 +46,7 @@ pub struct QuotaController {
     usual_cost: usize,
     /// How many requests had been answered when this window began.
     answers_before: usize,
-    glanced_at: Moment,
+    sampled_at: Moment,
     timed: Option<Timed>,
     window: Window,
     quota_state: Option<QuotaState>,
@@ -76,9 +76,9 @@ struct Window {
 
 #[derive(Debug, Default)]
 struct QuotaState {
-    /// `None` until a wait has been too long.
+    /// `None` until a latency has been too long.
     quota: Option<usize>,
-    wait: Duration,
+    latency: Duration,
     /// The most answers in one window.
     best: usize,
     calm_windows: usize,
@@ -113,8 +113,8 @@ impl QuotaController {
             }
             self.timed.take_if(|_| is_answered);
         }
-        if now - self.glanced_at >= GLANCE {
-            self.glanced_at = now;
+        if now - self.sampled_at >= SAMPLE_EVERY {
+            self.sampled_at = now;
             let peak_in_flight = in_flight_limit.take_peak_in_flight();
             if self.timed.is_none() && peak_in_flight > 0 && taken > 0 {
                 self.timed =
@@ -123,7 +123,7 @@ impl QuotaController {
         }
     }
 
-    /// Begins, keeps or ends the rationing.
+    /// Begins, keeps or ends the quota.
     fn evaluate_window(&mut self, now: Moment, taken: usize, refused: usize) {
         let Window { answered_before, taken_before, least_taken, was_standing, was_swamped, .. } =
             self.window;
@@ -145,11 +145,11 @@ impl QuotaController {
 
         let is_overloaded = was_swamped && is_swamped;
         if is_overloaded || (was_standing && is_standing) {
-            self.quota_state.get_or_insert(QuotaState { wait: WINDOW, ..QuotaState::default() });
+            self.quota_state.get_or_insert(QuotaState { latency: WINDOW, ..QuotaState::default() });
         }
         let Some(quota_state) = &mut self.quota_state else { return };
         if is_overloaded || refused > 0 {
-            quota_state.wait = if is_standing && !is_overloaded { WINDOW } else { SHORT_WAIT };
+            quota_state.latency = if is_standing && !is_overloaded { WINDOW } else { SHORT_LATENCY };
         }
         quota_state.best = quota_state.best.max(answered);
         quota_state.calm_windows = if refused == 0 && !has_queue { quota_state.calm_windows + 1 } else { 0 };
@@ -163,7 +163,7 @@ impl QuotaState {
     /// Learns from a request that has `waited` so long. One that still waits can already show the quota too large.
     fn adjust(&mut self, timed: Timed, waited: Duration, is_answered: bool, least_queue: usize) {
         let in_flight = timed.peak_in_flight as f64;
-        let wanted = self.wait + WAIT_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
+        let wanted = self.latency + LATENCY_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
         let scale = wanted.div_duration_f64(waited).max(least_queue as f64 / timed.queue as f64);
         let fitting = (in_flight * scale.min(MOST_GROWTH)).ceil() as usize;
         if scale < 1.0 {
@@ -188,7 +188,7 @@ mod tests {
         for (millis, speed) in (0..).zip(speeds) {
             refused += offered - in_flight_limit.take(in_flight_limit.taken(), offered, 1);
             let answered = speed.min(in_flight_limit.taken());
-            in_flight_limit.give_back(answered, answered);
+            in_flight_limit.give_back(answered);
             quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
         }
         (refused, in_flight_limit.taken())
@@ -210,7 +210,8 @@ mod tests {
             assert_eq!(in_flight_limit.take(in_flight_limit.taken(), 130, 1), 130, "after {millis} ms");
             on_their_way.push_back(130);
             if on_their_way.len() > DELAY_MILLIS {
-                in_flight_limit.give_back(on_their_way.pop_front().unwrap(), 10);
+                in_flight_limit.give_back(on_their_way.pop_front().unwrap());
+                in_flight_limit.count_answers(10);
             }
             quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
         }
@@ -233,7 +234,7 @@ mod tests {
                 in_flight[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 2_000);
             }
-            in_flight_limit.give_back(SPEED, SPEED);
+            in_flight_limit.give_back(SPEED);
             quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
         }
         // Each twelve gateways have 37.5 in a millisecond: 1, 2, 3, and 3.5 for each of the other nine.
@@ -260,10 +261,10 @@ mod tests {
                 let (in_flight_limit, _) = &sequencers[gateway % 4];
                 in_flight[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 5_000);
-                in_flight_limit.give_back(1, 1);
+                in_flight_limit.give_back(1);
             }
-            for ((in_flight_limit, quota_controller), shared) in sequencers.iter_mut().zip(0..) {
-                quota_controller.review(Moment((millis + shared * 70) * 1_000_000), in_flight_limit);
+            for ((in_flight_limit, quota_controller), offset) in sequencers.iter_mut().zip(0..) {
+                quota_controller.review(Moment((millis + offset * 70) * 1_000_000), in_flight_limit);
             }
         }
         assert!(queue.len() < 80 * SPEED, "{} are waiting", queue.len());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use types::gateway::{Outbox, Tag};
 use types::{Answer, Moment};
 
-/// The requests that a connection brought in one round. Their tickets carry its number.
+/// The requests that a connection brought in one iteration. Their tickets carry its number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestGroup(pub u8);
 
@@ -25,10 +25,10 @@ pub struct ResponseBatch {
     due: Option<Moment>,
     newest: RequestGroup,
     newest_came: Moment,
-    parties: [Waiting; RequestGroup::COUNT as usize],
+    groups: [Waiting; RequestGroup::COUNT as usize],
 }
 
-/// A party's requests, until the last of them is answered.
+/// A group's requests, until the last of them is answered.
 #[derive(Clone, Copy, Debug, Default)]
 struct Waiting {
     came: Moment,
@@ -36,13 +36,13 @@ struct Waiting {
     unanswered: u32,
 }
 
-/// What an answer means for those that have gathered.
+/// What an answer means for those that are batched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
     /// It is the first, and they will leave at this time if not sooner.
     Begun(Moment),
     Waiting,
-    /// It is the last of a party that came at this time, with this many requests.
+    /// It is the last of a group that came at this time, with this many requests.
     Complete {
         came: Moment,
         requests: u32,
@@ -55,14 +55,14 @@ impl ResponseBatch {
         self.answers.unsent().len()
     }
 
-    /// The party for requests that come now. If all numbers are in use, the newest party grows.
+    /// The group for requests that come now. If all numbers are in use, the newest group grows.
     #[inline]
-    pub fn party(&mut self, now: Moment) -> RequestGroup {
+    pub fn group(&mut self, now: Moment) -> RequestGroup {
         let next = RequestGroup((self.newest.0 + 1) % RequestGroup::COUNT);
-        if now != self.newest_came && self.parties[usize::from(next.0)].unanswered == 0 {
+        if now != self.newest_came && self.groups[usize::from(next.0)].unanswered == 0 {
             (self.newest, self.newest_came) = (next, now);
         }
-        let waiting = &mut self.parties[usize::from(self.newest.0)];
+        let waiting = &mut self.groups[usize::from(self.newest.0)];
         if waiting.unanswered == 0 {
             *waiting = Waiting { came: now, ..Waiting::default() };
         }
@@ -70,8 +70,8 @@ impl ResponseBatch {
     }
 
     #[inline]
-    pub fn expect(&mut self, party: RequestGroup) {
-        let waiting = &mut self.parties[usize::from(party.0)];
+    pub fn expect(&mut self, group: RequestGroup) {
+        let waiting = &mut self.groups[usize::from(group.0)];
         waiting.requests = waiting.requests.saturating_add(1);
         waiting.unanswered += 1;
     }
@@ -86,19 +86,19 @@ impl ResponseBatch {
     pub fn add(
         &mut self,
         now: Moment,
-        patience: Duration,
-        party: RequestGroup,
+        timeout: Duration,
+        group: RequestGroup,
         tag: Tag,
         answer: &Answer<'_>,
     ) -> Progress {
-        let Waiting { came, requests, ref mut unanswered } = self.parties[usize::from(party.0)];
+        let Waiting { came, requests, ref mut unanswered } = self.groups[usize::from(group.0)];
         *unanswered = unanswered.checked_sub(1).expect("a ticket is answered once");
         self.answers.push(tag, answer);
         if *unanswered == 0 {
             self.due = Some(now);
             Progress::Complete { came, requests }
         } else if self.due.is_none() {
-            Progress::Begun(*self.due.insert(now + patience))
+            Progress::Begun(*self.due.insert(now + timeout))
         } else {
             Progress::Waiting
         }
@@ -126,16 +126,16 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_nanos(100);
+    const TIMEOUT: Duration = Duration::from_nanos(100);
 
     fn come(response_batch: &mut ResponseBatch, now: u64, count: usize) -> RequestGroup {
-        let party = response_batch.party(Moment(now));
-        (0..count).for_each(|_| response_batch.expect(party));
-        party
+        let group = response_batch.group(Moment(now));
+        (0..count).for_each(|_| response_batch.expect(group));
+        group
     }
 
-    fn answer(response_batch: &mut ResponseBatch, now: u64, party: RequestGroup) -> Progress {
-        response_batch.add(Moment(now), PATIENCE, party, Tag(0), &Answer::undecided(Outcome::UNKNOWN))
+    fn answer(response_batch: &mut ResponseBatch, now: u64, group: RequestGroup) -> Progress {
+        response_batch.add(Moment(now), TIMEOUT, group, Tag(0), &Answer::undecided(Outcome::UNKNOWN))
     }
 
     #[test]
@@ -156,8 +156,8 @@ mod tests {
     #[test]
     fn a_slow_shard_holds_up_the_others_only_briefly() {
         let mut response_batch = ResponseBatch::default();
-        let party = come(&mut response_batch, 1, 2);
-        answer(&mut response_batch, 10, party);
+        let group = come(&mut response_batch, 1, 2);
+        answer(&mut response_batch, 10, group);
         response_batch.release(Moment(109), |answers| assert!(answers.is_empty()));
         response_batch.release(Moment(110), |answers| assert!(!answers.is_empty()));
     }
@@ -165,9 +165,9 @@ mod tests {
     #[test]
     fn the_oldest_message_completes_however_many_have_come_since() {
         let mut response_batch = ResponseBatch::default();
-        let parties: Vec<_> = (1..100).map(|now| come(&mut response_batch, now, 1)).collect();
+        let groups: Vec<_> = (1..100).map(|now| come(&mut response_batch, now, 1)).collect();
         assert_eq!(
-            answer(&mut response_batch, 100, parties[0]),
+            answer(&mut response_batch, 100, groups[0]),
             Progress::Complete { came: Moment(1), requests: 1 }
         );
     }

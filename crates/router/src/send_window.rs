@@ -127,13 +127,13 @@ mod tests {
 
     /// A sequencer whose gateways all send at random times, at the same rate.
     #[derive(Default)]
-    struct Shared {
+    struct Sequencer {
         pacer: Pacer,
         now: Moment,
         total: Traffic,
     }
 
-    impl Shared {
+    impl Sequencer {
         /// The period in microseconds after each of 20 windows.
         fn run(&mut self, gateways: f64, requests_per_s: f64) -> Vec<u128> {
             let window = |_| {
@@ -152,43 +152,43 @@ mod tests {
 
     #[test]
     fn a_quiet_sequencer_has_no_send_windows() {
-        assert_eq!(Shared::default().run(2_000.0, 40_000.0), [0; 20]);
+        assert_eq!(Sequencer::default().run(2_000.0, 40_000.0), [0; 20]);
     }
 
     #[test]
     fn a_busy_sequencer_soon_settles_on_the_shortest_period_within_its_budget() {
-        assert_eq!(Shared::default().run(4.0, 1e6)[4..], [250; 16]);
-        assert_eq!(Shared::default().run(90.0, 4e5)[4..], [2_000; 16]);
+        assert_eq!(Sequencer::default().run(4.0, 1e6)[4..], [250; 16]);
+        assert_eq!(Sequencer::default().run(90.0, 4e5)[4..], [2_000; 16]);
     }
 
     #[test]
     fn the_period_is_capped_however_many_gateways_there_are() {
-        assert_eq!(Shared::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
+        assert_eq!(Sequencer::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
     }
 
     #[test]
     fn a_larger_budget_shortens_the_period_and_a_higher_cap_lengthens_it() {
         let settled = |budget_per_s, longest| {
             let pacer = Pacer::new(SendWindows { budget_per_s, longest: Duration::from_millis(longest) });
-            Shared { pacer, ..Shared::default() }.run(500.0, 3e6)[19]
+            Sequencer { pacer, ..Sequencer::default() }.run(500.0, 3e6)[19]
         };
         assert_eq!([settled(260_000, 4), settled(50_000, 7), settled(50_000, 0)], [2_000, 6_000, 0]);
     }
 
     #[test]
     fn send_windows_shorten_and_end_as_traffic_falls() {
-        let mut shared = Shared::default();
-        shared.run(2_000.0, 3e6);
-        assert_eq!(shared.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
-        assert_eq!(shared.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
+        let mut sequencer = Sequencer::default();
+        sequencer.run(2_000.0, 3e6);
+        assert_eq!(sequencer.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
+        assert_eq!(sequencer.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
     }
 
     #[test]
     fn a_pause_of_the_node_does_not_end_the_send_windows() {
-        let mut shared = Shared::default();
-        let before = shared.run(2_000.0, 3e6)[19];
-        shared.now = shared.now + 10 * WINDOW;
-        assert_eq!(shared.pacer.period(shared.now, shared.total).as_micros(), before);
+        let mut sequencer = Sequencer::default();
+        let before = sequencer.run(2_000.0, 3e6)[19];
+        sequencer.now = sequencer.now + 10 * WINDOW;
+        assert_eq!(sequencer.pacer.period(sequencer.now, sequencer.total).as_micros(), before);
     }
 
     #[test]

@@ -1,17 +1,17 @@
-//! What the core and the router's threads all know about the sequencer.
+//! What all parts of a router share. The fields are atomic, so that the parts may run on different threads.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use net::metrics::SharedHistogram;
 use serde::{Deserialize, Serialize};
+use types::histogram::{Histogram, SharedHistogram};
 use types::{AccountId, Moment, ShardId, ShardMap};
 
 use crate::in_flight_limit::InFlightLimit;
 use crate::send_window::Traffic;
-use crate::{Limits, RouterConfig};
+use crate::{ConnectionLimits, RouterConfig};
 
 /// A core that has not flushed for this long, or for two slots if that is longer, counts as frozen.
 const HEARTBEAT: Duration = Duration::from_millis(20);
@@ -23,7 +23,7 @@ pub struct RouterStats {
     pub connections: u64,
     /// The [cost](types::Request::cost) of the requests that wait for their answers now.
     pub in_flight: u64,
-    /// The time between a gateway's turns now. Zero if gateways send at once.
+    /// The time between a gateway's send windows now. Zero if gateways send at once.
     pub period_micros: u64,
     /// Batches of requests received.
     pub messages: u64,
@@ -31,7 +31,7 @@ pub struct RouterStats {
     pub requests: u64,
     /// Writes to streams.
     pub writes: u64,
-    /// Requests refused for lack of room.
+    /// Requests refused because of the in-flight limit or a quota.
     pub overloaded: u64,
     /// Requests refused because the node was not serving.
     pub unavailable: u64,
@@ -43,11 +43,11 @@ pub struct RouterStats {
     pub invalid: u64,
     /// Callers that never got through their handshake.
     pub strangers: u64,
-    /// Datagrams that gateways sealed.
+    /// Authentic datagrams from gateways.
     pub datagrams_received: u64,
     /// Datagrams to gateways.
     pub datagrams_sent: u64,
-    /// Datagrams dropped unread: strangers', forged, replayed, or from a gateway that reads no answers.
+    /// Datagrams dropped unread: unauthenticated, forged, replayed, or from a gateway that reads no answers.
     pub datagrams_dropped: u64,
     /// Datagrams of either direction that were lost or overtaken, and so repeated on the stream.
     pub retransmissions: u64,
@@ -83,6 +83,7 @@ impl Counter {
 #[derive(Debug, Default)]
 pub struct Counters {
     pub connections: Counter,
+    pub connections_ever: Counter,
     pub messages: Counter,
     pub requests: Counter,
     pub writes: Counter,
@@ -99,7 +100,7 @@ pub struct Counters {
     pub fallbacks: Counter,
 }
 
-/// What an I/O thread counts for each message, and adds to the shared [`Counters`] once in a round.
+/// What an I/O thread counts for each message, and adds to the shared [`Counters`] once in an iteration.
 #[derive(Debug, Default)]
 pub struct Tally {
     pub messages: usize,
@@ -115,25 +116,25 @@ impl Counters {
     }
 }
 
+/// One router's settings, in-flight limits and counters.
 #[derive(Debug)]
 pub struct Shared {
-    pub config: RouterConfig,
-    pub limits: Limits,
+    pub(crate) config: RouterConfig,
+    pub(crate) limits: ConnectionLimits,
     /// By shard.
-    pub in_flight_limits: Vec<InFlightLimit>,
-    pub counters: Counters,
-    pub latencies: SharedHistogram,
-    origin: Instant,
+    pub(crate) in_flight_limits: Vec<InFlightLimit>,
+    pub(crate) counters: Counters,
+    pub(crate) latencies: SharedHistogram,
     heartbeat: AtomicU64,
     period_micros: AtomicU64,
     is_serving: AtomicBool,
     /// Set before the node first serves.
     shard_map: OnceLock<ShardMap>,
-    is_closed: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(config: RouterConfig, limits: Limits) -> Self {
+    /// A router with no connections, whose node does not serve yet.
+    pub fn new(config: RouterConfig, limits: ConnectionLimits) -> Self {
         Self {
             config,
             limits,
@@ -144,21 +145,15 @@ impl Shared {
                 .collect(),
             counters: Counters::default(),
             latencies: SharedHistogram::default(),
-            origin: Instant::now(),
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),
             shard_map: OnceLock::new(),
-            is_closed: AtomicBool::new(false),
         }
     }
 
-    pub fn now(&self) -> Moment {
-        Moment(0) + self.origin.elapsed()
-    }
-
-    /// The core's heartbeat. Returns whether `serving` is news.
-    pub fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
+    /// The core's heartbeat. Returns whether `serving` has changed.
+    pub(crate) fn beat(&self, now: Moment, period: Duration, serving: Option<ShardMap>) -> bool {
         if let Some(map) = serving {
             self.shard_map.get_or_init(|| map);
         }
@@ -167,36 +162,39 @@ impl Shared {
         self.is_serving.swap(serving.is_some(), SeqCst) != serving.is_some()
     }
 
-    pub fn core_is_alive(&self, now: Moment) -> bool {
+    pub(crate) fn core_is_alive(&self, now: Moment) -> bool {
         now - Moment(self.heartbeat.load(Relaxed)) <= HEARTBEAT.max(2 * self.config.slot)
     }
 
-    pub fn period(&self) -> Duration {
+    pub(crate) fn period(&self) -> Duration {
         Duration::from_micros(self.period_micros.load(Relaxed))
     }
 
-    pub fn is_serving(&self) -> bool {
+    pub(crate) fn is_serving(&self) -> bool {
         self.is_serving.load(SeqCst)
     }
 
     /// The account's shard. Until the node has served, nothing is admitted and any shard will do.
     #[inline]
-    pub fn shard_for(&self, account: AccountId) -> ShardId {
+    pub(crate) fn shard_for(&self, account: AccountId) -> ShardId {
         self.shard_map.get().map_or(ShardId(0), |map| map.shard_for(account))
     }
 
-    pub fn close(&self) {
-        self.is_closed.store(true, SeqCst);
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.is_closed.load(SeqCst)
-    }
-
-    pub fn traffic(&self) -> Traffic {
+    pub(crate) fn traffic(&self) -> Traffic {
         Traffic { messages: self.counters.messages.get(), requests: self.counters.requests.get() }
     }
 
+    /// Reports how many callers have failed their handshake so far.
+    pub fn set_failed_handshakes(&self, count: u64) {
+        self.counters.strangers.set(count);
+    }
+
+    /// How long each admitted request was here: from when it was read until its whole batch was answered.
+    pub fn latencies(&self) -> Histogram {
+        self.latencies.snapshot()
+    }
+
+    /// How the router is doing.
     pub fn stats(&self) -> RouterStats {
         let counters = &self.counters;
         RouterStats {

@@ -10,27 +10,25 @@ use crate::response_batch::RequestGroup;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Origin {
     pub io_thread: u8,
-    /// The connection's place with its I/O thread.
+    /// The connection's index in its I/O thread's table.
     pub connection_index: usize,
-    pub party: RequestGroup,
-    /// Whose room it has taken.
+    pub group: RequestGroup,
+    /// Whose in-flight limit it counts against.
     pub shard: ShardId,
     pub tag: Tag,
-    /// How much of that room: its [`types::Request::cost`].
+    /// How much it counts: its [`types::Request::cost`].
     pub cost: u32,
 }
 
-impl Origin {
-    /// How many I/O threads a ticket can tell apart.
-    pub const IO_THREADS: usize = 1 << 6;
-    /// How many seats of one I/O thread it can, while leaving the highest tickets to the node itself.
-    pub const MAX_CONNECTIONS: usize = (1 << 15) - 1;
-    const PARTIES: usize = 1 << RequestGroup::BITS;
-}
+/// How many I/O threads a ticket can tell apart.
+pub const MAX_IO_THREADS: usize = 1 << 6;
+/// How many connections of one I/O thread it can, while leaving the highest tickets to the node itself.
+pub const MAX_CONNECTIONS_PER_THREAD: usize = (1 << 15) - 1;
+const GROUPS: usize = 1 << RequestGroup::BITS;
 
 /// Set in a ticket whose low 32 bits are a key of [`Tickets::costly`], and not the tag itself.
 const IS_COSTLY: u64 = 1 << 63;
-const PLACES: u64 = (Origin::IO_THREADS * Origin::MAX_CONNECTIONS * Origin::PARTIES * Grid::MAX_NODES) as u64;
+const PLACES: u64 = (MAX_IO_THREADS * MAX_CONNECTIONS_PER_THREAD * GROUPS * Grid::MAX_NODES) as u64;
 const _: () = assert!(PLACES << 32 <= IS_COSTLY && IS_COSTLY + (PLACES << 32) <= Ticket::FIRST_INTERNAL.0);
 
 /// One thread's tickets. A request of cost 1, such as a plain authorization, fits its ticket whole.
@@ -44,10 +42,10 @@ impl Tickets {
     #[inline]
     pub fn issue(
         &mut self,
-        Origin { io_thread, connection_index, party, shard, tag, cost }: Origin,
+        Origin { io_thread, connection_index, group, shard, tag, cost }: Origin,
     ) -> Ticket {
-        let place = usize::from(io_thread) * Origin::MAX_CONNECTIONS + connection_index;
-        let place = place * Origin::PARTIES + usize::from(party.0);
+        let place = usize::from(io_thread) * MAX_CONNECTIONS_PER_THREAD + connection_index;
+        let place = place * GROUPS + usize::from(group.0);
         let place = place * Grid::MAX_NODES + shard.index();
         let rest = if cost == 1 { tag.0.into() } else { IS_COSTLY | self.costly.insert((tag, cost)) as u64 };
         Ticket((place as u64) << 32 | rest)
@@ -56,32 +54,32 @@ impl Tickets {
     /// Takes back a ticket that it issued, once.
     #[inline]
     pub fn redeem(&mut self, ticket: Ticket) -> Origin {
-        let place = Self::place_of(ticket);
+        let place = place_of(ticket);
         let (place, shard) = (place / Grid::MAX_NODES, ShardId((place % Grid::MAX_NODES) as u8));
-        let (place, party) = (place / Origin::PARTIES, RequestGroup((place % Origin::PARTIES) as u8));
+        let (place, group) = (place / GROUPS, RequestGroup((place % GROUPS) as u8));
         let low = ticket.0 as u32;
         let (tag, cost) =
             if ticket.0 & IS_COSTLY == 0 { (Tag(low), 1) } else { self.costly.remove(low as usize) };
         Origin {
-            io_thread: (place / Origin::MAX_CONNECTIONS) as u8,
-            connection_index: place % Origin::MAX_CONNECTIONS,
-            party,
+            io_thread: (place / MAX_CONNECTIONS_PER_THREAD) as u8,
+            connection_index: place % MAX_CONNECTIONS_PER_THREAD,
+            group,
             shard,
             tag,
             cost,
         }
     }
+}
 
-    /// The number of the thread that issued a ticket.
-    #[inline]
-    pub fn issuer(ticket: Ticket) -> usize {
-        Self::place_of(ticket) / (Grid::MAX_NODES * Origin::PARTIES * Origin::MAX_CONNECTIONS)
-    }
+/// The number of the I/O thread that issued a ticket, and so must get its answer.
+#[inline]
+pub fn io_thread_of(ticket: Ticket) -> usize {
+    place_of(ticket) / (Grid::MAX_NODES * GROUPS * MAX_CONNECTIONS_PER_THREAD)
+}
 
-    #[inline]
-    fn place_of(Ticket(bits): Ticket) -> usize {
-        ((bits & !IS_COSTLY) >> 32) as usize
-    }
+#[inline]
+fn place_of(Ticket(bits): Ticket) -> usize {
+    ((bits & !IS_COSTLY) >> 32) as usize
 }
 
 #[cfg(test)]
@@ -93,8 +91,8 @@ mod tests {
         let (mut tickets, tag) = (Tickets::default(), Tag(u32::MAX));
         let last = Origin {
             io_thread: 63,
-            connection_index: Origin::MAX_CONNECTIONS - 1,
-            party: RequestGroup(15),
+            connection_index: MAX_CONNECTIONS_PER_THREAD - 1,
+            group: RequestGroup(15),
             shard: ShardId(63),
             tag,
             cost: 1,
@@ -102,7 +100,7 @@ mod tests {
         let origins =
             [last, Origin { cost: 119, ..last }, Origin { io_thread: 2, tag: Tag(7), cost: 2, ..last }];
         let issued = origins.map(|origin| tickets.issue(origin));
-        assert_eq!(issued.map(Tickets::issuer), [63, 63, 2]);
+        assert_eq!(issued.map(io_thread_of), [63, 63, 2]);
         assert_eq!(issued.map(|ticket| tickets.redeem(ticket)), origins);
         assert!(tickets.costly.is_empty());
     }

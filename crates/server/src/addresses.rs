@@ -25,7 +25,7 @@ const REFRESH_EVERY: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Route {
     pub(crate) address: SocketAddr,
-    /// The largest datagram, before it is sealed.
+    /// The largest datagram, before it is encrypted.
     pub(crate) datagram_bytes: usize,
 }
 

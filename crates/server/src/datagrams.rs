@@ -1,18 +1,14 @@
 //! The UDP socket that carries frames. Every datagram that a node sends or receives passes through here,
-//! and is sealed or opened here. That is below the network layer, so a duplicate that the layer injects is sealed
-//! twice and reaches the protocol, while a replay does not.
-//!
-//! At an MTU of 1,500 a busy frame is dozens of datagrams, and a system call for each would take most of a
-//! slot. So a run of equal datagrams for one peer goes to the kernel in one piece, which it cuts up as late
-//! as it can (GSO), and one call receives many datagrams (`recvmmsg` and GRO).
+//! and is encrypted or decrypted here. That is below the layer that injects faults, so a duplicate that the layer makes
+//! is encrypted twice and reaches the protocol, while a replay does not.
 
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use net::udp::{self, Arrivals, Departures};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
 use tls::{Decryptor, ENVELOPE_BYTES, Encryptor, Keyring, Rejection};
@@ -20,14 +16,13 @@ use types::{Grid, Malformed, NodeId, NodeSet};
 
 use crate::keys::KeySignals;
 
-/// The most that one UDP datagram, or one run of them, can hold.
-const MAX_PAYLOAD: usize = 65_507;
-
-/// The most that the protocol can put in one.
-pub(crate) const MAX_DATAGRAM: usize = MAX_PAYLOAD - ENVELOPE_BYTES;
+/// The most that the protocol can put in one datagram.
+pub(crate) const MAX_DATAGRAM: usize = udp::MAX_RUN_BYTES - ENVELOPE_BYTES;
 
 /// The kernel joins datagrams into pieces of at most this size.
 const MAX_RECEIVED: usize = 1 << 16;
+/// How many such pieces one call receives.
+const RECEIVED_AT_ONCE: usize = 32;
 
 /// The kernel charges the buffer for a packet's whole allocation: up to a page and a bit for 1,500 bytes.
 const KERNEL_BYTES_PER_PAYLOAD_BYTE: usize = 3;
@@ -49,7 +44,7 @@ pub struct DatagramStats {
     pub malformed: u64,
     /// Datagrams under no key that this node holds.
     pub from_strangers: u64,
-    /// Datagrams that name a key, but were altered or not sealed with it.
+    /// Datagrams that name a key, but were altered or not encrypted with it.
     pub forged: u64,
     /// Datagrams that had been delivered before.
     pub replayed: u64,
@@ -62,52 +57,38 @@ struct Peer {
     address: Option<SocketAddr>,
     encryptor: Option<Encryptor>,
     signs: Arc<KeySignals>,
-    /// Sealed datagrams that wait for a flush, back to back. All but the last are `stride` bytes long.
-    run: Vec<u8>,
-    stride: usize,
-}
-
-impl Peer {
-    fn run_can_take(&self, length: usize, max_datagrams: usize) -> bool {
-        length <= self.stride
-            && self.run.len().is_multiple_of(self.stride)
-            && self.run.len() + length <= MAX_PAYLOAD.min(self.stride * max_datagrams)
-    }
+    /// Each peer has its own, so that its datagrams form runs however they are mixed with other peers'.
+    departures: Departures,
 }
 
 /// One node's end of all its links. No call blocks.
 pub(crate) struct Datagrams {
     socket: UdpSocket,
-    offload: UdpSocketState,
     peers: Vec<Peer>,
-    /// The peers whose runs may not be empty.
+    /// The peers whose departures may not be empty.
     unflushed: NodeSet,
     keyring: Keyring,
-    /// A key that has sealed this much is worn.
+    /// A key that has encrypted this much is due for renewal.
     key_bytes: u64,
-    arrivals: Vec<u8>,
-    arrival_notes: [RecvMeta; BATCH_SIZE],
-    arrived: usize,
+    arrivals: Arrivals<RECEIVED_AT_ONCE, MAX_RECEIVED>,
     stats: DatagramStats,
 }
 
 impl Datagrams {
     pub(crate) fn new(socket: UdpSocket, key_bytes: u64) -> io::Result<Self> {
-        let offload = UdpSocketState::new((&socket).into())?;
+        let has_offload = udp::enable_offload(&socket);
         // If the path's MTU turns out smaller than we were told, fragments are better than silence.
         _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::WANT);
         net::host::enlarge_buffers(&socket)?;
         Ok(Self {
             socket,
-            offload,
-            peers: (0..Grid::MAX_NODES).map(|_| Peer::default()).collect(),
+            peers: (0..Grid::MAX_NODES)
+                .map(|_| Peer { departures: Departures::new(has_offload), ..Peer::default() })
+                .collect(),
             unflushed: NodeSet::EMPTY,
             keyring: Keyring::default(),
             key_bytes,
-            // Not zeros, so that the pages are touched now and not in the first busy slot.
-            arrivals: vec![1; BATCH_SIZE * MAX_RECEIVED],
-            arrival_notes: [RecvMeta::default(); BATCH_SIZE],
-            arrived: 0,
+            arrivals: Arrivals::default(),
             stats: DatagramStats::default(),
         })
     }
@@ -141,79 +122,51 @@ impl Datagrams {
 
     /// Queues a datagram, which leaves at the next flush or sooner.
     pub(crate) fn send(&mut self, to: NodeId, datagram: &[u8]) {
-        let length = datagram.len() + ENVELOPE_BYTES;
-        if !self.peers[to.index()].run_can_take(length, self.offload.max_gso_segments()) {
+        if self.peers[to.index()].departures.would_exceed_a_run(datagram.len() + ENVELOPE_BYTES) {
             self.flush_peer(to.index());
         }
         self.unflushed = self.unflushed.with(to);
-        let peer = &mut self.peers[to.index()];
-        if peer.run.is_empty() {
-            peer.stride = length;
-        }
-        let is_sealed = peer.encryptor.as_mut().is_some_and(|encryptor| {
+        let Peer { address, encryptor, signs, departures } = &mut self.peers[to.index()];
+        let is_queued = address.zip(encryptor.as_mut()).is_some_and(|(address, encryptor)| {
             if encryptor.encrypted_bytes() >= self.key_bytes {
-                peer.signs.is_worn.store(true, Relaxed);
+                signs.is_worn.store(true, Relaxed);
             }
-            encryptor.encrypt(datagram, &mut peer.run)
+            departures.push(address, |out| encryptor.encrypt(datagram, out))
         });
-        self.stats.unsent += u64::from(!is_sealed);
+        self.stats.unsent += u64::from(!is_queued);
     }
 
     pub(crate) fn flush(&mut self) {
         std::mem::take(&mut self.unflushed).iter().for_each(|peer| self.flush_peer(peer.index()));
     }
 
-    /// A datagram that cannot be sent is one more loss for the protocol to repair.
+    /// A datagram that cannot be sent is one more loss, which the protocol retransmits.
     fn flush_peer(&mut self, index: usize) {
-        let Peer { address, run, stride, .. } = &mut self.peers[index];
-        if run.is_empty() {
-            return;
-        }
-        let transmit = |contents: &[u8]| {
-            let destination = address.ok_or(ErrorKind::AddrNotAvailable)?;
-            let transmit =
-                Transmit { destination, contents, segment_size: Some(*stride), ecn: None, src_ip: None };
-            self.offload.try_send((&self.socket).into(), &transmit)
-        };
-        // Some devices refuse a run and take its datagrams one by one.
-        let run_was_taken = run.len() > *stride && transmit(run).is_ok();
-        for datagram in run.chunks(*stride) {
-            if run_was_taken || transmit(datagram).is_ok() {
-                self.stats.sent += 1;
-                self.stats.sent_bytes += datagram.len() as u64;
-            } else {
-                self.stats.unsent += 1;
-            }
-        }
-        run.clear();
+        let sent = self.peers[index].departures.send(&self.socket);
+        self.stats.sent += sent.datagrams as u64;
+        self.stats.sent_bytes += sent.bytes as u64;
+        self.stats.unsent += sent.refused as u64;
     }
 
     /// Takes a batch from the kernel, for [`Self::deliver`]. False if nothing was waiting.
     pub(crate) fn receive(&mut self) -> bool {
-        let mut rooms = self.arrivals.chunks_exact_mut(MAX_RECEIVED).map(IoSliceMut::new);
-        let mut rooms: [_; BATCH_SIZE] = std::array::from_fn(|_| rooms.next().expect("a room for each"));
-        self.arrived =
-            self.offload.recv((&self.socket).into(), &mut rooms, &mut self.arrival_notes).unwrap_or(0);
-        self.arrived > 0
+        self.arrivals.receive(&self.socket);
+        !self.arrivals.is_empty()
     }
 
-    /// Hands over each datagram of the batch that a peer sealed, unless it has come before.
+    /// Hands over each datagram of the batch that a peer encrypted, unless it has come before. Call it once for a batch.
     pub(crate) fn deliver(&mut self, mut handle: impl FnMut(NodeId, &[u8]) -> Result<(), Malformed>) {
-        let notes = &self.arrival_notes[..std::mem::take(&mut self.arrived)];
-        for (note, room) in notes.iter().zip(self.arrivals.chunks_exact_mut(MAX_RECEIVED)) {
-            self.stats.from_strangers += u64::from(note.len == 0);
-            for envelope in room[..note.len].chunks_mut(note.stride.max(1)) {
-                match self.keyring.decrypt(envelope) {
-                    Ok((from, datagram)) => {
-                        self.peers[from.index()].signs.is_heard.store(true, Relaxed);
-                        self.stats.received += 1;
-                        self.stats.received_bytes += (datagram.len() + ENVELOPE_BYTES) as u64;
-                        self.stats.malformed += u64::from(handle(from, datagram).is_err());
-                    }
-                    Err(Rejection::UnknownKey) => self.stats.from_strangers += 1,
-                    Err(Rejection::Forged) => self.stats.forged += 1,
-                    Err(Rejection::Replayed) => self.stats.replayed += 1,
+        for (_, envelope) in self.arrivals.iter_mut() {
+            match self.keyring.decrypt(envelope) {
+                Ok((from, datagram)) => {
+                    self.peers[from.index()].signs.is_heard.store(true, Relaxed);
+                    self.stats.received += 1;
+                    self.stats.received_bytes += (datagram.len() + ENVELOPE_BYTES) as u64;
+                    self.stats.malformed += u64::from(handle(from, datagram).is_err());
                 }
+                Err(Rejection::UnknownKey) => self.stats.from_strangers += 1,
+                Err(Rejection::Forged) => self.stats.forged += 1,
+                Err(Rejection::Replayed) => self.stats.replayed += 1,
             }
         }
     }
@@ -229,8 +182,9 @@ impl AsFd for Datagrams {
 mod tests {
     use std::time::Duration;
 
+    use net::Wakeup;
+
     use super::*;
-    use crate::wakeup::Wakeup;
 
     const SENDER: NodeId = NodeId(0);
     const RECEIVER: NodeId = NodeId(1);

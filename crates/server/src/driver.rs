@@ -1,6 +1,6 @@
 //! The core thread: it owns the protocol, feeds it, and carries out what it asks.
 //!
-//! A turn takes in everything that is waiting, lets the protocol advance, sends out what that produced, and
+//! An iteration takes in everything that is waiting, lets the protocol advance, sends out what that produced, and
 //! sleeps until the next deadline, datagram or ring of the wakeup. Nothing else here may block: a core
 //! thread that waits for a disk, a name server or a log misses its slots, and its peers take it for dead.
 
@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
+use net::Wakeup;
 use protocol::{Action, Config, Node, Now};
-use router::RouterHandle;
 use storage::Done;
 use types::fault_injection::{Faults, NetworkLayer};
 use types::{ArbiterReply, Moment, NodeId, Ticket};
@@ -21,17 +21,17 @@ use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::disk::DiskThreads;
 use crate::feed::Barriers;
+use crate::gateways::RouterHandle;
 use crate::inbox::{self, Input, Order};
 use crate::monitor::ReportPublisher;
 use crate::open_calls::OpenCalls;
-use crate::wakeup::Wakeup;
 use crate::{NodeError, events};
 
-/// A flood of datagrams may not keep a turn from ending. This many batches hold what 63 peers send in a
+/// A flood of datagrams may not keep an iteration from ending. This many batches hold what 63 peers send in a
 /// pause of twice the usual `crash_after`.
 const MAX_BATCHES_PER_ITERATION: usize = 256;
 /// However much the protocol has to do, it stops this often in a slot, so that frames come in and go out.
-const TURNS_IN_A_BUSY_SLOT: u32 = 2;
+const ITERATIONS_IN_A_BUSY_SLOT: u32 = 2;
 
 /// The core thread's ends of the socket and of the other threads.
 pub(crate) struct DriverIo {
@@ -53,7 +53,7 @@ pub(crate) struct Driver {
     slot: Duration,
     open_calls: OpenCalls,
     barriers: Barriers,
-    /// Calls of this turn that never left. The protocol learns of them in the next.
+    /// Calls of this iteration that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
     /// Lent to the protocol, for each datagram in turn.
     datagram: Vec<u8>,
@@ -104,7 +104,7 @@ impl Driver {
         Ok(self.afterward)
     }
 
-    /// Returns when the next turn is due.
+    /// Returns when the next iteration is due.
     fn iteration(&mut self) -> Result<Moment, NodeError> {
         while let Some(failure) = self.failed_calls.pop() {
             self.handle(failure)?;
@@ -115,7 +115,7 @@ impl Driver {
         }
         self.outside.router.take_requests(|ticket, request| self.node.handle_request(ticket, request));
         let now = self.hear_peers();
-        let work_until = Instant::now() + self.slot / TURNS_IN_A_BUSY_SLOT;
+        let work_until = Instant::now() + self.slot / ITERATIONS_IN_A_BUSY_SLOT;
         let deadline = self.node.advance(now, || Instant::now() < work_until);
         while let Some(action) = self.node.poll_action() {
             self.perform(action)?;
@@ -132,7 +132,7 @@ impl Driver {
         if self.outside.report_reader.is_due(now.monotonic, self.node.is_serving()) {
             self.outside.report_reader.post(self.report(now));
         }
-        // The routers count on a turn in every slot, whatever the protocol is doing.
+        // The router counts on an iteration in every slot, whatever the protocol is doing.
         let deadline = deadline.min(now.monotonic + self.slot);
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
     }

@@ -11,7 +11,7 @@ use types::{Answer, Class, Slot, Ticket};
 
 use crate::inbox::{Inbox, Input, Responder};
 
-/// They are apart from the operators' seats, so that no number of readers locks an operator out.
+/// They are apart from the operators' connections, so that no number of readers locks an operator out.
 const MAX_CONNECTIONS: usize = 32;
 
 pub(crate) fn add_to(server: Server, store: Arc<Store<FileDisk>>, inbox: Inbox) -> Server {
@@ -36,7 +36,7 @@ pub(crate) struct Barriers {
 }
 
 impl Barriers {
-    /// The ticket for a new barrier. With one waiting for every seat there is none, and the reader must ask again.
+    /// The ticket for a new barrier. With one waiting for every connection there is none, and the reader must ask again.
     pub(crate) fn open(&mut self, responder: Responder<Option<Slot>>) -> Option<Ticket> {
         if self.waiting.len() == MAX_CONNECTIONS {
             responder.respond(None);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use net::Wakeup;
 use protocol::recover::{Consent, Testimony};
 use protocol::{BackupReadRequest, CallId, DrainBlocker, TransferReply, TransferRequest};
 use storage::Done;
@@ -17,7 +18,6 @@ use crate::NodeError;
 use crate::addresses::Route;
 use crate::admin::{AfterDrain, NodeReport};
 use crate::calls::Outgoing;
-use crate::wakeup::Wakeup;
 
 /// More than there are threads that post, so that in practice none of them waits.
 pub(crate) const CAPACITY: usize = 1_024;
@@ -94,21 +94,21 @@ impl Inbox {
         Arc::clone(&self.wakeup)
     }
 
-    /// Waits for room. Once the core thread has stopped, the process is about to, and the input is dropped.
+    /// Waits while the inbox is full. Once the core thread has stopped, the process is about to, and the input is dropped.
     pub(crate) fn post(&self, input: Input) {
         _ = self.inputs.send(input);
         self.wakeup.ring();
     }
 
-    /// Posts a question and waits for the answer. `None` if `patience` runs out first.
+    /// Posts a question and waits for the answer. `None` if `timeout` runs out first.
     pub(crate) fn ask<T>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         question: impl FnOnce(Responder<T>) -> Input,
     ) -> Option<T> {
         let (responder, answer) = Responder::new();
-        self.inputs.send_timeout(question(responder), patience).ok()?;
+        self.inputs.send_timeout(question(responder), timeout).ok()?;
         self.wakeup.ring();
-        answer.recv_timeout(patience).ok()
+        answer.recv_timeout(timeout).ok()
     }
 }

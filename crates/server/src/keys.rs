@@ -3,17 +3,17 @@
 //! Each pair of keys, one for each direction, comes from a handshake of its own on the transfer port:
 //!
 //! ```text
-//! caller: handshake; core opens under the new key ---- FrameKeys ---->
-//!                                                     callee: core opens, and seals, under the new keys
-//! caller: core seals under the new key            <------ done -------
+//! caller: handshake; core decrypts under the new key -- FrameKeys ---->
+//!                                                     callee: core takes up both of the new keys
+//! caller: core encrypts under the new key         <------ done -------
 //! ```
 //!
-//! So nobody seals under a key that the other's core does not yet hold, and a change loses nothing. Until an
+//! So nobody encrypts under a key that the other's core does not yet hold, and a change loses nothing. Until an
 //! exchange succeeds, the old keys stay in use.
 //!
 //! Either node may call. It does so when it starts, when a key is worn or old, when its certificate has been
 //! renewed, and when the peer has been silent. Silence is the one sign of every way in which keys can go wrong
-//! (a restart, half an exchange, a revocation), and a stranger cannot fake it with a datagram.
+//! (a restart, half an exchange, a revocation), and an outsider cannot fake it with a datagram.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ const KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 pub(crate) struct KeySignals {
     /// A datagram has come since the last look.
     pub(crate) is_heard: AtomicBool,
-    /// The key that the core seals under has had its share of bytes.
+    /// The key that the core encrypts under has had its share of bytes.
     pub(crate) is_worn: AtomicBool,
 }
 
@@ -77,7 +77,7 @@ impl Renewer {
                 self.wait_for_need(&serial);
                 continue;
             };
-            // A peer that is down is no news here: the protocol reports it.
+            // A peer that is down is not logged here: the protocol reports it.
             let is_down =
                 matches!(error.downcast_ref(), Some(NetError::Io(_) | NetError::Closed | NetError::TimedOut));
             let complaint =

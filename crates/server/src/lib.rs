@@ -4,12 +4,12 @@
 //! threads, which take work from bounded queues and put the results in the core's inbox:
 //!
 //! ```text
-//!   gateways <-> routers <---------+           +--> disk-log, disk-bulk <-> data folder
+//!   gateways <-> I/O threads <-----+           +--> disk-log, disk-bulk <-> data folder
 //!                                v           v
 //!   peers' frames <-- UDP --> core thread (driver) <--> transfer <-> the shard's other replicas, backups
 //!                                ^    |      ^
 //!   admin, feed, cluster-file, --+    |      +--> arbiter-call <-> arbiter
-//!   addresses, frame-keys             +--> bulletin --> monitor
+//!   addresses, frame-keys             +--> latest report --> monitor
 //! ```
 //!
 //! The simulator does not run this crate, so no promise about the ledger may rest on a decision made here. It
@@ -27,6 +27,7 @@ mod driver;
 mod error;
 mod events;
 mod feed;
+pub mod gateways;
 mod inbox;
 mod keys;
 mod machine;
@@ -35,7 +36,6 @@ mod open_calls;
 mod ports;
 mod start;
 mod threads;
-mod wakeup;
 
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;

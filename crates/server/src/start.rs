@@ -7,7 +7,7 @@ use std::time::Duration;
 use config::Cluster;
 use ledger::Memory;
 use net::host::Priority;
-use router::{RouterConfig, RouterHandle, SendWindows};
+use router::{RouterConfig, SendWindows};
 use storage::{FileDisk, Identity, Store};
 use tls::Credentials;
 use types::NodeId;
@@ -18,6 +18,7 @@ use crate::datagrams::Datagrams;
 use crate::directory::{Directory, DirectoryUpdater};
 use crate::disk::DiskThreads;
 use crate::driver::{Driver, DriverIo};
+use crate::gateways::{self, RouterHandle};
 use crate::inbox::Inbox;
 use crate::machine::Machine;
 use crate::ports::Ports;
@@ -143,5 +144,6 @@ fn open_router(
         slot: cluster.settings.slot(),
     };
     let wakeup = inbox.wakeup();
-    router::open(listener, config, credentials, Arc::new(move || wakeup.ring())).map_err(NodeError::Resources)
+    gateways::open(listener, config, credentials, Arc::new(move || wakeup.ring()))
+        .map_err(NodeError::Resources)
 }

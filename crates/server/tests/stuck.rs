@@ -36,7 +36,7 @@ fn await_page(address: &Address, path: &str, status: u16, ending: &str) {
 
 #[test]
 fn health_fails_while_the_core_thread_is_stuck_and_not_while_the_node_only_waits() {
-    // The core thread asks in every turn whether it should stop, so whoever holds this holds that thread.
+    // The core thread asks in every iteration whether it should stop, so whoever holds this holds that thread.
     static TURNSTILE: Mutex<()> = Mutex::new(());
 
     let folder = tempfile::tempdir().unwrap();

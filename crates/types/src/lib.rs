@@ -12,6 +12,7 @@ pub mod feed;
 pub mod gateway;
 mod grid;
 mod hash_key;
+pub mod histogram;
 mod instruction;
 pub mod packed;
 pub mod planted;

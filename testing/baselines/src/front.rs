@@ -11,7 +11,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
-use router::{RouterConfig, RouterHandle, SendWindows};
+use router::{RouterConfig, SendWindows};
+use server::gateways::{self, RouterHandle};
 use serde::{Deserialize, Serialize};
 use tls::Credentials;
 use tokio::sync::mpsc::UnboundedSender;
@@ -73,7 +74,7 @@ impl Front {
         let listener = TcpListener::bind(cluster.node(me).gateways.listen_on()?)?;
         rustix::net::listen(&listener, BACKLOG)?;
         // It looks more often than once a slot, so the router need not wake it.
-        let mut router = router::open(listener, config, credentials, Arc::new(|| ()))?;
+        let mut router = gateways::open(listener, config, credentials, Arc::new(|| ()))?;
         let mut next_look = Instant::now();
         loop {
             let first = self.finished.recv_deadline(next_look).ok();

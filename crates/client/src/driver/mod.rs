@@ -10,13 +10,14 @@ mod stream;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Write;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, mem};
 
 use datagram::Way;
 use mio::{Events, Poll, Registry, Token};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use net::Wakeup;
 use tls::SessionError;
 use types::{Grid, Moment, NodeId, NodeSet, Request, RequestId, UnixTime};
 
@@ -25,20 +26,18 @@ use self::path::Buffers;
 use self::stream::{End, Stream};
 use crate::{Action, Completion, ConnectionId, Error, Gateway, Options};
 
-const WAKER: Token = Token(usize::MAX);
-
 /// One of a driver's gateways. They count from 0, in the order in which they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GatewayIndex(pub usize);
 
 /// Ends a driver's wait from another thread.
 #[derive(Clone, Debug)]
-pub struct Waker(Arc<mio::Waker>);
+pub struct Waker(Arc<Wakeup>);
 
 impl Waker {
-    /// Makes the current or the next [`Driver::poll`] return without waiting.
+    /// Makes the current or the next [`Driver::poll`] return without waiting. It is cheap while the driver is awake.
     pub fn wake(&self) {
-        self.0.wake().expect("an event counter that is still open can be written");
+        self.0.ring();
     }
 }
 
@@ -79,7 +78,7 @@ impl<T> Driver<T> {
         Ok(Self {
             grid: endpoints.grid(),
             endpoints,
-            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
+            waker: Waker(Arc::new(Wakeup::new()?)),
             poll,
             events: Events::with_capacity(4096),
             origin: Instant::now(),
@@ -196,18 +195,13 @@ impl<T> Driver<T> {
     /// The poll's own timeout counts whole milliseconds, too coarse for turns, so this waits on the poll.
     fn wait_for_events(&mut self, wait: Duration) -> io::Result<()> {
         if !wait.is_zero() {
-            let timeout = Timespec::try_from(wait).expect("a span between moments has 64 bits");
-            let mut waited_for = [PollFd::new(self.poll.registry(), PollFlags::IN)];
-            match rustix::event::poll(&mut waited_for, Some(&timeout)) {
-                Ok(_) | Err(rustix::io::Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
-            }
+            self.waker.0.wait(Some(self.poll.registry().as_fd()), wait);
         }
         self.poll.poll(&mut self.events, Some(Duration::ZERO))
     }
 
     fn read_sockets(&mut self, now: Moment) {
-        for event in self.events.iter().filter(|event| event.token() != WAKER) {
+        for event in &self.events {
             let (index, node, way) = owner_of(event.token());
             let GatewayEntry { gateway, streams, heard_from, is_stirred, .. } = &mut self.entries[index.0];
             let Some((connection, stream)) = &mut streams[node.index()] else { continue };

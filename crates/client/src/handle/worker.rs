@@ -27,20 +27,16 @@ pub struct Job {
 #[derive(Debug)]
 pub struct Worker {
     jobs: Sender<Job>,
-    wakeup: Wakeup,
+    waker: WakeOnDrop,
     is_served: Arc<AtomicBool>,
 }
 
-/// Wakes the thread once for any number of jobs, and when dropped.
 #[derive(Debug)]
-struct Wakeup {
-    waker: Waker,
-    has_rung: Arc<AtomicBool>,
-}
+struct WakeOnDrop(Waker);
 
-impl Drop for Wakeup {
+impl Drop for WakeOnDrop {
     fn drop(&mut self) {
-        self.waker.wake();
+        self.0.wake();
     }
 }
 
@@ -49,10 +45,9 @@ impl Worker {
         let mut driver = Driver::new(endpoints)?;
         let index = driver.add_gateway(options);
         let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
-        let has_rung = Arc::<AtomicBool>::default();
-        let wakeup = Wakeup { waker: driver.waker(), has_rung: Arc::clone(&has_rung) };
+        let waker = WakeOnDrop(driver.waker());
         let is_served = Arc::new(AtomicBool::new(true));
-        let worker = Self { jobs, wakeup, is_served: Arc::clone(&is_served) };
+        let worker = Self { jobs, waker, is_served: Arc::clone(&is_served) };
         let (tell, connected) = crossbeam_channel::bounded(1);
         thread::Builder::new().name("gateway".into()).spawn(move || {
             // The first handshake must be this thread's. AWS-LC aborts a process in which a thread asks for its
@@ -61,7 +56,7 @@ impl Worker {
             let is_connected = outcome.is_ok();
             tell.send(outcome).expect("the caller waits for this");
             if is_connected {
-                run(driver, index, &taken, &has_rung, &is_served);
+                run(driver, index, &taken, &is_served);
             }
         })?;
         connected.recv().expect("the gateway's thread has panicked")?;
@@ -74,8 +69,7 @@ impl Worker {
 
     pub fn hand_over(&self, job: Job) {
         match self.jobs.try_send(job) {
-            Ok(()) if self.wakeup.has_rung.swap(true, Ordering::AcqRel) => {}
-            Ok(()) => self.wakeup.waker.wake(),
+            Ok(()) => self.waker.0.wake(),
             Err(error) => {
                 assert!(error.is_full(), "the gateway's thread has panicked");
                 (error.into_inner().done)(Reply::Refused(Outcome::OVERLOADED));
@@ -84,16 +78,8 @@ impl Worker {
     }
 }
 
-fn run(
-    mut driver: Driver<Callback>,
-    index: GatewayIndex,
-    jobs: &Receiver<Job>,
-    has_rung: &AtomicBool,
-    is_served: &AtomicBool,
-) {
+fn run(mut driver: Driver<Callback>, index: GatewayIndex, jobs: &Receiver<Job>, is_served: &AtomicBool) {
     loop {
-        // A swap, not a store: it makes visible the jobs of everyone who found the bell already rung.
-        has_rung.swap(false, Ordering::AcqRel);
         // Only what is there now, so that busy callers cannot keep the thread from its sockets.
         for _ in 0..=jobs.len() {
             match jobs.try_recv() {

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use rustix::net::sockopt;
 
-/// Room for what the peers send at their peak while a node is paused.
+/// Enough for what the peers send at their peak while a node is paused.
 pub const WANTED_BUFFER_BYTES: usize = 32 << 20;
 
 /// Only a privileged process may pass the system's limit. Any other gets as much as the limit allows.

@@ -1,4 +1,4 @@
-//! Asks the scheduler for short turns on a core.
+//! Asks the scheduler for short time slices on a core.
 //!
 //! A high priority gives a thread a larger share, but one that wakes still waits for the running thread's
 //! time slice to end, which takes several slots. Since Linux 6.12 a thread with a shorter slice goes first.

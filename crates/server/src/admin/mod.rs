@@ -60,7 +60,7 @@ pub struct Timings {
     pub sync: Histogram,
     /// How long after a deadline, such as the end of a slot, the core thread woke.
     pub lateness: Histogram,
-    /// One turn of the core thread.
+    /// One iteration of the core thread.
     pub iteration: Histogram,
 }
 

@@ -1,6 +1,6 @@
 //! What anybody may see of a node: `/metrics`, `/healthz`, `/readyz` and the status page.
 //!
-//! The port is open to strangers, so nothing that comes in here reaches the core thread. All of it is answered
+//! The port is open to unauthenticated callers, so nothing that comes in here reaches the core thread. All of it is answered
 //! from the report that the core thread last posted.
 
 mod arbiter_probe;
@@ -57,7 +57,9 @@ pub(crate) fn serve(
         report_reader,
         arbiter_probe,
     };
-    threads::spawn("monitor", Priority::Normal, move || http::serve(&listener, |path| monitor.get(path)))?;
+    threads::spawn("monitor", Priority::Normal, move || {
+        http::serve(listener, move |path| monitor.get(path))
+    })?;
     Ok(report_publisher)
 }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clockwork_router::{RouterConfig, SendWindows, open};
+use clockwork_server::gateways::open;
+use router::{RouterConfig, SendWindows};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tls::Session;
 use tls::fixture::{CLUSTER, Fixture, GRID};
@@ -46,7 +47,7 @@ fn a_gateway_that_called_while_descriptors_were_short_is_taken_in_afterwards() {
     session.send(&[1], &mut socket).unwrap();
     let start = Instant::now();
     while router.stats().connections == 0 {
-        assert!(start.elapsed() < Duration::from_secs(60), "the gateway has no seat");
+        assert!(start.elapsed() < Duration::from_secs(60), "the gateway has no connection");
         thread::sleep(slot);
     }
 }

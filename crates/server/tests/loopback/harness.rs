@@ -8,7 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use client::Endpoints;
-use clockwork_router::{Limits, RouterConfig, RouterHandle, RouterStats, SendWindows, open_with_limits};
+use clockwork_server::gateways::{Limits, RouterHandle, open_with_limits};
+use router::{RouterConfig, RouterStats, SendWindows};
 use rustls::ClientConnection;
 use tls::Credentials;
 pub use tls::fixture::{CLUSTER, GRID};
@@ -201,7 +202,7 @@ impl Raw {
         self.0.write_all(outbox.unsent()).unwrap();
     }
 
-    /// Sends `count` replicas of `request`, tagged from 0.
+    /// Sends `count` copies of `request`, tagged from 0.
     pub fn send(&mut self, count: u32, request: Request<'_>) -> std::io::Result<()> {
         let encrypted = self.encrypt(count, request);
         self.0.sock.write_all(&encrypted)
@@ -244,7 +245,7 @@ impl Raw {
         reason
     }
 
-    /// The next message that is not a turn.
+    /// The next message that is not about send windows.
     pub fn read_message(&mut self) -> Vec<u8> {
         loop {
             let mut length = [0; 4];

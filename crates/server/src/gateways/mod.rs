@@ -1,27 +1,83 @@
-//! The core's end of the router.
+//! The threads and sockets that serve gateways. Every decision is the [`router`] crate's.
+//!
+//! Thousands of sockets cost more than everything else that a node does, so they get threads of their own. The core
+//! thread holds the other end, [`RouterHandle`], and never waits for a socket or a lock.
+//!
+//! ```text
+//! acceptor --> I/O threads, each with a router::Sessions == handoff ==> RouterHandle (the core thread)
+//!                stream: a TCP socket and TLS            <== handoff ==
+//!                socket: UDP, for all of its connections
+//! ```
+
+mod acceptor;
+mod handoff;
+mod io_thread;
+mod socket;
+mod stream;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use mio::Waker;
-use net::HandshakeQueue;
 use net::metrics::Histogram;
+use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas, Wakeup, descriptor_limit};
+use router::{ConnectionLimits, Controller, MAX_IO_THREADS, RouterConfig, RouterStats, Shared};
 use tls::Credentials;
-use types::{Answer, Request, ShardMap, Ticket};
+use types::{Answer, Moment, Request, ShardMap, Ticket};
 
-use crate::acceptor::{Acceptor, IoThreadInbox};
-use crate::handoff::{self, BatchReceiver, BatchSender};
-use crate::io_thread::{IoThread, Queues, Wakeup};
-use crate::quota_controller::QuotaController;
-use crate::send_window::Pacer;
-use crate::shared::Shared;
-use crate::tickets::{Origin, Tickets};
-use crate::{Limits, RouterConfig, RouterStats};
+use self::acceptor::{Acceptor, IoThreadInbox};
+use self::handoff::{BatchReceiver, BatchSender};
+use self::io_thread::{IoThread, Queues};
 
 /// New connections that may wait for one I/O thread. More wait in the listener's backlog.
 const QUEUED_ARRIVALS: usize = 256;
+
+/// What gateways may cost the process.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Until their handshakes are over.
+    pub handshake_queue: HandshakeQueueLimits,
+    /// From then on.
+    pub connected: ConnectionLimits,
+}
+
+impl Default for Limits {
+    /// Leaves an eighth of the process's descriptors alone: a node that cannot open its own files stops.
+    fn default() -> Self {
+        let (descriptors, usual) = (descriptor_limit(), ConnectionLimits::default());
+        Self {
+            handshake_queue: HandshakeQueueLimits {
+                places: (descriptors / 8).min(4_096),
+                patience: Duration::from_secs(5),
+            },
+            connected: ConnectionLimits {
+                connections: (descriptors / 4 * 3).min(usual.connections),
+                ..usual
+            },
+        }
+    }
+}
+
+/// What the core thread, the acceptor and the I/O threads have in common.
+#[derive(Debug)]
+struct Common {
+    shared: Arc<Shared>,
+    origin: Instant,
+    is_closed: AtomicBool,
+}
+
+impl Common {
+    fn now(&self) -> Moment {
+        Moment(0) + self.origin.elapsed()
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_closed.load(SeqCst)
+    }
+}
 
 /// Starts the router's threads. The node counts as not serving until [`RouterHandle::flush`] says otherwise.
 ///
@@ -43,37 +99,40 @@ pub fn open_with_limits(
     limits: Limits,
     wake: Arc<dyn Fn() + Send + Sync>,
 ) -> io::Result<RouterHandle> {
-    if !(1..=Origin::IO_THREADS).contains(&config.threads) {
-        return Err(io::Error::other(format!("a router needs between 1 and {} threads", Origin::IO_THREADS)));
+    if !(1..=MAX_IO_THREADS).contains(&config.threads) {
+        return Err(io::Error::other(format!("a router needs between 1 and {MAX_IO_THREADS} threads")));
     }
-    let shared = Arc::new(Shared::new(config, limits));
+    let shared = Arc::new(Shared::new(config, limits.connected));
+    let controller = Controller::new(Arc::clone(&shared));
+    let common = Arc::new(Common { shared, origin: Instant::now(), is_closed: AtomicBool::new(false) });
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
-    let (mut io_threads, mut entrances, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut io_threads, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..config.threads as u8 {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
-        let queues =
-            Queues { arrivals, requests: give_requests, answers: take_answers, wake_core: Arc::clone(&wake) };
-        let io_thread = IoThread::new(number, Arc::clone(&shared), queues, sockets.next())?;
-        entrances.push(IoThreadInbox { arrivals: arrive, wakeup: io_thread.wakeup() });
+        let queues = Queues { requests: give_requests, answers: take_answers, wake_core: Arc::clone(&wake) };
+        let io_thread = IoThread::new(number, Arc::clone(&common), arrivals, queues, sockets.next())?;
+        inboxes.push(IoThreadInbox { arrivals: arrive, wakeup: io_thread.wakeup() });
         ends.push(IoThreadChannels { requests, answers, wakeup: io_thread.wakeup() });
         io_threads.push(io_thread);
     }
     let handshake_queue = HandshakeQueue::new(listener, credentials, limits.handshake_queue)?;
-    let (acceptor, wake_acceptor) = (Acceptor::new(Arc::clone(&shared), entrances), handshake_queue.waker()?);
+    let quotas = RoleQuotas::new(limits.connected.connections);
+    let acceptor = Acceptor { common: Arc::clone(&common), inboxes, quotas };
 
     let mut router = RouterHandle {
-        shared,
+        common,
         io_threads: ends,
-        pacer: Pacer::new(config.send_windows),
-        rationers: config.grid.shard_ids().map(|_| QuotaController::default()).collect(),
-        wake_acceptor,
+        controller,
+        wake_acceptor: handshake_queue.wakeup(),
         threads: Vec::new(),
     };
     for (number, io_thread) in io_threads.into_iter().enumerate() {
-        router
-            .threads
-            .push(thread::Builder::new().name(format!("router-{number}")).spawn(|| io_thread.run())?);
+        router.threads.push(
+            thread::Builder::new()
+                .name(format!("router-{number}"))
+                .spawn(move || io_thread.run(config.slot))?,
+        );
     }
     router
         .threads
@@ -94,12 +153,10 @@ fn bind_datagrams(address: SocketAddr, io_threads: usize) -> Vec<UdpSocket> {
 /// The core's end of an open router. No call blocks. Dropping it closes every connection.
 #[derive(Debug)]
 pub struct RouterHandle {
-    shared: Arc<Shared>,
+    common: Arc<Common>,
     io_threads: Vec<IoThreadChannels>,
-    pacer: Pacer,
-    /// By shard.
-    rationers: Vec<QuotaController>,
-    wake_acceptor: Waker,
+    controller: Controller,
+    wake_acceptor: Arc<Wakeup>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -114,8 +171,8 @@ impl RouterHandle {
     /// Passes on the requests that have been admitted. Each ticket must come back to `answer` exactly once.
     pub fn take_requests(&mut self, mut sink: impl FnMut(Ticket, Request<'_>)) {
         for io_thread in &self.io_threads {
-            io_thread.requests.take(|mut handed| {
-                while let Some((ticket, request)) = handed.next_item() {
+            io_thread.requests.take(|mut batch| {
+                while let Some((ticket, request)) = batch.next_item() {
                     sink(ticket, request);
                 }
             });
@@ -125,7 +182,7 @@ impl RouterHandle {
     /// Keeps an answer for the next `flush`.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer<'_>) {
-        self.io_threads[Tickets::issuer(ticket)].answers.push(ticket, &answer);
+        self.io_threads[router::io_thread_of(ticket)].answers.push(ticket, &answer);
     }
 
     /// Sends the answers on their way, and says whether gateways should use this node: they should if it gives
@@ -133,13 +190,7 @@ impl RouterHandle {
     ///
     /// This is also the core's heartbeat. Unless it is called in every slot, the router falls silent.
     pub fn flush(&mut self, serving: Option<ShardMap>) {
-        let now = self.shared.now();
-        for (quota_controller, in_flight_limit) in
-            self.rationers.iter_mut().zip(&self.shared.in_flight_limits)
-        {
-            quota_controller.review(now, in_flight_limit);
-        }
-        let has_changed = self.shared.beat(now, self.pacer.period(now, self.shared.traffic()), serving);
+        let has_changed = self.controller.advance(self.common.now(), serving);
         for io_thread in &mut self.io_threads {
             if io_thread.answers.flush() || has_changed {
                 io_thread.wakeup.ring();
@@ -149,20 +200,20 @@ impl RouterHandle {
 
     /// How the router is doing.
     pub fn stats(&self) -> RouterStats {
-        self.shared.stats()
+        self.common.shared.stats()
     }
 
     /// How long each admitted request was here: from when it was read until its whole batch was answered.
     pub fn latencies(&self) -> Histogram {
-        self.shared.latencies.snapshot()
+        self.common.shared.latencies()
     }
 }
 
 impl Drop for RouterHandle {
     fn drop(&mut self) {
-        self.shared.close();
+        self.common.is_closed.store(true, SeqCst);
         self.io_threads.iter().for_each(|io_thread| io_thread.wakeup.ring());
-        self.wake_acceptor.wake().expect("an event counter that is still open can be written");
+        self.wake_acceptor.ring();
         for thread in self.threads.drain(..) {
             // A thread that panicked has said so already.
             let _ = thread.join();

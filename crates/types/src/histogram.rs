@@ -78,7 +78,7 @@ impl Histogram {
     }
 
     /// Upper bounds in seconds, each with the number of durations that did not pass it. The last is infinite.
-    pub(crate) fn cumulative(&self, resolution: Resolution) -> impl Iterator<Item = (f64, u64)> {
+    pub fn cumulative(&self, resolution: Resolution) -> impl Iterator<Item = (f64, u64)> {
         let step = match resolution {
             Resolution::Coarse => STEPS,
             Resolution::Fine => STEPS / 4,

@@ -4,8 +4,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use clockwork_router::Limits;
+use clockwork_server::gateways::Limits;
 use net::HandshakeQueueLimits;
+use router::ConnectionLimits;
 use types::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
 use types::{ClusterId, Kind, Outcome, Request};
 
@@ -14,6 +15,12 @@ use crate::harness::{CLUSTER, LONG, Node, Raw, eventually, request};
 fn assert_is_served(gateway: &mut Raw) {
     gateway.send(1, request(Kind::AUTHORIZE, 77)).unwrap();
     assert_eq!(gateway.answers(1), [(Outcome::OK, 77)]);
+}
+
+fn limits(change: impl FnOnce(&mut ConnectionLimits)) -> Limits {
+    let mut limits = Limits::default();
+    change(&mut limits.connected);
+    limits
 }
 
 #[test]
@@ -97,13 +104,13 @@ fn a_caller_that_never_shakes_hands_is_closed_and_never_had_a_seat() {
 
 #[test]
 fn a_connection_that_never_says_hello_is_closed() {
-    let node = Node::start_with(0, 100, Limits { hello: Duration::from_millis(50), ..Limits::default() });
+    let node = Node::start_with(0, 100, limits(|it| it.hello = Duration::from_millis(50)));
     assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_SLOW);
 }
 
 #[test]
 fn connections_beyond_the_limit_are_turned_away_until_one_leaves() {
-    let node = Node::start_with(0, 100, Limits { connections: 2, ..Limits::default() });
+    let node = Node::start_with(0, 100, limits(|it| it.connections = 2));
     let (first, _second) = (Raw::greet(&node), Raw::greet(&node));
     assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
     drop(first);
@@ -113,7 +120,7 @@ fn connections_beyond_the_limit_are_turned_away_until_one_leaves() {
 
 #[test]
 fn one_holder_cannot_take_every_connection() {
-    let node = Node::start_with(0, 100, Limits { connections: 4, ..Limits::default() });
+    let node = Node::start_with(0, 100, limits(|it| it.connections = 4));
     let _hoard = [(); 3].map(|()| Raw::greet(&node));
     assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
     assert_is_served(&mut Raw::greet_as("gateway", &node));
@@ -121,7 +128,7 @@ fn one_holder_cannot_take_every_connection() {
 
 #[test]
 fn other_roles_together_cannot_take_every_connection() {
-    let node = Node::start_with(0, 100, Limits { connections: 16, ..Limits::default() });
+    let node = Node::start_with(0, 100, limits(|it| it.connections = 16));
     let _hoard = (Raw::greet_as("backup", &node), [(); 12].map(|()| Raw::greet(&node)));
     assert_eq!(Raw::connect_as("backup", &node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
     assert_is_served(&mut Raw::greet_as("gateway", &node));
@@ -129,8 +136,7 @@ fn other_roles_together_cannot_take_every_connection() {
 
 #[test]
 fn a_gateway_that_never_reads_is_closed_while_others_are_served() {
-    let node =
-        Node::start_with(0, 1_000, Limits { reading: Duration::from_millis(200), ..Limits::default() });
+    let node = Node::start_with(0, 1_000, limits(|it| it.reading = Duration::from_millis(200)));
     let mut bystanders = [Raw::greet(&node), Raw::greet(&node)];
     let mut non_reader = Raw::greet(&node);
     let flood =
@@ -179,7 +185,7 @@ fn a_flood_of_long_requests_or_long_answers_gets_no_more_than_its_share_of_the_c
         let node = Node::start_with(0, 1_000, Limits::default());
         node.core().is_answering = false;
         let (mut flood, mut modest) = (Raw::greet(&node), Raw::greet(&node));
-        // Six of them fit in three quarters of the room.
+        // Six of them fit in three quarters of the in-flight limit.
         flood.send(100, costly).unwrap();
         eventually(|| node.stats().requests == 100);
         assert_eq!(node.stats().overloaded, 94);

@@ -1,5 +1,5 @@
-//! Passing requests and answers between a router's thread and the core: in batches, without blocking, in
-//! buffers that go round.
+//! Passing requests and answers between an I/O thread and the core: in batches, without blocking, in
+//! buffers that are reused.
 
 use std::mem;
 
@@ -9,7 +9,7 @@ use types::{Reader, Ticket};
 
 const QUEUED_BUFFERS: usize = 64;
 const SPARE_BUFFERS: usize = 8;
-/// A buffer that has grown this large is full, and is not kept for another round.
+/// A buffer that has grown this large is full, and is not reused.
 const LARGE_BYTES: usize = 16 << 20;
 
 pub fn channel() -> (BatchSender, BatchReceiver) {
@@ -36,7 +36,7 @@ impl BatchSender {
         item.write(&mut self.batched);
     }
 
-    /// Hands over what has gathered, and returns whether there was any. If the queue is full it gathers on.
+    /// Hands over the batch, and returns whether there was any. If the queue is full, the batch goes on growing.
     pub fn flush(&mut self) -> bool {
         if self.is_empty() {
             return false;
@@ -79,10 +79,6 @@ impl BatchReceiver {
             }
         }
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
 }
 
 /// One batch.
@@ -92,6 +88,6 @@ impl<'a> HandoffBatch<'a> {
     #[inline]
     pub fn next_item<T: Item<'a>>(&mut self) -> Option<(Ticket, T)> {
         let ticket = Ticket(self.0.u64().ok()?);
-        Some((ticket, T::read(&mut self.0).expect("a giver wrote it")))
+        Some((ticket, T::read(&mut self.0).expect("a sender wrote it")))
     }
 }

@@ -1,7 +1,7 @@
-//! How the core thread sleeps, and how other threads wake it.
+//! How a thread sleeps until its sockets have something, and how other threads wake it.
 //!
 //! The wait is `ppoll`, because `epoll_wait` counts in milliseconds and a slot is only one of those. A ring
-//! makes a system call only if it finds the core asleep, so a busy node makes few.
+//! makes a system call only if it finds the thread asleep, so a busy process makes few.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -17,39 +17,50 @@ const RUNG: u8 = 2;
 
 /// Many threads ring, and one waits. Whatever a thread did before it rang is seen after the wait that ends.
 #[derive(Debug)]
-pub(crate) struct Wakeup {
+pub struct Wakeup {
     state: AtomicU8,
     event: OwnedFd,
 }
 
 impl Wakeup {
-    pub(crate) fn new() -> io::Result<Self> {
+    /// It takes one descriptor.
+    pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Self { state: AtomicU8::new(AWAKE), event })
     }
 
     /// Ends the current wait, or else the next.
-    pub(crate) fn ring(&self) {
+    pub fn ring(&self) {
         if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
             rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("an eventfd takes a write");
         }
     }
 
-    /// Returns when the bell rings, `socket` is readable or `timeout` has passed, and now and then sooner.
-    pub(crate) fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
+    /// Returns when another thread rings, `socket` is readable or `timeout` has passed, and now and then sooner.
+    pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
+        self.wait_for_either([socket, None], timeout);
+    }
+
+    /// As [`wait`](Self::wait), for two sockets. Returns which of them may be readable.
+    pub fn wait_for_either(&self, sockets: [Option<BorrowedFd<'_>>; 2], timeout: Duration) -> [bool; 2] {
+        let mut may_be_readable = sockets.map(|socket| socket.is_some());
         if self.state.swap(ASLEEP, Ordering::AcqRel) != RUNG {
             let event = self.event.as_fd();
-            let mut watched =
-                [event, socket.unwrap_or(event)].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-            match poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) {
+            let mut watched = [Some(event), sockets[0], sockets[1]]
+                .map(|fd| PollFd::from_borrowed_fd(fd.unwrap_or(event), PollFlags::IN));
+            let count = if sockets[1].is_some() { 3 } else { 2 };
+            match poll(&mut watched[..count], Timespec::try_from(timeout).ok().as_ref()) {
                 Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => panic!("the core thread cannot wait: {error}"),
+                Err(error) => panic!("a thread cannot wait for its sockets: {error}"),
             }
-            if !watched[0].revents().is_empty() {
+            let [was_rung, first, second] = watched.map(|fd| !fd.revents().is_empty());
+            if was_rung {
                 rustix::io::read(event, &mut [0; 8]).expect("a readable eventfd can be read");
             }
+            may_be_readable = [may_be_readable[0] && first, may_be_readable[1] && second];
         }
         self.state.swap(AWAKE, Ordering::AcqRel);
+        may_be_readable
     }
 }
 
@@ -67,13 +78,13 @@ mod tests {
     #[test]
     fn no_ring_is_lost_however_it_races_with_the_wait() {
         let wakeups = [(); 2].map(|()| Wakeup::new().unwrap());
-        let turn = AtomicU32::new(0);
+        let next = AtomicU32::new(0);
         let play = |me: usize| {
             for mine in (me as u32..2_000).step_by(2) {
-                while turn.load(Ordering::Relaxed) != mine {
+                while next.load(Ordering::Relaxed) != mine {
                     wakeups[me].wait(None, FOR_EVER);
                 }
-                turn.store(mine + 1, Ordering::Relaxed);
+                next.store(mine + 1, Ordering::Relaxed);
                 wakeups[1 - me].ring();
             }
         };

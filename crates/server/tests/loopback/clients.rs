@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use client::{Client, Decision, Driver, Endpoints, Options, Pending, Reply};
-use clockwork_router::Limits;
+use clockwork_server::gateways::Limits;
 use tls::fixture::Fixture;
 use types::{AccountId, Kind, NodeId, Outcome, Request, Requests};
 

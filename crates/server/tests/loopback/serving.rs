@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
-use clockwork_router::Limits;
+use clockwork_server::gateways::Limits;
 use types::gateway::{ToGateway, ToNode};
 use types::{Grid, Kind, Outcome, Request};
 

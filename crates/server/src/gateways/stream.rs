@@ -7,25 +7,20 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use net::RolePermit;
+use router::io::{End, Stream};
+use router::{Goodbye, Path};
 use socket2::{SockRef, TcpKeepalive};
 use tls::{Peer, Session};
 
-use crate::connection::Goodbye;
-use crate::path::Path;
+use super::socket::Keys;
 
-/// Frees the seat of a gateway whose machine has vanished.
+/// Ends the connection of a gateway whose machine has vanished.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 
-/// Why a connection ends.
-pub enum End {
-    Broken,
-    TurnedAway(Goodbye),
-}
-
 /// A non-blocking TLS connection. It remembers what the poll said, to make no call that would block.
 #[derive(Debug)]
-pub struct Stream {
+pub struct TlsStream {
     socket: TcpStream,
     /// Boxed, since it is large and steady traffic does not touch it.
     session: Box<Session>,
@@ -35,7 +30,7 @@ pub struct Stream {
     permit: Option<RolePermit>,
 }
 
-impl Stream {
+impl TlsStream {
     /// It starts as readable, because the handshake may have left the first message in the session.
     pub fn new(socket: TcpStream, session: Session) -> io::Result<Self> {
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
@@ -49,8 +44,8 @@ impl Stream {
         })
     }
 
-    pub fn keep_until_closed(&mut self, permit: RolePermit) {
-        self.permit = Some(permit);
+    pub fn keep_until_closed(&mut self, permit: Option<RolePermit>) {
+        self.permit = permit;
     }
 
     pub fn peer(&self) -> &Peer {
@@ -58,8 +53,8 @@ impl Stream {
     }
 
     /// A datagram transport to the same gateway, whose datagrams begin with `number`.
-    pub fn path(&mut self, number: u64) -> Option<Path> {
-        Some(Path::new(self.session.take_gateway_keys(number)?, self.socket.peer_addr().ok()?))
+    pub fn path(&mut self, number: u64) -> Option<Path<Keys>> {
+        Some(Path::new(Keys(self.session.take_gateway_keys(number)?), self.socket.peer_addr().ok()?))
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -71,17 +66,26 @@ impl Stream {
         self.is_readable |= event.is_readable() || self.is_ending;
         self.is_writable |= event.is_writable() || event.is_error();
     }
+}
 
-    pub fn is_readable(&self) -> bool {
+impl Stream for TlsStream {
+    type Cipher = Keys;
+
+    #[inline]
+    fn is_readable(&self) -> bool {
         self.is_readable
     }
 
-    pub fn is_writable(&self) -> bool {
+    #[inline]
+    fn is_writable(&self) -> bool {
         self.is_writable
     }
 
-    /// Reads once, by way of `buffer`, and shows `handle` whatever that completes.
-    pub fn read(
+    fn is_distrusted(&self) -> bool {
+        self.peer().is_dismissed()
+    }
+
+    fn read(
         &mut self,
         buffer: &mut [u8],
         mut handle: impl FnMut(&[u8]) -> Result<(), Goodbye>,
@@ -103,8 +107,7 @@ impl Stream {
         received.map_err(|_| End::Broken)
     }
 
-    /// Writes as much as the socket takes, and says how much that was. The rest must be offered again.
-    pub fn write(&mut self, bytes: &[u8]) -> Result<usize, End> {
+    fn write(&mut self, bytes: &[u8]) -> Result<usize, End> {
         let count = self.session.send(bytes, &mut self.socket).map_err(|_| End::Broken)?;
         self.is_writable = count == bytes.len();
         Ok(count)

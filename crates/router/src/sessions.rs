@@ -1,0 +1,179 @@
+//! One I/O thread's share of the router.
+//!
+//! It works in iterations: take the core's answers, read each stream once, hand the requests to the core, write each
+//! stream once. One read for each means that a flood cannot keep the others waiting.
+//!
+//! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the node is
+//! alive, and the gateways of a frozen node must go elsewhere.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use types::Moment;
+use types::gateway::MAX_MESSAGE_BYTES;
+
+use crate::connection::{Connection, Intake};
+use crate::connection_table::ConnectionTable;
+use crate::io::{CoreQueues, DatagramSocket, Stream};
+use crate::shard_costs::ShardCosts;
+use crate::shared::{Shared, Tally};
+use crate::tickets::Tickets;
+use crate::{Admitted, Path, path};
+
+/// Enough to take in what a pause has left, so that no note on a stream makes those datagrams seem lost.
+const DATAGRAM_READS_IN_AN_ITERATION: usize = 128;
+/// How often connections are checked against their time limits.
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+
+/// The connections of one I/O thread, and every decision about them.
+pub struct Sessions<S: Stream> {
+    io_thread: u8,
+    shared: Arc<Shared>,
+    connections: ConnectionTable<S>,
+    tickets: Tickets,
+    /// Empty between uses.
+    costs: ShardCosts,
+    /// How many answers of this round are of each shard.
+    answers: ShardCosts,
+    was_serving: bool,
+    next_sweep: Moment,
+    buffer: Vec<u8>,
+}
+
+impl<S: Stream> Sessions<S> {
+    /// How often to look whether a frozen core is back, or whether answers have been batched for long enough.
+    pub const POLL_EVERY: Duration = Duration::from_millis(1);
+
+    /// For the I/O thread with this number.
+    pub fn new(io_thread: u8, shared: Arc<Shared>) -> Self {
+        Self {
+            io_thread,
+            connections: ConnectionTable::new(Arc::clone(&shared)),
+            tickets: Tickets::default(),
+            costs: ShardCosts::new(shared.config.grid),
+            answers: ShardCosts::new(shared.config.grid),
+            shared,
+            was_serving: false,
+            next_sweep: Moment::default(),
+            buffer: vec![0; MAX_MESSAGE_BYTES],
+        }
+    }
+
+    /// Takes a new connection. `connect` is given its index, for [`mark_ready`](Self::mark_ready), and the number that its
+    /// datagrams must begin with. It returns the stream and, if datagrams are to be offered, their path.
+    pub fn add(
+        &mut self,
+        now: Moment,
+        admitted: Admitted,
+        connect: impl FnOnce(usize, u64) -> Option<(S, Option<Path<S::Cipher>>)>,
+    ) {
+        self.connections.add(|index| {
+            let (stream, path) = connect(index, path::number_of(self.io_thread, index))?;
+            Some((
+                stream,
+                Connection::new(self.io_thread, index, admitted, self.shared.config.grid, path, now),
+            ))
+        });
+    }
+
+    /// Notes that a stream may have become readable or writable, and returns it if it is still open.
+    #[inline]
+    pub fn mark_ready(&mut self, index: usize) -> Option<&mut S> {
+        self.connections.mark_ready(index)
+    }
+
+    /// Runs one iteration, and returns how long the next may wait.
+    ///
+    /// It must come sooner if a stream becomes ready, a datagram or an answer arrives, or
+    /// [`Controller::advance`](crate::Controller::advance) reports a change.
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        core: &mut impl CoreQueues,
+        socket: &mut impl DatagramSocket,
+    ) -> Duration {
+        self.take_answers(now, core);
+        self.connections.mark_overdue_ready(now);
+        let serving = self.shared.is_serving();
+        if mem::replace(&mut self.was_serving, serving) != serving {
+            self.connections.mark_all_ready();
+        }
+        let has_more_datagrams = self.read_requests(now, core, socket);
+        core.flush_requests();
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.connections.sweep(now);
+        }
+        let has_more_bytes = self.shared.core_is_alive(now) && self.write_answers(now, socket);
+        if has_more_bytes || has_more_datagrams {
+            Duration::ZERO
+        } else if self.connections.any_is_ready() || self.connections.any_is_batching() {
+            Self::POLL_EVERY
+        } else {
+            SWEEP_EVERY
+        }
+    }
+
+    fn take_answers(&mut self, now: Moment, core: &mut impl CoreQueues) {
+        core.take_answers(|ticket, answer| {
+            let origin = self.tickets.redeem(ticket);
+            self.connections.deliver(now, origin, &answer);
+            self.costs.add(origin.shard, origin.cost);
+            self.answers.add(origin.shard, 1);
+        });
+        self.costs.drain(|shard, cost| self.shared.in_flight_limits[shard.index()].give_back(cost));
+        self.answers.drain(|shard, count| self.shared.in_flight_limits[shard.index()].count_answers(count));
+    }
+
+    /// Returns whether more datagrams may be waiting.
+    fn read_requests(
+        &mut self,
+        now: Moment,
+        core: &mut impl CoreQueues,
+        socket: &mut impl DatagramSocket,
+    ) -> bool {
+        let (tickets, granted) = (&mut self.tickets, &mut self.costs);
+        let mut intake =
+            Intake { now, shared: &self.shared, core, tickets, granted, tally: Tally::default() };
+        let mut arrived = 0;
+        let has_more = (0..DATAGRAM_READS_IN_AN_ITERATION).all(|_| {
+            socket.receive(|from, datagram| {
+                self.connections.receive(from, datagram, &mut intake);
+                arrived += 1;
+            })
+        });
+        self.connections.visit_ready(|stream, connection| {
+            if stream.is_readable() && connection.takes_input() {
+                stream.read(&mut self.buffer, |bytes| connection.handle_bytes(bytes, &mut intake))?;
+            }
+            Ok(true)
+        });
+        self.shared.counters.add(&intake.tally);
+        self.shared.counters.datagrams_dropped.add(arrived - intake.tally.datagrams);
+        has_more
+    }
+
+    /// Returns whether a stream has more to read.
+    fn write_answers(&mut self, now: Moment, socket: &mut impl DatagramSocket) -> bool {
+        let (mut writes, mut datagrams) = (0, 0);
+        self.connections.visit_ready(|stream, connection| {
+            if stream.is_writable() {
+                let output = connection.output(now, &self.shared, socket);
+                // Datagrams leave first, or a note on the stream would make them seem lost.
+                if socket.is_full() || !output.is_empty() {
+                    datagrams += socket.flush();
+                }
+                if !output.is_empty() {
+                    let written = stream.write(output)?;
+                    connection.handle_written(now, written);
+                    writes += 1;
+                }
+            }
+            Ok(stream.is_readable() && connection.takes_input())
+        });
+        self.shared.counters.datagrams_sent.add(datagrams + socket.flush());
+        self.shared.counters.writes.add(writes);
+        self.connections.any_is_ready()
+    }
+}

@@ -1,0 +1,71 @@
+//! An I/O thread's UDP socket, and the cipher of the datagrams on it.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use net::udp::{Arrivals, Departures};
+use router::io::{Cipher, DatagramSocket};
+use tls::{ENVELOPE_BYTES, GatewayKeys};
+
+const _: () = assert!(datagram::MAX_NOTE_BYTES + ENVELOPE_BYTES == datagram::MAX_DATAGRAM_BYTES);
+
+pub struct Socket {
+    /// `None` if the port could not be had. No connection is then offered datagrams.
+    udp: Option<UdpSocket>,
+    /// Cleared once a read has emptied the socket, to make no call that would find nothing.
+    pub is_readable: bool,
+    arrivals: Arrivals,
+    departures: Departures,
+}
+
+impl Socket {
+    pub fn new(udp: Option<UdpSocket>) -> Self {
+        Self { udp, is_readable: false, arrivals: Arrivals::default(), departures: Departures::default() }
+    }
+
+    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.udp.as_ref().map(AsFd::as_fd)
+    }
+}
+
+impl DatagramSocket for Socket {
+    #[inline]
+    fn receive(&mut self, mut handle: impl FnMut(SocketAddr, &mut [u8])) -> bool {
+        let Some(udp) = self.udp.as_ref().filter(|_| self.is_readable) else { return false };
+        self.is_readable = self.arrivals.receive(udp);
+        self.arrivals.iter_mut().for_each(|(from, datagram)| handle(from, datagram));
+        self.is_readable
+    }
+
+    #[inline]
+    fn push(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>) -> bool) {
+        self.departures.push(to, write);
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.departures.is_full()
+    }
+
+    fn flush(&mut self) -> usize {
+        self.udp.as_ref().map_or(0, |udp| self.departures.send(udp).datagrams)
+    }
+}
+
+pub struct Keys(pub GatewayKeys);
+
+impl Cipher for Keys {
+    fn number(&self) -> u64 {
+        self.0.number()
+    }
+
+    #[inline]
+    fn encrypt(&mut self, pieces: &[&[u8]], out: &mut Vec<u8>) -> bool {
+        self.0.encrypt(pieces, out)
+    }
+
+    #[inline]
+    fn decrypt<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(&'a [u8], bool)> {
+        self.0.decrypt(datagram).ok().map(|decrypted| (decrypted.note, decrypted.is_newest))
+    }
+}
