@@ -90,6 +90,10 @@ Counting in cost also changed the least queue at which quotas begin, from 8,192 
 costs about 120. So with 200 ms of link delay for 3 s, light traffic of 10,000 requests a second had 7,188 refused, where there had been none. That floor now counts
 requests again, at the mean cost of those lately answered. `light_traffic_with_costly_requests_is_not_refused_when_its_answers_are_merely_late` fails without this.
 
+That repair went too far. In a flood of profile reads the floor became 975,000 units, more than admission holds, so no quota ever began. In a model of a shard at a tenth
+of its usual speed, a modest caller beside 480 flooding connections waited 349 ms and had 1,196 of 4,000 requests refused, against 76 ms and none before. The floor is now
+at most a quarter of the admission limit, which gives 114 ms and none. `a_flood_of_costly_requests_is_rationed_on_a_slow_shard` fails without that.
+
 ## Prior work
 
 Counting one cost across resources follows DynamoDB's capacity units and Ethereum's gas. Stopping work by the clock is the task quota of Seastar's reactor.

@@ -35,6 +35,9 @@ const LEAN_WINDOWS: usize = 4;
 /// A ration never aims at a queue of fewer requests than this, as a slow disk makes long waits without any queue. It
 /// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
 const LEAST_QUEUE: usize = 8_192;
+/// Costly requests raise that floor to at most one part in this many of the room. So many of the costliest would not
+/// even fit, and a flood of them would never be rationed.
+const PARTS_OF_THE_ROOM: usize = 4;
 const MOST_GROWTH: f64 = 2.0;
 
 /// Sets a room's ration by how fast its shard answers. Requests and answers count by their cost, as in the room.
@@ -102,7 +105,9 @@ impl Rationer {
         if let Some(timed) = self.timed {
             let is_answered = self.answered >= timed.number || taken == 0;
             if let Some(rationing) = &mut self.rationing {
-                rationing.adjust(timed, now - timed.came, is_answered, LEAST_QUEUE * self.usual_cost.max(1));
+                let least_queue =
+                    (LEAST_QUEUE * self.usual_cost).min(room.size() / PARTS_OF_THE_ROOM).max(LEAST_QUEUE);
+                rationing.adjust(timed, now - timed.came, is_answered, least_queue);
                 room.set_ration(rationing.ration);
             }
             self.timed.take_if(|_| is_answered);
@@ -206,6 +211,28 @@ mod tests {
             }
             rationer.review(Moment(millis * 1_000_000), &room);
         }
+    }
+
+    #[test]
+    fn a_flood_of_costly_requests_is_rationed_on_a_slow_shard() {
+        const FLOODERS: usize = 100;
+        const COST: usize = 119;
+        const SPEED: usize = 12;
+        let (room, mut rationer) = (Room::new(1 << 19), Rationer::default());
+        let (mut queue, mut held) = (VecDeque::new(), [0; FLOODERS]);
+        for millis in 0..5_000 {
+            for (flooder, held) in held.iter_mut().enumerate() {
+                let granted = room.take(*held, 200 * COST, COST);
+                room.give_back_unused(granted % COST);
+                *held += granted - granted % COST;
+                queue.extend(iter::repeat_n(flooder, granted / COST));
+            }
+            let answers = SPEED.min(queue.len());
+            queue.drain(..answers).for_each(|flooder| held[flooder] -= COST);
+            room.give_back(answers * COST, answers);
+            rationer.review(Moment(millis * 1_000_000), &room);
+        }
+        assert!(queue.len() < 125 * SPEED, "{} are waiting", queue.len());
     }
 
     #[test]

@@ -115,6 +115,10 @@ impl Room {
         self.taken.fetch_sub(cost, Relaxed);
     }
 
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn answers(&self) -> usize {
         self.answers.load(Relaxed)
     }
