@@ -103,11 +103,13 @@ fn a_connection_that_never_says_hello_is_closed() {
 
 #[test]
 fn connections_beyond_the_limit_are_turned_away_until_one_leaves() {
-    let node = Node::start_with(0, 100, Limits { connections: 2, ..Limits::default() });
-    let (first, _second) = (Raw::greet(&node), Raw::greet(&node));
+    // Two roles fill the node, so that neither reaches its own quota and only the limit can refuse.
+    let node = Node::start_with(0, 100, Limits { connections: 4, ..Limits::default() });
+    let first = Raw::greet(&node);
+    let _others = (Raw::greet(&node), [(); 2].map(|()| Raw::greet_as("gateway", &node)));
     assert_eq!(Raw::connect(&node).goodbye(), Reason::TOO_MANY_CONNECTIONS);
     drop(first);
-    eventually(|| node.stats().connections == 1);
+    eventually(|| node.stats().connections == 3);
     assert_is_served(&mut Raw::greet(&node));
 }
 
