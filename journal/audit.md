@@ -15,7 +15,8 @@ Two mistakes of an operator can still fork a shard, and guarantees.md names both
 a copy that runs but does not answer (finding 26). Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited
 on one machine only. The audit does not judge speed or scale; what else it leaves out is listed at the end of the next section.
 
-[The latest audit](#the-audit-before-release-01), at 269c785, found no wrong answer either, and has one open finding.
+[The latest audit](#the-audit-before-release-01), at 269c785, found no wrong answer either. [Its repetition](#the-repetition-at-ebc566b) did not pass, on an
+overloaded machine, so no commit is named release 0.1 yet.
 
 ## The promises, and how each was checked
 
@@ -394,12 +395,12 @@ The scripts that first showed these defects were run in every mode, and none sho
 With default timing, no burst or flood changed the epoch or got another gateway refused, and the longest wait during a flood was 103 ms (289 ms before one, from the host).
 The clock script's last step mostly met `overloaded`, rightly, as it fills its 1 MiB for IDs; with 64 MiB it passes. A burst of 11 MB from a caller that reads no answers was hung up on.
 
-27. **Open: a slow spell now gets light traffic refused.** `upkeep_drains_at_once_2x1` and `upkeep_drains_keep_two_copies_3x1` failed with 7,346 and 1,421 requests refused as
+27. **A slow spell got light traffic refused** (fixed since; see finding 30). `upkeep_drains_at_once_2x1` and `upkeep_drains_keep_two_copies_3x1` failed with 7,346 and 1,421 requests refused as
     `overloaded`, each 0.6 s into a stall of the busy host. The likely cause: admission's least queue (`LEAST_QUEUE`) is still 8,192, but since 07e21be counts cost and not requests,
     and this traffic's 4% of statement reads cost about 120 each. With that traffic at 10,000 a second and 200 ms added to every link for 3 s, 54921b7 refused nothing, and 985ab0c refused 7,188.
     Neither refused anything with 100 ms added, or in a full stop of up to 1.3 s. The two stories are unchanged, and were not run again.
 28. **Quotas of connections were rounded up,** so 11 of 100 were left for gateways, and not an eighth. They are now rounded down.
-29. **The audit's own, and changes to two older tests, not yet reviewed.** `upkeep_feed_is_off_for_a_while` let a reader find the cluster file half written; it now renames the file into place.
+29. **The audit's own, and changes to two older tests,** reviewed in the next section. `upkeep_feed_is_off_for_a_while` let a reader find the cluster file half written; it now renames the file into place.
     The doors' forgeries needed an approved read of account 1 through each door, and twice there was none; they now take any hot account that has one. The record that was kept passes with that.
     Two new stories failed in their first form by their own mistakes: one asked for doors that it had not started, and one opened an account with a profile of the wrong size.
 
@@ -420,3 +421,29 @@ The clock script's last step mostly met `overloaded`, rightly, as it fills its 1
 | `old_disk` logs four times as much, and a restored cluster's clocks are 20 s behind in place of an hour | Right: the log must really wrap, and that cluster now waits for its clocks. |
 | `status_when` ignores the exit code | **Not as strict. Tightened:** the code must agree with `serving`. |
 | The doors' tests of ISO 8583 fields, and of a later reader's later expiries | Right for the new promises. The second no longer notices a reader that omits only the last expiries. |
+
+## The repetition at ebc566b
+
+By a seventh auditor, who wrote only the repairs of findings 30 and 31. **It did not pass, and must be repeated on a quiet machine.** It used a development build
+on one machine with 32 cores, whose load average was between 250 and 1,460 from other work. No story was run again.
+
+| What was run | Result |
+| --- | --- |
+| The audit, seed 4140211359 | Of the first 81 of 135 stories, 71 passed and 10 failed (finding 32). The rest had not ended when this was written. |
+| The simulator, 3,000 seeds from 5727814207 | None failed, with 5,165,880 decided requests. 18 ended early with no good disk left. |
+| `cargo xtask test` | 568 of the libraries' 569 tests passed (finding 31). The binary's 232, chaos among them, had not ended, and the doors' had not begun. |
+| The reproduction of finding 27 | Nothing was refused as `overloaded`, against 7,188 before. |
+| Floods of long invalid requests, and of profile reads | Another gateway waited at most 54 and 70 ms during them. In the second run it waited 538 ms before the flood, and the epoch went from 1 to 5 just after it. |
+| A burst of 65,536 profile reads | **Not shown to be within 250 ms.** The longest gap was 12.1 s at a load average of 1,230. At 630 it was 0.3 s, beside 0.2 s in a cluster without the burst. At dd8c4df and 260 it was 0.1 s. |
+
+30. **The fix of finding 27 switched quotas off in a flood of costly requests.** [bursts.md](bursts.md#a-mistake-that-the-audit-found) has the figures and the repair, ebc566b.
+    A first run of the audit, at dd8c4df, was stopped for this after 45 stories, all of which had passed. One flood there met a change of epoch, at a load average of 300.
+31. **`connections_beyond_the_limit_are_turned_away_until_one_leaves` had failed since finding 28 was fixed.** It filled a node's two connections from one role, which the quotas
+    now rightly forbid. It now fills four from two roles, so that only the limit can refuse the fifth. **This change is not yet reviewed.**
+32. **Open: ten stories failed within three minutes, at a load average of 900 to 1,460.** Nine ran out of time, so their records were not judged. In four of them, nodes had not read their
+    empty disks after 30 s. In four, nodes called their disks hung or their calls to the arbiter timed out. In one, opening accounts stood still while a checkpoint was slow.
+    The tenth, `datagrams_mistreated_2x2`, had requests unanswered for 2 s. No log shows a panic or copies that disagree. Starvation fits all ten, as threads for checkpoints and
+    handshakes run at a lower priority, but that is not proof.
+
+Both changes of finding 29 are **right and as strict.** The renamed cluster file has the same contents at the same steps. The forgeries and the checks that must object
+are the same, and a record with no suitable account still fails.
