@@ -80,6 +80,10 @@ impl InFlightLimit {
         self.answers.fetch_add(count, Relaxed);
     }
 
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn answers(&self) -> usize {
         self.answers.load(Relaxed)
     }

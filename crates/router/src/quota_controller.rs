@@ -36,6 +36,9 @@ const LEAN_WINDOWS: usize = 4;
 /// A quota never aims at a queue of fewer requests than this, as a slow disk makes long latencies without any queue. It
 /// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
 const LEAST_QUEUE: usize = 8_192;
+/// Costly requests raise that floor to at most one part in this many of the in-flight limit. So many of the costliest
+/// would not even fit, and a flood of them would never get a quota.
+const PARTS_OF_THE_LIMIT: usize = 4;
 const MOST_GROWTH: f64 = 2.0;
 
 /// Sets an in-flight limit's quota by how fast its shard answers. Requests and answers count by their cost, as in the limit.
@@ -103,12 +106,9 @@ impl QuotaController {
         if let Some(timed) = self.timed {
             let is_answered = self.answered >= timed.number || taken == 0;
             if let Some(quota_state) = &mut self.quota_state {
-                quota_state.adjust(
-                    timed,
-                    now - timed.came,
-                    is_answered,
-                    LEAST_QUEUE * self.usual_cost.max(1),
-                );
+                let most = in_flight_limit.size() / PARTS_OF_THE_LIMIT;
+                let least_queue = (LEAST_QUEUE * self.usual_cost).min(most).max(LEAST_QUEUE);
+                quota_state.adjust(timed, now - timed.came, is_answered, least_queue);
                 in_flight_limit.set_quota(quota_state.quota);
             }
             self.timed.take_if(|_| is_answered);
@@ -215,6 +215,30 @@ mod tests {
             }
             quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
         }
+    }
+
+    #[test]
+    fn a_flood_of_costly_requests_gets_a_quota_on_a_slow_shard() {
+        const FLOODERS: usize = 100;
+        const COST: usize = 119;
+        const SPEED: usize = 12;
+        let (in_flight_limit, mut quota_controller) =
+            (InFlightLimit::new(1 << 19), QuotaController::default());
+        let (mut queue, mut held) = (VecDeque::new(), [0; FLOODERS]);
+        for millis in 0..5_000 {
+            for (flooder, held) in held.iter_mut().enumerate() {
+                let granted = in_flight_limit.take(*held, 200 * COST, COST);
+                in_flight_limit.give_back_unused(granted % COST);
+                *held += granted - granted % COST;
+                queue.extend(iter::repeat_n(flooder, granted / COST));
+            }
+            let answers = SPEED.min(queue.len());
+            queue.drain(..answers).for_each(|flooder| held[flooder] -= COST);
+            in_flight_limit.give_back(answers * COST);
+            in_flight_limit.count_answers(answers);
+            quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+        }
+        assert!(queue.len() < 125 * SPEED, "{} are waiting", queue.len());
     }
 
     #[test]
