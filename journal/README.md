@@ -86,6 +86,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | --- | --- |
 | [bugs](bugs.md) | Every real bug, and how it was found. |
 | [audit](audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [release-0.1](release-0.1.md) | Which commit it is, and what it passed. |
 | [production-timing](production-timing.md) | Chaos scenarios that stay true through false evictions, and a timeout for every test. |
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
 | [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
