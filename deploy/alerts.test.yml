@@ -4,13 +4,21 @@
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 tests:
-  - name: fires when every node is down or not ready, but not while one is ready
+  - name: fires when every process that gateways use is down or not ready, but not while one is ready
     interval: 15s
     input_series:
       - series: up{job="clockwork", instance="a"}
         values: 1x80
       - series: clockwork_ready{job="clockwork", instance="a"}
         values: 0x80
+      - series: clockwork_entry_point{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="node"}
+        values: 1x80
+      - series: clockwork_entry_point{job="clockwork", instance="node"}
+        values: 0x80
+      - series: clockwork_entry_point{job="clockwork-well", instance="d"}
+        values: 1x80
       - series: up{job="clockwork", instance="b"}
         values: 0x80
       - series: up{job="clockwork-well", instance="c"}
@@ -26,12 +34,62 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
-              summary: "No node takes requests"
+              summary: "No router takes requests"
               runbook: docs/runbook.md#clockworknotserving
+
+  - name: fires for a shard that no router reaches, but not for one that some do
+    interval: 15s
+    input_series:
+      - series: clockwork_router_unreachable_shards{job="clockwork", instance="a"}
+        values: 2x80
+      - series: clockwork_router_unreachable_shards{job="clockwork", instance="b"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="a", shard="1"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="b", shard="0"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkShardNotServing, eval_time: 0s, exp_alerts: [] }
+      - alertname: ClockworkShardNotServing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
+            exp_annotations:
+              summary: "Shard 0 does not serve"
+              runbook: docs/runbook.md#clockworkshardnotserving
+
+  - name: fires for a router that alone misses a shard, but not for a shard that all miss
+    interval: 15s
+    input_series:
+      - series: clockwork_router_unreachable_shards{job="clockwork", instance="a"}
+        values: 2x80
+      - series: clockwork_router_unreachable_shards{job="clockwork", instance="b"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="a", shard="1"}
+        values: 1x80
+      - series: clockwork_router_shard_unreachable{job="clockwork", instance="b", shard="0"}
+        values: 1x80
+    alert_rule_test:
+      - { alertname: ClockworkRouterCutOff, eval_time: 15s, exp_alerts: [] }
+      - alertname: ClockworkRouterCutOff
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a cannot reach a shard that others reach"
+              runbook: docs/runbook.md#clockworkroutercutoff
 
   - name: fires when a node has diverged
     interval: 15s
     input_series:
+      - series: clockwork_node_info{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_node_info{job="clockwork", instance="b", shard="1"}
+        values: 1x80
       - series: clockwork_state{job="clockwork", instance="a", state="diverged"}
         values: 0x3 1x10
       - series: clockwork_state{job="clockwork", instance="b", state="serving"}
@@ -41,14 +99,18 @@ tests:
       - alertname: ClockworkReplicasDisagree
         eval_time: 1m
         exp_alerts:
-          - exp_labels: { job: clockwork, severity: critical }
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
-              summary: "Replicas of a shard disagree, and it answers nothing more"
+              summary: "Replicas of shard 0 disagree, and it answers nothing more"
               runbook: docs/runbook.md#clockworkreplicasdisagree
 
   - name: fires when a node is stuck for longer than a moment
     interval: 15s
     input_series:
+      - series: clockwork_node_info{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_node_info{job="clockwork", instance="b", shard="1"}
+        values: 1x80
       - series: clockwork_stuck{job="clockwork", instance="a"}
         values: 1 1 0 0 1x10
     alert_rule_test:
@@ -56,9 +118,9 @@ tests:
       - alertname: ClockworkEpochStuck
         eval_time: 2m
         exp_alerts:
-          - exp_labels: { job: clockwork, severity: critical }
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
             exp_annotations:
-              summary: "No next epoch can begin"
+              summary: "No next epoch of shard 0 can begin"
               runbook: docs/runbook.md#clockworkepochstuck
 
   - name: fires when 2% are overloaded, but not for declines or for 0.5%
@@ -96,7 +158,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, severity: critical }
             exp_annotations:
-              summary: "Nodes cannot read the configuration, so the next failure stops payments"
+              summary: "Nodes cannot read the configuration, so the next failure stops a shard"
               runbook: docs/runbook.md#clockworkarbiterdown
 
   - name: fires when a node stays down, but not for a quick restart or another job
@@ -136,7 +198,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, shard: "0", severity: warning }
             exp_annotations:
-              summary: "Shard 0 has fewer replicas than there are replicas"
+              summary: "Shard 0 has fewer replicas than it should"
               runbook: docs/runbook.md#clockworkshardshortofreplicas
 
   - name: fires when a node is still joining, but not one that has joined
@@ -176,18 +238,22 @@ tests:
   - name: fires when epochs change four times a minute, but not for a few failovers
     interval: 15s
     input_series:
+      - series: clockwork_node_info{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_node_info{job="clockwork", instance="b", shard="1"}
+        values: 1x80
       - series: clockwork_seals_total{job="clockwork", instance="a"}
         values: 0+1x80
-      - series: clockwork_seals_total{job="clockwork-well", instance="b"}
+      - series: clockwork_seals_total{job="clockwork", instance="b"}
         values: 0+1x6 6x70
     alert_rule_test:
       - { alertname: ClockworkEpochsFlapping, eval_time: 2m, exp_alerts: [] }
       - alertname: ClockworkEpochsFlapping
         eval_time: 10m
         exp_alerts:
-          - exp_labels: { job: clockwork, severity: warning }
+          - exp_labels: { job: clockwork, shard: "0", severity: warning }
             exp_annotations:
-              summary: "The members keep changing"
+              summary: "The members of shard 0 keep changing"
               runbook: docs/runbook.md#clockworkepochsflapping
 
   - name: fires when 2% of answers are slow, but not for 0.5%
@@ -352,7 +418,7 @@ tests:
         values: 99x16
       - series: clockwork_id_memory_limit_bytes{job="clockwork", instance="a"}
         values: 100x16
-      - series: clockwork_answers_total{job="clockwork", instance="a", class="refused", outcome="overloaded"}
+      - series: clockwork_answers_total{job="clockwork", instance="router", class="refused", outcome="overloaded"}
         values: 0+100x16
       - series: clockwork_id_retention_seconds{job="clockwork", instance="b"}
         values: 200+30x16
@@ -362,13 +428,13 @@ tests:
         values: 100x16
       - series: clockwork_answers_total{job="clockwork", instance="b", class="refused", outcome="overloaded"}
         values: 0+100x16
-      - series: clockwork_id_retention_seconds{job="clockwork", instance="c"}
+      - series: clockwork_id_retention_seconds{job="clockwork-well", instance="c"}
         values: 200+30x16
-      - series: clockwork_id_memory_bytes{job="clockwork", instance="c"}
+      - series: clockwork_id_memory_bytes{job="clockwork-well", instance="c"}
         values: 99x16
-      - series: clockwork_id_memory_limit_bytes{job="clockwork", instance="c"}
+      - series: clockwork_id_memory_limit_bytes{job="clockwork-well", instance="c"}
         values: 100x16
-      - series: clockwork_answers_total{job="clockwork", instance="c", class="refused", outcome="overloaded"}
+      - series: clockwork_answers_total{job="clockwork-well", instance="c", class="refused", outcome="overloaded"}
         values: 0x16
       - series: clockwork_id_retention_seconds{job="clockwork", instance="d"}
         values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf

@@ -1,29 +1,55 @@
-# Alert rules for Prometheus. Give each cluster's nodes a job of their own, whose name begins with "clockwork".
+# Alert rules for Prometheus. Give each cluster's nodes and routers a job of their own, whose name begins with "clockwork".
 # Critical means that payments are failing, or that one more failure stops them with no way to fail over.
 groups:
   - name: clockwork
     rules:
       - alert: ClockworkNotServing
-        expr: count by (job) (up{job=~"clockwork.*"}) unless count by (job) (clockwork_ready == 1)
+        expr: count by (job) (up{job=~"clockwork.*"}) unless count by (job) (clockwork_ready * clockwork_entry_point == 1)
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "No node takes requests"
+          summary: "No router takes requests"
           runbook: docs/runbook.md#clockworknotserving
 
-      - alert: ClockworkReplicasDisagree
-        expr: count by (job) (clockwork_state{state="diverged"} == 1)
+      - alert: ClockworkShardNotServing
+        # A shard whose nodes are all down reports nothing, so this goes by the routers: none of them reaches it.
+        expr: |
+          count by (job, shard) (clockwork_router_shard_unreachable == 1)
+            == on (job) group_left count by (job) (clockwork_router_unreachable_shards)
+        for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "Replicas of a shard disagree, and it answers nothing more"
+          summary: "Shard {{ $labels.shard }} does not serve"
+          runbook: docs/runbook.md#clockworkshardnotserving
+
+      - alert: ClockworkRouterCutOff
+        expr: |
+          count by (job, instance) (
+            clockwork_router_shard_unreachable == 1
+              unless on (job, shard) (
+                count by (job, shard) (clockwork_router_shard_unreachable == 1)
+                  == on (job) group_left count by (job) (clockwork_router_unreachable_shards)
+              )
+          )
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a shard that others reach"
+          runbook: docs/runbook.md#clockworkroutercutoff
+
+      - alert: ClockworkReplicasDisagree
+        expr: count by (job, shard) (clockwork_node_info and on (job, instance) clockwork_state{state="diverged"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "Replicas of shard {{ $labels.shard }} disagree, and it answers nothing more"
           runbook: docs/runbook.md#clockworkreplicasdisagree
 
       - alert: ClockworkEpochStuck
-        expr: count by (job) (clockwork_stuck == 1)
+        expr: count by (job, shard) (clockwork_node_info and on (job, instance) clockwork_stuck == 1)
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "No next epoch can begin"
+          summary: "No next epoch of shard {{ $labels.shard }} can begin"
           runbook: docs/runbook.md#clockworkepochstuck
 
       - alert: ClockworkRequestsFailing
@@ -41,7 +67,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Nodes cannot read the configuration, so the next failure stops payments"
+          summary: "Nodes cannot read the configuration, so the next failure stops a shard"
           runbook: docs/runbook.md#clockworkarbiterdown
 
       - alert: ClockworkNodeDown
@@ -57,7 +83,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Shard {{ $labels.shard }} has fewer replicas than there are replicas"
+          summary: "Shard {{ $labels.shard }} has fewer replicas than it should"
           runbook: docs/runbook.md#clockworkshardshortofreplicas
 
       - alert: ClockworkRejoinSlow
@@ -77,10 +103,10 @@ groups:
           runbook: docs/runbook.md#clockworknodeunhealthy
 
       - alert: ClockworkEpochsFlapping
-        expr: max by (job) (increase(clockwork_seals_total[10m])) > 20
+        expr: count by (job, shard) (clockwork_node_info and on (job, instance) increase(clockwork_seals_total[10m]) > 20)
         labels: { severity: warning }
         annotations:
-          summary: "The members keep changing"
+          summary: "The members of shard {{ $labels.shard }} keep changing"
           runbook: docs/runbook.md#clockworkepochsflapping
 
       - alert: ClockworkAnswersSlow
@@ -133,12 +159,13 @@ groups:
 
       - alert: ClockworkIdMemoryShort
         # A memory that fills within one retry window, as a new cluster's can, may forget nothing until that is over.
-        # Its retention is then +Inf or grows by a second each second, and the refusals are the only sign.
+        # Its retention is then +Inf or grows by a second each second, and the refusals are the only sign. Routers count
+        # those, and not by shard.
         expr: |
           clockwork_id_retention_seconds < 1.1 * clockwork_retry_window_seconds
             or (
               clockwork_id_memory_bytes > 0.75 * clockwork_id_memory_limit_bytes
-                and ignoring (class, outcome) rate(clockwork_answers_total{outcome="overloaded"}[1m]) > 0
+                and on (job) rate(clockwork_answers_total{outcome="overloaded"}[1m]) > 0
                 unless deriv(clockwork_id_retention_seconds[1m]) < 0.9
             )
         for: 5m

@@ -1,8 +1,9 @@
 # The journal
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Entries tell
-what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [arbiter](arbiter.md),
+what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [independent-shards](independent-shards.md), [arbiter](arbiter.md),
 [peak](peak.md) and [bugs](bugs.md). [main-job](main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
+Older entries use [older words and paths](#old-words-and-paths).
 
 A figure with no commit beside it is from the code as it stood when the figure was written down, which `git blame` shows. Where both
 sides of a trade-off were committed, the entry names the commit that has both and the one that removed the loser.
@@ -13,14 +14,15 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | --- | --- |
 | [main-job](main-job.md) | What is measured, and what each word of it rules out. |
 | [slot-schedule](slot-schedule.md) | One order without a leader or a vote, whatever the clocks do. |
+| [independent-shards](independent-shards.md) | The second design: why no shard waits for another, what that costs, and its two trade-offs. |
 | [arbiter](arbiter.md) | Why two replicas need a third process. |
 | [recover](recover.md) | The operator's two dangerous steps, under the model and without a sleep. |
-| [etcd](etcd.md) | Keeping the record where it outlives a machine. |
+| [etcd](etcd.md) | Keeping the configuration where it outlives a machine. |
 | [loss-handling](loss-handling.md) | What happens at the fourth lost packet. |
-| [masking-losses](masking-losses.md) | Repair on request, against repeats ahead of need. |
+| [masking-losses](masking-losses.md) | Retransmission on request, against repeats ahead of need. |
 | [when-to-apply](when-to-apply.md) | After the commit, against on arrival with undo. |
 | [pauses](pauses.md) | Waiting out 40 ms, against evicting at once. |
-| [slot-length](slot-length.md) | Short slots and turns, against long ones. |
+| [slot-length](slot-length.md) | Short slots and send windows, against long ones. |
 | [news-at-once](news-at-once.md) | What need not wait for a slot boundary. |
 
 ## State
@@ -31,6 +33,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [keyed-hashes](keyed-hashes.md) | Why callers cannot choose IDs or accounts that collide. |
 | [ids-from-the-future](ids-from-the-future.md) | How one fast clock filled a shard. |
 | [ledger-time](ledger-time.md) | Why no one machine's clocks can move ledger time, and why an epoch that is learned of late does not begin in the past. |
+| [one-time-for-all-shards](one-time-for-all-shards.md) | Keeping slot clocks within the skew bound across shards. |
 | [holds](holds.md) | Holds and card controls, at no cost to the main job. |
 | [log-format](log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
@@ -41,13 +44,13 @@ sides of a trade-off were committed, the entry names the commit that has both an
 
 | | |
 | --- | --- |
-| [gateway-link](gateway-link.md) | Batches, turns and standbys. |
+| [gateway-link](gateway-link.md) | Batches, send windows and standbys. |
 | [gateway-datagrams](gateway-datagrams.md) | Datagrams beside the stream. |
 | [rations](rations.md) | Fair refusals, and one slow shard. |
 | [bursts](bursts.md) | A cost for each request, and a time limit on the work between two frames. |
 | [slow-home](slow-home.md) | Leaving a node that is slow but not silent. |
 | [two-of-three](two-of-three.md) | Losing two replicas at once. |
-| [encryption](encryption.md) | TLS and sealed frames, and their cost. |
+| [encryption](encryption.md) | TLS and encrypted frames, and their cost. |
 | [edge](edge.md) | HTTP and ISO 8583. |
 | [python](python.md) | Wrapping the client. |
 
@@ -62,6 +65,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [disk-tails](disk-tails.md) | Where the slow syncs come from. |
 | [peak-faults](peak-faults.md) | Failover, a hot account and overload at the peak. |
 | [separate-machines](separate-machines.md) | What broke only at scale. |
+| [second-design-machines](data/second-design-machines.md) | Every run of the second design on separate machines, beside 0.1. |
 | [overloaded-links](overloaded-links.md) | Why a shard that was offered too much did less. |
 | [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
 
@@ -73,6 +77,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [doctor](doctor.md) | Examining a host. |
 | [backup](backup.md) | One slot across shards, and restoring to other shards. |
 | [feed](feed.md) | Where settlement's outcomes come from. |
+| [feed-across-shards](feed-across-shards.md) | How the feed and backups learn how far an independent shard has got. |
 | [feed-integrity](feed-integrity.md) | Where the feed ends, whose a position is, and corruption in its files. |
 | [changing](changing.md) | Drains, moves and the number of replicas. |
 | [import](import.md) | Resuming after IDs are forgotten. |
@@ -92,7 +97,43 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [one-harness](one-harness.md) | One way for chaos runs, benchmarks and tests to start a real cluster. |
 | [campaigns](campaigns.md) | The long runs of the simulator, chaos and the fuzzer. |
 | [scripted-scenarios](scripted-scenarios.md) | Why past bugs are scripts and not seeds. |
+| [deterministic-router](deterministic-router.md) | How the real request path came under the simulator, and what that cost. |
 | [simulator](simulator.md), [model-check](model-check.md), [chaos](chaos.md), [fuzzing](fuzzing.md) | How each of those was made able to fail. |
 | [assertions](assertions.md) | Invariants and overflow checks in release builds, and their cost. |
-| [checker](checker.md) | Judging a history with none of the ledger's code. |
+| [checker](checker.md) | Checking a history with none of the ledger's code. |
 | [load-tool](load-tool.md), [many-machines-load](many-machines-load.md), [benchmark-tool](benchmark-tool.md) | Load that does not flatter the cluster. |
+
+## Old words and paths
+
+Entries keep the words and paths of their day. Those of the first design (release 0.1) also assume one epoch for the whole cluster, and every node on every
+request's path. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) defines today's words.
+
+| An old entry says | Today |
+| --- | --- |
+| copy; sibling; replica | replica; peer; replica set |
+| lane | sequencer |
+| door; keeper; seat; lobby | router, or a listener at the edge; I/O thread; connection; handshake queue |
+| room; ration; turn; gathering | in-flight limit; quota; send window, or an iteration of a loop; response batching |
+| shortcut; courier; pilot; parcel | datagram transport; reliable channel; path monitor; payload |
+| head; news; repair (of a datagram) | heartbeat; urgent message; retransmission |
+| a copy holds an entry; a sealed datagram | the entry is durable; an encrypted datagram |
+| apply ahead, or on arrival; withheld | speculative execution; pending results |
+| the record; watch; succession; liaison | configuration; failure detector; reconfiguration; arbiter client |
+| unfit; deaf; bare; believable | unhealthy; partitioned one way; empty; trusted |
+| remembered requests; memo | idempotency table; stored response |
+| rot; mend; lender; loan | corruption; repair; backup source; backup read |
+| story; blow; dice; judge | scenario; fault; random source; checker |
+| wait (as a measure); patience; stranger | latency; timeout; unauthenticated caller |
+
+| Old crate or folder | Today |
+| --- | --- |
+| `wire`, `layers` | `crates/types`, and its `fault_injection` |
+| `trust`, `shortcut`, `door`, `node` | `crates/tls`, `crates/datagram`, `crates/router`, `crates/server` |
+| `host`, `meter` | `host` and `metrics` in `crates/net` |
+| `backup`, `import`, `doctor` | The modules of `crates/admin` |
+| `local`, `chaos`, `bench` | `testing/harness` |
+| `sim`, `model` | `testing/sim`, and its `src/bin/model` |
+| `check`, `load`, `fuzzing`, `fuzz/` | `testing/check`, `testing/load`, `testing/fuzz`, and its `libfuzzer` |
+| `audit/`, `bench/peers`, `tests/doors` | `testing/audit`, `testing/baselines`, `testing/end_to_end` |
+
+[CHANGELOG.md](../CHANGELOG.md) lists the settings, commands, metrics and alerts that were renamed.

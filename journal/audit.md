@@ -15,8 +15,8 @@ Two mistakes of an operator can still fork a shard, and guarantees.md names both
 a copy that runs but does not answer (finding 26). Backups, the feed, drains, moves, changes of replicas, imports and readiness have been audited
 on one machine only. The audit does not judge speed or scale; what else it leaves out is listed at the end of the next section.
 
-[The latest audit](#the-audit-before-release-01), at 269c785, found no wrong answer either. [Its repetition](#the-repetition-at-ebc566b) did not pass, on an
-overloaded machine, so no commit is named release 0.1 yet.
+[The audit before release 0.1](#the-audit-before-release-01), at 269c785, found no wrong answer either. [Its repetition](#the-repetition-at-ebc566b) did not pass, on an
+overloaded machine. A third, on the same code, passed, and that commit is [release 0.1](release-0.1.md). [The second design](#the-audit-of-the-second-design) has an audit of its own.
 
 ## The promises, and how each was checked
 
@@ -447,3 +447,56 @@ on one machine with 32 cores, whose load average was between 250 and 1,460 from 
 
 Both changes of finding 29 are **right and as strict.** The renamed cluster file has the same contents at the same steps. The forgeries and the checks that must object
 are the same, and a record with no suitable account still fails.
+
+## The audit of the second design
+
+By an eighth auditor, who wrote none of the design. **No answer was lost, doubled or contradicted in any run.** All runs were of development builds on one machine with 32 cores,
+with the data in memory. A first run on its disk was stopped after 14 failures and no pass: at a load average of 1,300, clusters did not start or recover within 30 s.
+
+| Run | Load average | Result |
+| --- | --- | --- |
+| The whole audit, seed 1701 | 100 to 1,000 | 151 of 154. Finding 33; a recorder that stalled for 2.9 s; and `routers_lose_a_path_2x2`, whose starved load tool missed its deadline. |
+| Two unfinished runs, seeds 1702 and 1703 | about 100 | Over 90 passed in each. Finding 34 in both; a clash of the audit's ports, since mended; and a frozen node that got a SIGHUP from outside. |
+| The whole audit after the fix for drains, seed 1704 | 80 to 230 | 153 of 155, with 28,958,352 decided answers. The rest of finding 34, and a busy etcd that did not answer `init`. |
+| After the last fix, only the scenarios of drains, moves, rejoins and finding 33 | 150 to 230 | 13 of 14; see finding 36. The whole audit has not been repeated since. |
+
+| New promise | Checked by |
+| --- | --- |
+| Routers may die, freeze, drain or lose a path. That costs no epoch, and no answer while another router is left. | `routers_die`, `routers_freeze`, `routers_drain`, `routers_lose_a_path` |
+| A router's refusal had no effect (Rule 13). | The replay and the test of real time; `routers_are_cut_off`, `routers_random_faults` |
+| One shard's failure costs no other an epoch or a request. | `trouble_stays_in_its_shard`; `one_shard_fails`, also behind routers |
+| Positions follow real time within a shard always, and across shards within the skew bound (Rule 14). | `order_follows_real_time`; `shards_within_...`. `shards_beyond_the_bound` must see an overtaking. |
+| A place names its account's shard, and a slot is a Unix millisecond. | `positions_tell_shard_and_time` |
+| The feed and backups are whole beside an idle shard, whatever its clock (Rule 15). | `one_shard_is_idle` |
+| `status` lists each shard's members, and the routers. | Every demand that everybody serves |
+
+Not audited: an overloaded shard beside others, routers' certificates, a restore from release 0.1, more than three shards under faults, and separate machines.
+The scripts that first showed the defects of 54921b7 showed none of them, in 13 of their modes.
+
+33. **With etcd, shards parted by 49 ms although no clock was wrong,** and 2,971 requests were overtaken. A starting node sets its slot clock by etcd's, which is rounded down to a second, and lone
+    survivors then caught up each at its own pace. The limit on that pace, which was made meanwhile, mends it. **Open:** ledger time can stay up to 1 s behind for minutes. Starting from the node's own wall
+    clock was tried and withdrawn, as one wrong clock then led by 630 ms (seed 1264).
+34. **A node that had drained or rejoined still pinned its source's log,** which stalled a shard with a small log for up to 1.7 s ([bugs.md](bugs.md)). The same code is in release 0.1, and may explain finding 27.
+35. **The audit's own changes, not yet reviewed.** `faults_within_the_bounds` now sets the old default skew bound of 2 ms, and keeps its skew of 1 ms. Scenarios with clock faults declare them. The new check of
+    slots first allowed 250 ms, and now a second more with etcd (finding 33). `routers_are_cut_off` passed with long timeouts, under which routers hardly gave up, and now has the default ones.
+36. **Drains on two shards took a gateway's home and its standby together** ([bugs.md](bugs.md)). `upkeep_drains_at_once_2x2` (seed 1704) missed 5,198 requests, 4,263 of them sent after `r1s0` and `r0s1`
+    began to drain. All were of the 8 gateways, of 16, whose two connections led to those nodes; the other 8 missed none, on either shard. Two of the 8 were served again after 0.3 and 0.5 s, one after 2.3 s
+    and five after 3.5 s, and both survivors logged callers that hung up during the handshake. The record does not show why handshakes were that slow; their thread has a low priority, and the load
+    average was 230. With the survivors' handshake threads stopped for 3.5 s, the same drains at 10,000 requests a second missed 6,940 before the fix, and none in two runs after it.
+    **Left as it is:** routers on their own know nothing of each other, so draining a gateway's two together still costs it a handshake.
+    **Not yet reviewed:** four of the client's tests of connections now name the one further connection, and are as exact as before.
+
+### Fault tests changed for the second design
+
+| Change | Verdict |
+| --- | --- |
+| The excuse in `check`, and the harness's declaration of it | **Within what the design allows.** It needs different shards and accounts, both moments in the fault, and a gap within the skew. It does not ask which shards were skewed, and a dead node's skew counts until its restart. |
+| The simulator's excuse | **Right for each pair, but it believes the nodes' own slot clocks,** so bad steering excuses itself, except in `calm` and under `forbid skew`. **Open.** It was used in 55 of 1,500 runs, and in none of 400 of `failover`. |
+| The two tests of divergence | **Stricter:** the card must get no decision, and the other shard must give one. |
+| `rejoin_while_slots_keep_filling`; the harness's `calm` and "all serve" | **As strict or stricter.** They count the router's answers too, every shard's epoch, and routers. |
+| The arbiter's fixture | **Stricter:** another shard's node and a router must be refused. |
+| The model's searches of two shards, and `StartAtTheCut` | **Right,** as a plan now sees one shard. Rule 14's own model covers what shards share. |
+| `>=` in the test of an accepted loss | Right, but loose. **Tightened** to equality. |
+| Scripts with other steps or sizes | **Right.** Six old forms were run against the new code, three without their transcripts, and pass. Three of them let their planted bug through, which the new forms catch. |
+| Two scripts without a `revert` | Right: the code of those bugs is gone. `an-epoch-for-each-joiner` now allows one epoch for each shard, by design. |
+| `bystander_dies_during_a_copy` | It no longer changes the joiner's epoch. `epoch_changes_during_a_copy` keeps that. |

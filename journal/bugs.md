@@ -35,7 +35,7 @@ These tables cover the bugs up to `54921b7` that lost data, gave a wrong answer 
 | A backlog could change epochs for ever | [backlog-changes-epochs-for-ever](../testing/sim/scenarios/backlog-changes-epochs-for-ever.txt) | Nothing is decided. |
 | Bad nodes took turns | [bad-nodes-take-turns](../testing/sim/scenarios/bad-nodes-take-turns.txt) | More than 30 epochs in 4 s. |
 | The first fix for that | [members-disagree-about-a-back-off](../testing/sim/scenarios/members-disagree-about-a-back-off.txt) | An epoch leaves out the joiner that it was sealed for. |
-| Returning replicas stalled the cluster | [an-epoch-for-each-joiner](../testing/sim/scenarios/an-epoch-for-each-joiner.txt) | More than two epochs for one replica's return. |
+| Returning replicas stalled the cluster | [an-epoch-for-each-joiner](../testing/sim/scenarios/an-epoch-for-each-joiner.txt) | Nothing to revert, since shards change epochs alone. It demands one epoch for each. |
 | A drained node could not come back | [drained-node-cannot-return](../testing/sim/scenarios/drained-node-cannot-return.txt) | It is not admitted within 10 s. |
 | A joiner on a slow machine could be kept out for ever | [slow-joiner-is-never-waited-for](../testing/sim/scenarios/slow-joiner-is-never-waited-for.txt), [joiner-discards-its-calls-at-each-epoch](../testing/sim/scenarios/joiner-discards-its-calls-at-each-epoch.txt) | It is never admitted; it never catches up. |
 | A busy joiner was not waited for | [busy-joiner-is-not-waited-for](../testing/sim/scenarios/busy-joiner-is-not-waited-for.txt) | It says "not ready". The missed admission itself is not reproduced. |
@@ -634,3 +634,62 @@ that replica went on from its own shorter log. The consent now carries the bound
 
 Found by the model. A joiner keeps fetched entries across a change of epoch if their source called them committed, and an accepted loss makes that untrue.
 A member that later fetched from that joiner stopped as forked. Such entries must now lie within the record's cuts.
+
+## The second design's first runs
+
+The simulator found these when it first ran independent shards and routers, before any release had them. Each scenario failed without its fix.
+
+| Bug | Fix | Scenario |
+| --- | --- | --- |
+| Shards began tens of milliseconds apart, each by its own wall clocks, and were then pulled apart by 1 ms between two readings of each other. | A new process listens before it joins, and the pull is gentle near the wall clocks. | [shards-keep-their-own-time](../testing/sim/scenarios/shards-keep-their-own-time.txt), [shards-catch-up-with-their-wall-clocks](../testing/sim/scenarios/shards-catch-up-with-their-wall-clocks.txt) |
+| Members that did not serve had no vote in other shards, so stalled shards drifted apart. | Every member votes. | [stalled-shards-drift-apart](../testing/sim/scenarios/stalled-shards-drift-apart.txt) |
+| One of two shards, with a clock that was behind, set the other's clocks back and stalled it. | In a tie a shard slows down instead of stepping back. | [one-shard-sets-back-another](../testing/sim/scenarios/one-shard-sets-back-another.txt) |
+| A request that arrived while a slot clock was days ahead waited for that time, and so did all behind it. | Any reading after its arrival satisfies Rule 14, so it takes the earliest. | [request-waits-for-a-clock-that-jumped](../testing/sim/scenarios/request-waits-for-a-clock-that-jumped.txt) |
+| A member that ended each epoch and was back in time for the next never met its back-off, so nothing was decided. The argument for removing the doubling failure timeout had missed it. | One that is blamed twice running is left out. | [backlog-changes-epochs-for-ever](../testing/sim/scenarios/backlog-changes-epochs-for-ever.txt) |
+| A replica that was cut off from its peer and from all routers could win the swap, and its shard then served nobody. | Members ask their routers as an epoch ends. One that none answers waits before it proposes, and loses a tie. | [unreachable-replica-wins-the-swap](../testing/sim/scenarios/unreachable-replica-wins-the-swap.txt), [replica-that-hears-nobody-stays](../testing/sim/scenarios/replica-that-hears-nobody-stays.txt), [unreachable-replica-outwaits-a-hung-disk](../testing/sim/scenarios/unreachable-replica-outwaits-a-hung-disk.txt) |
+| A minority waited exactly as long as the majority that was leaving it out, so a node that heard nobody could evict both healthy ones. | The two waits differ again. | [deaf-node-evicts-a-healthy-one](../testing/sim/scenarios/deaf-node-evicts-a-healthy-one.txt) |
+| With K losses in a row in both directions, a router heard one reply in (K+1)² slots, and refused requests. | Question and reply are repeated K+1 times before it gives up. | [losses-both-ways-silence-a-replica](../testing/sim/scenarios/losses-both-ways-silence-a-replica.txt) |
+| A router's pings shared the path between two replicas, so K losses in a row could take 2K frames and end the epoch. | A node's router does not ping its own shard while its replica serves. | [pings-crowd-out-frames](../testing/sim/scenarios/pings-crowd-out-frames.txt) |
+| A replica asked a dead router in every slot, for ever, whether it had its replies. Found by reading. | It closes a session that is hung. | [dead-router-is-asked-for-ever](../testing/sim/scenarios/dead-router-is-asked-for-ever.txt) |
+| A router that missed the news of an epoch refused requests until its next ping. Found by reading. | With no serving replica it asks every 10 slots. | [news-of-an-epoch-is-lost](../testing/sim/scenarios/news-of-an-epoch-is-lost.txt) |
+| An epoch whose log was an hour ahead of the clocks said that it served, and queued requests. | It says that it is stalled. | [clocks-set-back-during-a-sync](../testing/sim/scenarios/clocks-set-back-during-a-sync.txt) |
+
+## A restored cluster said that it served while it waited for its clocks
+
+Found by `a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back`. An epoch began as serving and counted as stalled only 200 ms later, even
+if its first slot was 20 s away. No answer was wrong. Such an epoch now begins as stalled.
+
+## A router stayed with a replica that no longer heard it
+
+Found by the chaos scenario `router_cut_off_from_one_replica`. A router took any datagram as a sign of life. But a replica that no longer hears its
+router keeps sending, because its last replies are never acknowledged. So a cut in one direction held that router's requests until the replica closed
+the session, after `hung_after` and not `crash_after`. Only a datagram that acknowledges a newer heartbeat counts now, and the scenario is
+`deaf-replica-keeps-its-router`.
+
+## A flooder that sent in bursts got modest gateways refused
+
+Found by the chaos scenario `flood_of_long_requests`, in which 126 of the load's requests were refused. The quota is scaled from what the greediest
+connection has in flight, and that was sampled only from those that had sent in the last 16 ms. Between two bursts a modest gateway looked like the
+greediest, and the quota fell below what it needed. The last peak now counts until enough has been answered to account for it.
+
+## A node that had drained or rejoined slowed its shard down
+
+Found by the audit's `upkeep_drains_at_once_2x1`, in which a survivor stalled for 1.7 s and refused 12,649 requests. A drained node is a joiner for its last
+50 ms, so its source kept the log for it, and went on doing so for half of `hung_after`. A small log passed 70% in that time, and the shard throttled itself
+so hard that the log never filled, which would have ended the wait. `upkeep_every_node_moves_2x2` then showed the same after a joiner's admission. A source now keeps
+nothing for either. The scenarios are [drained-node-pins-the-log](../testing/sim/scenarios/drained-node-pins-the-log.txt) and
+[admitted-joiner-pins-the-log](../testing/sim/scenarios/admitted-joiner-pins-the-log.txt).
+
+## Drains on two shards took a gateway's home and its standby together
+
+Found by the audit's `upkeep_drains_at_once_2x2` ([finding 36](audit.md)). A gateway's home and standby are of different shards, and shards drain independently, so
+both could leave at once. The gateway's requests then waited for a new TLS handshake, which a node does at a lower priority than its requests. On a starved host that
+outlasted their deadline. A gateway now keeps one more connection, so that it has every replica of its standby's shard, whose last replica never drains. Raising the
+handshakes' priority would have given it to strangers too. The client's test is `drains_that_leave_one_replica_of_each_shard_cost_no_gateway_a_handshake`.
+
+
+## A node that was setting its clock said that it was still reading its disk
+
+Found by the test `each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_left`. A new process tells its peers nothing of its log until it has heard the other shards' clocks.
+It told `recover rebuild-configuration` the same, which then refused, and suggested going on without that node. What a node tells an operator no longer depends on its clock.
+We first blamed the test's wait and made it longer, which changed nothing; the test is as it was.

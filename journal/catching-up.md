@@ -21,7 +21,7 @@ logs nearly twice that, so now they may *gain* that much; this was changed befor
 
 On two machines, with 10 million accounts of 750 B at 375,000 a second, a blank node copied 8.5 GB, loaded it, and was at its log after
 98 s. It then fetched 2.08 GB in 19 s, which is its pace, and served after 117 s. The full size is in
-[the report](../docs/performance/separate-machines.md).
+[the report](../docs/performance/first-design-machines.md).
 
 ## A joiner that was ready, and then was not
 

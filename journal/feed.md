@@ -29,6 +29,8 @@ else, so each expiry can be moved to the start of its slot. Expiries got negativ
 
 ## Idle shards
 
+This was the first design's way. [feed-across-shards.md](feed-across-shards.md) has what replaced it.
+
 The first idea was for a shard to say "nothing up to slot s", since every lane has closed s. That is wrong: the next epoch starts just after
 the highest *cut*, and uses again the slots that were closed empty. So the claim names its epoch, and the merge orders by epoch and slot.
 The first idea is now a planted bug. The simulator needed 161 runs with the feed to catch it, against 2 for feeding uncommitted entries and 13 for

@@ -29,7 +29,7 @@ must always be able to plan another epoch.
 refuse to go on. But if one is rolled back to a point *within* the epoch, some member must keep a good one. A test lifts
 this, and shows the loss.
 
-## Results
+## Results for the first design
 
 `cargo xtask model`, on 16 threads of a machine whose load was about 100 on 32 cores. Every promise holds, over
 52 million states in 222 s. States are told apart by a 64-bit hash.
@@ -63,3 +63,50 @@ restarts while the arbiter is down no longer catches up until the arbiter is bac
 My first assumption was too kind: it kept one good disk always. Two mistakes then went unnoticed, because believing a
 rebuilt or an old disk does no harm while a good one has a longer log. Loosening it until they were caught is what
 exposed the worst of the three. A mistake that the model cannot catch is a sign that the model is too weak.
+
+## The second design
+
+The model now has one shard, since shards share nothing that a change of epoch touches. It gained Rules 2 and 15, and two small models stand beside it.
+
+| Rule | What is checked | What is real | Mistakes that must be caught |
+| --- | --- | --- | --- |
+| 2 | An epoch uses again the slots past the cut, and a proposal names no time. Some search must see a slot answered that an earlier epoch had used. | `plan` | Using the cut's own slot again. It replaces "start after the lowest cut", which needed two shards. |
+| 15 | A reader that has passed a slot has every entry that is ever decided up to it. | `plan`, `trim` | Trusting a closed slot; trusting an entry that is only durable. |
+| 13 | Each attempt is taken at most once, and a reported refusal never lands. Any datagram ever sent may arrive at any time, and either end may restart. | Which datagram opens a session, and which belongs to one | Taking any session; reusing a session's ID; refusing after a lost attempt, or after an unknown one. |
+| 14 | Two requests on two shards of two sequencers: in order within a shard always, and across shards within the bound. | The schedule and the order of positions | Placing before arrival; releasing at the slot's end; answering before all have closed. |
+
+`cargo xtask model --threads 6`, on a busy machine of 32 cores. Every promise holds, over 66 million states in 288 s.
+
+| Replicas | Entries | Epochs | Restarts | Bad disks | Cuts kept | With | States | Seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 2 | 3 | 2 | 2 | 32 |  | 3,540,814 | 11 |
+| 2 | 2 | 3 | 3 | 2 | 1 |  | 19,536,635 | 87 |
+| 2 | 3 | 3 | 1 | 1 | 32 |  | 1,186,611 | 5 |
+| 2 | 1 | 4 | 2 | 2 | 2 |  | 2,488,303 | 10 |
+| 3 | 2 | 3 | 0 | 0 | 32 |  | 959,798 | 5 |
+| 3 | 2 | 2 | 1 | 1 | 32 |  | 1,517,635 | 8 |
+| 3 | 1 | 3 | 1 | 1 | 32 |  | 2,474,125 | 12 |
+| 3 | 1 | 2 | 3 | 2 | 32 |  | 10,275,184 | 49 |
+| 2 | 2 | 3 | 2 | 1 | 32 | a reader | 5,854,189 | 22 |
+| 3 | 2 | 2 | 1 | 0 | 32 | a reader | 918,082 | 3 |
+| 2 | 2 | 3 | 2 | 1 | 32 | `accept-loss` | 4,119,649 | 16 |
+| 3 | 1 | 2 | 3 | 1 | 32 | `accept-loss` | 4,084,334 | 23 |
+| 2 | 1 | 3 | 2 | 1 | 32 | `rebuild-configuration` | 2,578,985 | 11 |
+| 2 | 2 | 3 | 1 | 1 | 32 | `rebuild-configuration` | 2,724,701 | 13 |
+| 3 | 1 | 2 | 1 | 1 | 32 | `rebuild-configuration` | 2,224,968 | 9 |
+
+| Model | Bounds (times in ticks) | States |
+| --- | --- | --- |
+| Rule 13 | redials 1, sessions 2, attempts 2, restarts 1 | 10,112 |
+| Rule 13 | redials 1, sessions 3, attempts 3, restarts 2 | 501,412 |
+| Rule 13 | redials 2, sessions 3, attempts 2, restarts 1 | 269,184 |
+| Rule 14 | slot 2, bound 1, skew 1 | 23,658 |
+| Rule 14 | slot 2, bound 3, skew 3 | 158,360 |
+| Rule 14 | slot 2, bound 1, skew 4 | 564,332 |
+
+Six of the first eight counts equal the first design's, which is some evidence that the port lost nothing. The two searches of three replicas with two entries have
+under 0.5% fewer states, and we have not traced why. The last search of Rule 14 lets the clocks exceed the bound, and must see one request overtake another across shards.
+
+Not checked: the whole of `Session` and `Forwarder`, whose buffers and clocks make no two states equal, so only the simulator runs them; and clocks that run backward.
+Rule 14 compares a reading at one answer with a *later* reading on another shard, so clocks that are all set back together can misorder two shards while they agree
+with each other. [guarantees.md](../docs/guarantees.md#the-promise-that-needs-clocks) says so.

@@ -50,7 +50,7 @@ disk of memory, and 8.7 against 8.4 on the real one.
 ## The final runs
 
 Commit `c902f00`, with only the report of `bench` extended to give the warming and each 10 s. The commands are in
-[performance.md](../docs/performance.md), and the windows and time lines in its tables. 80M accounts, 2,000 gateways, two shards. These are all
+[the report](../docs/performance/first-design.md), and the windows and time lines in its tables. 80M accounts, 2,000 gateways, two shards. These are all
 the runs, in their order, on two 32-core VMs. *Host* is the seconds that the cores waited for the host's, of a run of so many.
 Waits are p50, p99, p99.9 and the longest decided, in ms; a dash is a percentile that fell among the undecided. Every check was clean.
 
@@ -198,4 +198,4 @@ Then `9a3e172`, at full size. Every check was clean.
   at `22a2ae6`, and 119, 139 and 135 at `9a3e172`. At a kill they were 126, 125 and 127, and then **141, 165 and 137**. So a freeze is no slower, but a kill
   seems to cost 10 to 40 ms more. The cause has not been sought.
 
-The earlier comparison with the baseline is under [the final runs](#the-final-runs); docs/performance.md now has that of `9a3e172`.
+The earlier comparison with the baseline is under [the final runs](#the-final-runs); the report now has that of `9a3e172`.

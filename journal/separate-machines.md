@@ -151,7 +151,7 @@ Later, on `e3a9671`, 2 × 4 was tried again in four runs of 8 s with 4 million b
 13.2/37 with 2 ms. The worst steal was 98 to 156%. Even the medians are over 10 ms.
 
 With `crash_after` at 100 ms, a partition between the replicas cost 285 ms, as the backlog must cross the network too. Hence 70.
-The results are in [the report](../docs/performance/separate-machines.md).
+The results are in [the report](../docs/performance/first-design-machines.md).
 
 ## An MTU of 1,500
 

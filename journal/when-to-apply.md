@@ -5,7 +5,7 @@
 After the commit, a request waits for a frame, a sync, a confirmation, the ledger and a result, one after the other. On
 arrival, the ledger works during the sync and the result travels with the confirmation. That saves a hop and hides the
 ledger's time, but a cut must then undo what it drops.
-[protocol.md](../docs/protocol.md#applying-on-arrival) has the argument for Rules 3 and 7.
+[protocol.md](../docs/protocol.md#speculative-execution) has the argument for Rules 3 and 7.
 
 ## How to undo
 

@@ -33,7 +33,7 @@ async def record_part(options):
     cluster.read_file()
     cluster.edges = {f"edge{index}": host for index, host in enumerate(options.edges.split(","))}
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_over.set)
-    record = Record(cluster.file.get("retry_window_millis", 120_000) * MILLISECOND)
+    record = Record(cluster.file.get("retry_window_millis", 120_000) * MILLISECOND, shards=cluster.file["shards"])
     (host, port), asker = options.first.split(":"), clocks.Asker()
     timing = asyncio.create_task(clocks.ask_time(host, int(port), asker) if number else clocks.tell_time(int(port)))
     try:
@@ -81,7 +81,7 @@ def merge(parts):
         span = min(each.sent for each in part.attempts), max(each.answered for each in part.attempts)
         correct, error = clocks.correction(readings, *span) if number else (int, 0)
         machine = f"recorder {number}"
-        whole = whole or Record(part.retry_window, apis=part.apis)
+        whole = whole or Record(part.retry_window, arbiter_lag=SECOND, shards=part.shards, apis=part.apis)
         whole.attempts += (each._replace(sent=correct(each.sent), answered=correct(each.answered), machine=machine)
                            for each in part.attempts)
         whole.clock_errors[machine] = error

@@ -13,8 +13,9 @@ DRIFT = "--monotonic-drift-ppm 500000"
 
 async def break_clocks(trial, fault, seconds):
     trial.record.ledger_lead = MOST_LEAD
-    await trial.fault(f"clock r0 {fault}")
-    await sleep(seconds)
+    async with trial.clocks_apart(MOST_LEAD):
+        await trial.fault(f"clock r0 {fault}")
+        await sleep(seconds)
     await trial.expect_service()
 
 

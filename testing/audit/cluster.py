@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tomllib
@@ -39,7 +41,7 @@ def has_ended(pidfd):
 
 def as_options(settings):
     options = " ".join(f"--set {key}={value}" for key, value in settings.items())
-    return options.replace("--set replicas=", "--replicas ").replace("--set shards=", "--shards ")
+    return re.sub("--set (replicas|shards|routers)=", r"--\1 ", options)
 
 
 def loopback(number):
@@ -87,7 +89,7 @@ class Cluster:
         await self.wait_for_log("dev", "Every node is serving")
         self.read_file()
         status = await self.status()
-        self.running = {node["name"]: os.pidfd_open(node["pid"]) for node in status["nodes"]}
+        self.running = {node["name"]: os.pidfd_open(node["pid"]) for node in status["nodes"] + status["routers"]}
         self.running["arbiter"] = os.pidfd_open(status["arbiter_pid"])
 
     async def create_with_etcd(self, settings):
@@ -96,7 +98,7 @@ class Cluster:
         count = int(settings["replicas"]) * int(settings.pop("shards"))
         hosts = ",".join(loopback(number + 1) for number in range(count))
         # etcd wants a peer's certificate to name the address that it calls from, which is always this one.
-        port = 8_000 + os.getpid() % 300 * 2 * len(ETCD)
+        port = self.claim_ports(2 * len(ETCD))
         members = ",".join(f"https://127.0.0.1:{port + 2 * number}" for number in range(len(ETCD)))
         await self.run(f"init --hosts {hosts} --etcd {members} --no-configuration {as_options(settings)}")
         self.read_file()
@@ -104,6 +106,15 @@ class Cluster:
         await self.etcd_leader()
         await self.run("init --configuration")
         self.start(self.nodes)
+
+    def claim_ports(self, count):
+        """Returns the first of a range that no other scenario has, for as long as this process lives."""
+        self.claim = socket.socket(socket.AF_UNIX)
+        for port in range(8_000, 8_400, count):
+            with contextlib.suppress(OSError):
+                self.claim.bind(f"\0clockwork-audit-{port}")
+                return port
+        raise Stuck("every range of ports for etcd is taken")
 
     async def add_edges(self):
         """As docs/http.md says to, with TLS. Each has a loopback address of its own."""
@@ -124,14 +135,14 @@ class Cluster:
         return leaders[0]
 
     def read_file(self):
-        """A node that has left the file keeps its addresses here, so that the probe goes on asking it."""
+        """Routers' addresses are kept with the nodes'. So are those of a node that has left, which the probe goes on asking."""
         known, self.file = self.file["nodes"], tomllib.loads((self.folder / "cluster.toml").read_text())
-        self.nodes = sorted(self.file["nodes"])
-        self.file["nodes"] = known | self.file["nodes"]
+        self.nodes, self.routers = sorted(self.file["nodes"]), sorted(self.file.get("routers", {}))
+        self.file["nodes"] = known | self.file["nodes"] | self.file.get("routers", {})
 
     async def relay(self, seed):
         """Starts a bad network before the nodes. Returns a cluster file that leads through it."""
-        addresses = [self.file["nodes"][node]["gateways"] for node in self.nodes]
+        addresses = [self.file["nodes"][node]["gateways"] for node in self.routers or self.nodes]
         ports = [address.split(":")[1] for address in addresses]
         self.spawn("relay", [sys.executable, Path(__file__).with_name("relay.py"), seed, *ports])
         await self.wait_for_log("relay", "\n")
@@ -152,6 +163,9 @@ class Cluster:
         if done.returncode != (0 if status["serving"] else 1):
             raise Stuck(f"`status` exited with {done.returncode}, but `serving` is {status['serving']}")
         return status
+
+    async def epochs(self):
+        return [shard["epoch"] for shard in (await self.status())["shards"]]
 
     def signal(self, number, names):
         for name in names:
@@ -176,6 +190,8 @@ class Cluster:
             command = "arbiter" if name == "arbiter" else f"node --name {name}"
             if name in ETCD:
                 command = f"arbiter --member {ETCD.index(name)}"
+            elif name in self.routers:
+                command = f"router --name {name}"
             elif name.endswith(GHOST):
                 command = f"node --name {name.removesuffix(GHOST)} --cluster {self.folder / name / 'cluster.toml'}"
             elif name in EDGES:

@@ -1,4 +1,4 @@
-"""A rude gateway. It sends to every node all the time, be it serving, stale, cut off or frozen."""
+"""A rude gateway. It sends to every node and router all the time, be it serving, stale, cut off or frozen."""
 
 import asyncio
 import struct
@@ -25,7 +25,7 @@ class Probe:
         self.decided = []
         self.decided_names = set()
         self.in_doubt = {}
-        self.listeners = {node: asyncio.create_task(self.listen(node)) for node in cluster.nodes}
+        self.listeners = {node: asyncio.create_task(self.listen(node)) for node in cluster.nodes + cluster.routers}
         self.sender = asyncio.create_task(self.send_for_ever())
 
     async def redial(self, node):

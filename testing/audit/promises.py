@@ -64,12 +64,15 @@ def error_between(record, one, other):
     return machines + CLOCK_ERROR * (one[1] + other[1])
 
 
-def order_follows_real_time(record):
-    """Holds each clock's answers against the earliest moment at which a request can have been sent."""
-    positions = {identity(attempt): attempt.position for attempt in decided(record)}
+def overtakings(record, answered_attempts, faults):
+    """Holds each clock's answers against the earliest moment at which a request can have been sent.
+
+    A request that was sent during one of `faults` may overtake what was answered during it, up to its skew before.
+    """
+    positions = {identity(attempt): attempt.position for attempt in answered_attempts}
     sendings = [(identity(each), each.clock(), each.sent) for each in record.attempts if not each.is_refused()]
     answers = defaultdict(list)
-    for attempt in decided(record):
+    for attempt in answered_attempts:
         answers[attempt.clock()].append((attempt.answered, attempt.position))
     clocks = {clock for _, clock, _ in sendings}
     for clock, answered in answers.items():
@@ -79,9 +82,44 @@ def order_follows_real_time(record):
         for key, other, sent in sendings:
             earliest[key] = min(earliest.get(key, sent), sent - errors[other])
         for key, position in positions.items():
-            earlier = bisect_left(times, earliest[key])
+            sent = earliest[key]
+            excused = [max(start, sent - skew) for start, end, skew in faults if start <= sent <= end]
+            earlier = bisect_left(times, min([sent, *excused]))
             if earlier and highest[earlier - 1] >= position:
-                yield f"{key} got {position}, but {clock} had {highest[earlier - 1]} before {earliest[key]}"
+                yield f"{key} got {position}, but {clock} had {highest[earlier - 1]} before {sent}"
+
+
+def order_follows_real_time(record):
+    """Only a pair of requests on different shards is ever excused, and only by clocks that were out of bounds."""
+    yield from overtakings(record, list(decided(record)), record.clock_faults)
+    for shard in {attempt.shard() for attempt in decided(record)} if record.clock_faults else []:
+        yield from overtakings(record, [each for each in decided(record) if each.shard() == shard], [])
+
+
+def positions_tell_shard_and_time(record):
+    """An account has one shard, which its places name. A slot's number is its Unix millisecond."""
+    if not record.shards:
+        return
+    shards, sent = {}, first_sendings(record)
+    error = record.ledger_lead + max((fault.skew for fault in record.clock_faults), default=0)
+    for attempt in decided(record):
+        if not shards.setdefault(attempt.request.account, attempt.shard()) == attempt.shard() < record.shards:
+            yield f"{attempt} is not in its account's shard"
+        earliest = sent[identity(attempt)].sent - error - record.arbiter_lag
+        if not earliest <= attempt.position[0] * MILLISECOND <= attempt.answered + error:
+            yield f"{attempt} has a slot from another time"
+
+
+def trouble_stays_in_its_shard(record):
+    """The load tool gives up after 2 s, so in a longer trouble this also shows that the others did not wait for its end."""
+    shards = {attempt.request.account: attempt.shard() for attempt in decided(record)} if record.troubles else {}
+    for trouble in record.troubles:
+        attempts = [each for each in record.attempts if trouble.start <= each.sent <= trouble.end
+                    and shards.get(each.request.account, trouble.shard) != trouble.shard
+                    and (each.api == LOAD or each.node in trouble.others)]
+        if {attempt.node for attempt in attempts} != {None, *trouble.others}:
+            yield f"not everybody was asked in {trouble}"
+        yield from (f"{attempt} during {trouble}" for attempt in attempts if attempt.is_miss())
 
 
 def one_order_explains_every_answer(record):
@@ -170,7 +208,7 @@ def nodes_that_cannot_know_stay_silent(record):
 def replicas_end_alike(record):
     firsts = {}
     for copy in record.replicas:
-        first = firsts.setdefault(copy["name"].split("s")[1], copy)
+        first = firsts.setdefault(copy["shard"], copy)
         if (first["slot"], first["digest"]) != (copy["slot"], copy["digest"]):
             yield f"{copy['name']} differs from {first['name']}"
 
@@ -194,6 +232,8 @@ CHECKS = [
     positions_are_unique,
     retries_get_the_first_answer,
     order_follows_real_time,
+    positions_tell_shard_and_time,
+    trouble_stays_in_its_shard,
     one_order_explains_every_answer,
     no_balance_is_below_its_limit,
     refusals_have_their_reasons,

@@ -127,6 +127,13 @@ class Attempt(NamedTuple):
     def answer(self):
         return self.outcome, self.position, self.balance
 
+    def shard(self):
+        return self.position[1] >> 32
+
+    def is_miss(self):
+        """Whether the cluster failed to serve it. The other refusals are the caller's doing."""
+        return self.outcome in (UNKNOWN, UNAVAILABLE, OVERLOADED)
+
     def tells_amount(self):
         return self.payload is not None
 
@@ -144,6 +151,23 @@ class Window(NamedTuple):
 
     def saw_decided(self, attempt):
         return self.holds(attempt) and attempt.is_decided() and attempt.answered <= self.end
+
+
+class ClockFault(NamedTuple):
+    """A time in which the scenario kept slot clocks beyond their bound, and up to `skew` apart."""
+
+    start: int
+    end: int
+    skew: int
+
+
+class Trouble(NamedTuple):
+    """A time in which only one shard's nodes were harmed. `others` are the nodes and routers that were not."""
+
+    shard: int
+    others: list
+    start: int
+    end: int
 
 
 class Change(NamedTuple):
@@ -199,7 +223,13 @@ class Record:
     retry_window: int
     # How early a hold may expire. With sound clocks this is the audit's own demand.
     ledger_lead: int = 250 * MILLISECOND
+    # How far the arbiter's clock may be behind. A node that starts with no peer sets its slot clock by it.
+    arbiter_lag: int = 0
+    # How many the cluster has. None if positions need not tell: a restored cluster inherits some, and has its own slots.
+    shards: int | None = None
     attempts: list = field(default_factory=list)
+    clock_faults: list = field(default_factory=list)
+    troubles: list = field(default_factory=list)
     silences: list = field(default_factory=list)
     # Times in which new requests must be decided through each of `apis`.
     services: list = field(default_factory=list)
@@ -218,7 +248,7 @@ class Record:
     readings: list = field(default_factory=list)
     backups: list = field(default_factory=list)
     restorations: list = field(default_factory=list)
-    # Times in which nodes only drain and join, so that the load tool must get every request decided.
+    # Times in which nodes only drain and join, or some routers fail, so that the load tool must get every request decided.
     calms: list = field(default_factory=list)
     polls: list = field(default_factory=list)
     # The rows that `import` said it had opened: the balance and the profile, by account.

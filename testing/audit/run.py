@@ -25,6 +25,8 @@ import api_scenarios  # noqa: F401
 import api_tamper
 import feed_scenarios  # noqa: F401
 import flood_scenarios  # noqa: F401
+import router_scenarios  # noqa: F401
+import shard_scenarios  # noqa: F401
 import tamper
 import upkeep_scenarios  # noqa: F401
 import upkeep_tamper

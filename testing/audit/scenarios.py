@@ -32,6 +32,10 @@ def replica(trial, number):
     return [node for node in trial.cluster.nodes if node.startswith(f"r{number}")]
 
 
+def shard(trial, number):
+    return [node for node in trial.cluster.nodes if node.endswith(f"s{number}")]
+
+
 def all_but(trial, nodes):
     return [node for node in trial.cluster.nodes if node not in nodes]
 
@@ -185,6 +189,12 @@ async def partitions(trial):
     await trial.fault("clear")
 
 
+async def last_a_while(trial, fault):
+    await trial.fault(fault)
+    await sleep(1.5)
+    await trial.fault("clear")
+
+
 @scenario("2x1", "3x1", "2x2")
 async def broken_timing(trial):
     for fault in [
@@ -192,13 +202,15 @@ async def broken_timing(trial):
         "network r0s0 --burst-length 60 --burst-every-millis 300",
         "network all --loss-percent 20 --duplicate-percent 10 --reorder-percent 20",
         "network r1s0 --delay-micros 20000 --jitter-micros 40000",
-        "clock r1s0 --skew-micros 300000",
-        "clock r0s0 --skew-micros=-50000 --jitter-micros 5000",
-        "clock r0s0 --drift-ppm 100000",
     ]:
-        await trial.fault(fault)
-        await sleep(1.5)
-        await trial.fault("clear")
+        await last_a_while(trial, fault)
+    for fault, error in [
+        ("clock r1s0 --skew-micros 300000", {"skew": 300 * MILLISECOND}),
+        ("clock r0s0 --skew-micros=-50000 --jitter-micros 5000", {"skew": 55 * MILLISECOND}),
+        ("clock r0s0 --drift-ppm 100000", {"drift_ppm": 100_000}),
+    ]:
+        async with trial.clocks_apart(**error):
+            await last_a_while(trial, fault)
 
 
 @scenario("2x1", **PATIENT)
@@ -291,7 +303,7 @@ async def loss_of_a_serving_replica_is_refused(trial):
     await trial.lean_on(*stale)
 
 
-@scenario("2x2", **PATIENT)
+@scenario("2x2", skew_bound_micros=2_000, **PATIENT)
 async def faults_within_the_bounds(trial):
     await trial.expect_everybody()
     epoch, first = (await trial.cluster.status())["epoch"], len(trial.record.attempts)

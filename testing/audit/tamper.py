@@ -32,6 +32,27 @@ def forgeries(record):
         payment._replace(request=request._replace(amount=1)))
     yield "a read from the past", check.order_follows_real_time, adding(
         read._replace(position=payment.position))
+    yield "a read from the past of its own shard, blamed on the clocks", check.order_follows_real_time, replace(
+        adding(read._replace(position=payment.position)), clock_faults=[ClockFault(0, 2**63, 2**63)])
+    # As if another shard had placed the last read before the first payment.
+    overtaker = adding(read._replace(position=(payment.position[0] - 1, 1 << 32)), to=[payment])
+    gap = read.sent - payment.answered
+    for planted, faults in [
+        ("sound clocks", []),
+        ("too small a skew", [ClockFault(0, 2**63, gap - 1)]),
+        ("a fault that had ended", [ClockFault(0, read.sent - 1, gap)]),
+        ("a fault that had not begun", [ClockFault(payment.answered + 1, 2**63, gap)]),
+    ]:
+        yield f"an overtaking across shards, with {planted}", check.order_follows_real_time, replace(overtaker, clock_faults=faults)
+    slot, place = read.position
+    for planted, position in [("another shard", (slot, place + 2**32)), ("an early slot", (slot - 1_000, place)),
+                              ("a late slot", (slot + 1_000 + (read.answered - read.sent) // MILLISECOND, place))]:
+        yield planted, check.positions_tell_shard_and_time, replace(adding(read._replace(position=position)), shards=2)
+    loaded, elsewhere = read._replace(node=None, api=LOAD), Trouble(1, [read.node], 0, 2**63)
+    for planted, attempts in [("a refusal by another shard", [read, loaded, read._replace(outcome=UNAVAILABLE)]),
+                              ("a wait for another shard", [read, loaded, loaded._replace(outcome=UNKNOWN)]),
+                              ("a trouble without load", [read])]:
+        yield planted, check.trouble_stays_in_its_shard, replace(record, attempts=attempts, troubles=[elsewhere])
     yield "a refusal that a retry shows to have landed", check.order_follows_real_time, adding(
         payment._replace(outcome=UNAVAILABLE), payment._replace(**late), to=others)
     yield "a refusal that moved money", check.one_order_explains_every_answer, adding(

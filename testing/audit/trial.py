@@ -1,6 +1,7 @@
 """Runs one scenario on a cluster of its own, and gives it the words for its faults and demands."""
 
 import asyncio
+import contextlib
 import signal
 from random import Random
 
@@ -9,13 +10,14 @@ from cards import CardProbe
 from cluster import PATIENCE, Cluster, Stuck, until
 from api_promises import apis_that_served
 from probe import Probe
-from record import APIS, HOT_ACCOUNTS, MILLISECOND, READ, WITNESSES, Record, Request, Window, now
+from record import *
 from shoppers import Shoppers
 from upkeep import Upkeep
 
 # A small log wraps within seconds, so checkpoints and whole copies happen in every scenario.
 SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
          "frame_bytes": "64KiB", "part_bytes": "256KiB", "retry_window_millis": 120_000}
+CALL_SECONDS = 2
 
 
 class Trial:
@@ -23,7 +25,9 @@ class Trial:
         self.extras = extras
         self.settings, self.seed, self.random = {**SIZES, **settings}, seed, Random(seed)
         self.cluster = Cluster(binary, folder)
-        self.record = Record(self.settings["retry_window_millis"] * MILLISECOND)
+        self.record = Record(self.settings["retry_window_millis"] * MILLISECOND, shards=int(settings["shards"]))
+        # etcd tells the time in whole seconds.
+        self.record.arbiter_lag = SECOND if "etcd" in extras else 0
         self.steps = folder / "steps.log"
 
     async def tell(self, scenario, rate):
@@ -32,7 +36,7 @@ class Trial:
             cluster, extras = self.cluster, self.extras
             await (cluster.create_with_etcd if "etcd" in extras else cluster.create)(self.settings)
             file = await cluster.relay(self.seed) if "relay" in extras else cluster.folder / "cluster.toml"
-            background = Background(cluster)
+            background = self.background = Background(cluster)
             await background.start(self.seed, rate, "cards" in extras, file)
             probe = CardProbe if "cards" in extras else Probe
             self.probe = probe(cluster, self.record, Random(self.seed + 1))
@@ -96,6 +100,23 @@ class Trial:
         self.step(f"fault {command}")
         await self.cluster.run(f"fault {command}", may_fail)
 
+    @contextlib.asynccontextmanager
+    async def clocks_apart(self, skew=0, drift_ppm=0):
+        """Declares a fault that is made and ended inside. A clock that was set back takes its skew to make that up."""
+        start = now()
+        yield
+        skew += (now() - start) * drift_ppm // 10**6
+        self.record.clock_faults.append(ClockFault(start, now() + skew, skew))
+
+    @contextlib.asynccontextmanager
+    async def calm(self, why):
+        """No fault may come within a call's deadline of its end, or it would be blamed on what is done inside."""
+        await self.cluster.wait_for_log("load", "sending requests")
+        start = now()
+        yield
+        self.record.calms.append(Window(why, [], start, now()))
+        await asyncio.sleep(CALL_SECONDS)
+
     async def save_running_disk(self, name, label):
         self.freeze(name)
         await asyncio.sleep(0.05)
@@ -104,7 +125,7 @@ class Trial:
 
     async def expect_service(self, *nodes):
         """New requests for every hot account and witness must be decided through some of these nodes."""
-        window = Window("service", nodes or self.cluster.nodes, now(), now() + PATIENCE)
+        window = Window("service", nodes or self.cluster.routers or self.cluster.nodes, now(), now() + PATIENCE)
         first = len(self.record.attempts)
 
         async def is_served():
@@ -143,13 +164,15 @@ class Trial:
         async def all_serve():
             self.cluster.check_running()
             status = await self.cluster.status()
-            return status["serving"] and all(node["state"] == "serving" for node in status["nodes"])
+            members = sorted(name for shard in status["shards"] for name in shard["members"])
+            return (status["serving"] and members == self.cluster.nodes
+                    and all(each["state"] == "serving" for each in status["nodes"] + status["routers"]))
 
         await until("every node is serving", all_serve)
 
     async def expect_everybody(self):
         await self.expect_everybody_in_status()
-        await asyncio.gather(*map(self.expect_service, self.cluster.nodes))
+        await asyncio.gather(*map(self.expect_service, self.cluster.nodes + self.cluster.routers))
 
     async def expect_at_the_routers(self, *counters):
         """Shows that a scenario has had its effect. Each of these must be counted by some node's router."""

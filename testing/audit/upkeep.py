@@ -13,7 +13,6 @@ from cluster import Stuck, has_ended, loopback
 from record import *
 
 IMPORTED = range(2**20, 2**20 + 40_000)
-CALL_SECONDS = 2
 
 
 class Upkeep:
@@ -79,15 +78,6 @@ class Upkeep:
 
     def move(self, node):
         return f"move {node} --host {next(self.hosts)} --seconds 20"
-
-    @contextlib.asynccontextmanager
-    async def calm(self, why):
-        """No fault may come within a call's deadline of its end, or it would be blamed on the drains."""
-        await self.cluster.wait_for_log("load", "sending requests")
-        start = now()
-        yield
-        self.record.calms.append(Window(why, [], start, now()))
-        await asyncio.sleep(CALL_SECONDS)
 
     def reap(self):
         """Returns the processes that have ended, and forgets them."""

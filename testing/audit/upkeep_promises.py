@@ -6,7 +6,8 @@ from itertools import pairwise
 from account import Account
 from record import *
 
-RESTORED_SLOTS = 2**40
+# A restored cluster begins this far after both its backup and the slots of Unix time.
+RESTORED_SLOTS, UNIX_SLOTS = 2**40, 2**48
 # A node's report is a tenth of a second old, and it takes `crash_after` to miss its peers. The rest is for a busy machine.
 TIME_TO_NOTICE = 1_500 * MILLISECOND
 
@@ -117,7 +118,8 @@ def restored_positions_are_old_or_far_ahead(record):
     for backup, answers, _ in record.restorations:
         old = {(each.request.name(), each.position) for each in record.attempts if each.position[0] <= backup.slot}
         for attempt in filter(Attempt.is_decided, answers):
-            if attempt.position[0] < backup.slot + RESTORED_SLOTS and (attempt.request.name(), attempt.position) not in old:
+            is_new = attempt.position[0] >= max(backup.slot, UNIX_SLOTS) + RESTORED_SLOTS
+            if not is_new and (attempt.request.name(), attempt.position) not in old:
                 yield f"{attempt} after {backup}"
 
 

@@ -39,7 +39,7 @@ async def upkeep_of_every_kind(trial):
     """Its record is also forged."""
     upkeep = trial.upkeep
     await upkeep.import_accounts([kill_after(1.5)])
-    async with upkeep.calm("a rolling restart, with a backup"):
+    async with trial.calm("a rolling restart, with a backup"):
         await asyncio.gather(upkeep.must("restart --seconds 30"), upkeep.back_up("2x3", rate="2MiB"))
     upkeep.expect_a_slow_backup()
     await trial.kill(*trial.cluster.nodes)
@@ -176,7 +176,7 @@ async def drain_all_at_once(trial, stayers):
     """Every node is told to go. Those that must stay go later, as the others return."""
     cluster, upkeep = trial.cluster, trial.upkeep
     await trial.expect_everybody()
-    async with upkeep.calm("drains of every replica at once"):
+    async with trial.calm("drains of every replica at once"):
         waiting = set(cluster.nodes)
         trial.step("drain everybody")
         cluster.signal(signal.SIGTERM, trial.random.sample(cluster.nodes, len(cluster.nodes)))
@@ -212,7 +212,7 @@ async def upkeep_two_operators(trial):
     """Two rolling restarts run against each other. Either may refuse, but payments must not notice."""
     upkeep = trial.upkeep
     await trial.expect_everybody()
-    async with upkeep.calm("two rolling restarts"):
+    async with trial.calm("two rolling restarts"):
         for _ in range(2):
             await asyncio.gather(*(upkeep.order(f"restart {nodes} --seconds 20") for nodes in ("r0 r1", "r1 r0")))
             await trial.expect_everybody()
@@ -236,13 +236,13 @@ async def upkeep_peer_dies_in_a_drain(trial):
 async def upkeep_three_replicas_and_back(trial):
     """The added replica must stand alone. Once removed, it is added again with the disk that it left with."""
     cluster, upkeep, old = trial.cluster, trial.upkeep, trial.cluster.nodes
-    async with upkeep.calm("adding a replica"):
+    async with trial.calm("adding a replica"):
         await upkeep.must(upkeep.addition())
         added = replica(trial, 2)
         trial.start(*added)
         await upkeep.must("wait --seconds 30")
     await upkeep.read_from(*added)
-    async with upkeep.calm("removing a replica"):
+    async with trial.calm("removing a replica"):
         await upkeep.must("replica remove --seconds 30")
         await cluster.wait_for_end(added)
     await trial.expect_service()
@@ -297,13 +297,13 @@ async def upkeep_one_host_lags(trial):
         await trial.expect_everybody()
 
     await trial.expect_everybody()
-    async with upkeep.calm("adding a replica that one host does not know"):
+    async with trial.calm("adding a replica that one host does not know"):
         await upkeep.must(upkeep.addition())
         added = replica(trial, 2)
         trial.start(*added)
         await sleep(4)
     await fail_and_catch_up()
-    async with upkeep.calm("removing a replica that one host still knows"):
+    async with trial.calm("removing a replica that one host still knows"):
         await upkeep.must("replica remove --seconds 30")
         await cluster.wait_for_end(added)
     await fail_and_catch_up()
@@ -335,7 +335,7 @@ async def upkeep_every_node_moves(trial):
     await upkeep.must(upkeep.move("r0s0"))
     trial.start("r0s0")
     await upkeep.read_from(*replica(trial, 0))
-    async with upkeep.calm("moving nodes"):
+    async with trial.calm("moving nodes"):
         for node in all_but(trial, ["r0s0"]):
             await upkeep.must(upkeep.move(node))
             await cluster.wait_for_end([node])

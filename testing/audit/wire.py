@@ -1,4 +1,4 @@
-"""One connection to one node, written from docs/wire.md. It never retries and never gives up."""
+"""One connection to one node or router, written from docs/wire.md. It never retries and never gives up."""
 
 import asyncio
 import itertools
@@ -29,7 +29,8 @@ class Connection:
     async def dial(cls, cluster, node, context):
         """Returns a connection that was welcomed, or None."""
         host, port = cluster.file["nodes"][node]["gateways"].split(":")
-        name = f"{node.removesuffix(GHOST)}.node.{cluster.file['id']}.clockwork.internal" if context else None
+        role = "router" if node in cluster.routers else "node"
+        name = f"{node.removesuffix(GHOST)}.{role}.{cluster.file['id']}.clockwork.internal" if context else None
         try:
             streams = await asyncio.open_connection(host, port, ssl=context, server_hostname=name)
         except OSError:

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 import iso8583
 from iso8583.specs import default_ascii
-from processes import PATIENCE, eventually
+from processes import TIMEOUT, eventually
 
 # A busy machine can cause these at any time, and the documents say to retry them.
 PASSING_STATUSES = (429, 503, 504)
@@ -30,7 +30,7 @@ def new_key(offset_seconds=0):
 
 def page(edge, path):
     """The status and the text of one of an edge's monitoring pages."""
-    connection = http.client.HTTPConnection(edge.monitor, timeout=PATIENCE)
+    connection = http.client.HTTPConnection(edge.monitor, timeout=TIMEOUT)
     connection.request("GET", path)
     response = connection.getresponse()
     return response.status, response.read().decode().strip()
@@ -119,7 +119,7 @@ class Line:
 
     def __init__(self, address, tls=None, spec=default_ascii):
         host, port = address.split(":")
-        self.socket, self.spec = socket.create_connection((host, port), timeout=PATIENCE), spec
+        self.socket, self.spec = socket.create_connection((host, port), timeout=TIMEOUT), spec
         if tls:
             self.socket = tls.wrap_socket(self.socket, server_hostname=host)
         self.input = self.socket.makefile("rb")

@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-from processes import BINARY, PATIENCE, ROOT
+from processes import BINARY, TIMEOUT, ROOT
 
 
 def blocks(document, language):
@@ -16,6 +16,6 @@ def blocks(document, language):
 def run(cluster, *command):
     environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     environment |= {name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"}
-    ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=PATIENCE)
+    ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=TIMEOUT)
     assert ran.returncode == 0, ran.stdout + ran.stderr
     return ran.stdout

@@ -11,12 +11,12 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 BINARY = Path(os.environ.get("CLOCKWORK_BINARY", ROOT / "target/debug/clockwork"))
 # Only a test that fails waits this long.
-PATIENCE = 90
+TIMEOUT = 90
 
 
 def eventually(what, found):
     """The first value of `found` that is true."""
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not (value := found()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)

@@ -4,10 +4,10 @@ import secrets
 
 import pytest
 from clockwork import Client, Endpoints, Options, new_id
-from processes import PATIENCE
+from processes import TIMEOUT
 
 # The client then outlasts any stall, so no test has to retry.
-PATIENT = Options(timeout=PATIENCE)
+PATIENT = Options(timeout=TIMEOUT)
 
 
 def endpoints_of(cluster, holder="issuer"):

@@ -82,12 +82,15 @@ def test_what_may_have_landed_is_unknown_and_what_cannot_have_is_refused(tmp_pat
         card, key, pids = curl.open(100), new_key(), [node["pid"] for node in cluster.nodes()]
         path, payment = f"/v1/accounts/{card}/authorizations", message("0100", card, 10)
 
-        # The edge's home takes the requests, and cannot commit them without the other replica.
-        os.kill(pids[1], signal.SIGSTOP)
+        # The edge's home takes the requests, and no shard can commit them without its other replica.
+        second_replicas = pids[len(pids) // 2 :]
+        for pid in second_replicas:
+            os.kill(pid, signal.SIGSTOP)
         line.send(payment)
         answer = curl.once("POST", path, {"amount": 1}, key)
         assert (answer.status, answer.body["class"], line.receive()["39"]) == (504, "unknown", "68")
-        os.kill(pids[1], signal.SIGCONT)
+        for pid in second_replicas:
+            os.kill(pid, signal.SIGCONT)
         assert (curl.call("POST", path, {"amount": 1}, key).body["outcome"], line.ask(payment)["39"]) == ("ok", "00")
         assert curl.balance(card) == 89
 

@@ -24,7 +24,7 @@ from clockwork import (
     new_id,
 )
 from documents import blocks, run
-from processes import PATIENCE, ROOT, Cluster
+from processes import TIMEOUT, ROOT, Cluster
 from python_calls import card, client, connect, endpoints_of
 
 DAY = timedelta(days=1)
@@ -185,7 +185,7 @@ def test_the_guide_shows_what_happens_and_type_checks(cluster, tmp_path):
     script = blocks("python.md", "python")
     here = {"ledger/": "", "/etc/clockwork/": ""}
     here |= {'[["ledger-a:7401"], ["ledger-b:7401"]]': str(endpoints_of(cluster).addresses)}
-    here |= {"connect(endpoints)": f"connect(endpoints, clockwork.Options(timeout={PATIENCE}))"}
+    here |= {"connect(endpoints)": f"connect(endpoints, clockwork.Options(timeout={TIMEOUT}))"}
     for written, meant in here.items():
         script = script.replace(written, meant)
     output = run(cluster, sys.executable, "-W", "error", "-c", script)
@@ -202,3 +202,13 @@ def run_mypy(folder, *words):
     environment = {**os.environ, "MYPY_CACHE_DIR": str(folder.parent / "mypy")}
     ran = subprocess.run([sys.executable, "-m", *words], cwd=folder, env=environment, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+def test_routers_are_found_in_the_cluster_file_or_given_by_hand(tmp_path):
+    with Cluster(tmp_path, crash_after=5000, options="--shards 2 --routers 2") as cluster:
+        from_file = Endpoints.from_cluster_file(cluster.folder / "cluster.toml")
+        by_hand = Endpoints([], from_file.certificates, routers=from_file.routers)
+        for endpoints in from_file, by_hand:
+            with Client.connect(endpoints, Options(timeout=TIMEOUT)) as client:
+                decision = client.balance(1)
+                assert decision.outcome == Outcome.UNKNOWN_ACCOUNT and decision.node in (1024, 1025)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from clockwork import AsyncClient, Outcome, Refused, Unknown, new_id
-from processes import PATIENCE, Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually
 from python_calls import PATIENT, card, client, connect, endpoints_of, open_card
 
 OPENING = 10**9
@@ -27,15 +27,17 @@ def cluster(tmp_path_factory):
 
 @contextmanager
 def replies_held_up(cluster):
-    """The clients' home takes requests, and cannot commit them without the other replica."""
-    pid = cluster.nodes_once_serving()[-1]["pid"]
-    os.kill(pid, signal.SIGSTOP)
+    """The clients' home takes requests, and no shard can commit them without its other replica."""
+    pids = [node["pid"] for node in cluster.nodes_once_serving() if node["name"].startswith("r1")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
     try:
-        threads = Path(f"/proc/{pid}/task")
-        eventually("the pause", lambda: all("\tT (stopped)" in it.read_text() for it in threads.glob("*/status")))
+        statuses = lambda: [it.read_text() for pid in pids for it in Path(f"/proc/{pid}/task").glob("*/status")]
+        eventually("the pause", lambda: all("\tT (stopped)" in status for status in statuses()))
         yield
     finally:
-        os.kill(pid, signal.SIGCONT)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def count_threads():
@@ -114,7 +116,7 @@ def test_every_payment_applies_once_across_a_killed_replica(tmp_path):
         with ThreadPoolExecutor(5) as pool:
             payers = [pool.submit(asyncio.run, pay_from_tasks()), *(pool.submit(pay_from_a_thread) for _ in range(4))]
             try:
-                assert tasks_have_begun.wait(PATIENCE)
+                assert tasks_have_begun.wait(TIMEOUT)
                 let_payments_pass()
                 nodes = cluster.nodes_once_serving()
                 home = client.balance(card).node

@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import Curl, Line, message, metric, new_key, page
-from processes import PATIENCE, Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually
 
 
 def connect(address):
     host, port = address.split("//")[-1].split(":")
-    return socket.create_connection((host, port), timeout=PATIENCE)
+    return socket.create_connection((host, port), timeout=TIMEOUT)
 
 
 def half_a_call(edge, card):
@@ -75,7 +75,7 @@ def test_sigterm_finishes_a_call_that_has_begun_and_takes_no_more(cluster, curl,
         eventually("a refusal", lambda: connect(edge.http).close())
     caller.sendall(b"7}")
     assert '"outcome":"ok"' in the_rest(caller)
-    assert (edge.process.wait(PATIENCE), curl.balance(card)) == (0, 10_000 - 7)
+    assert (edge.process.wait(TIMEOUT), curl.balance(card)) == (0, 10_000 - 7)
 
 
 def test_sigterm_in_a_stream_of_messages_leaves_none_applied_but_unanswered(cluster, curl):
@@ -93,7 +93,7 @@ def test_sigterm_in_a_stream_of_messages_leaves_none_applied_but_unanswered(clus
             codes.append(line.receive()["39"])
             if len(codes) == 2_000:
                 edge.process.terminate()
-    assert edge.process.wait(PATIENCE) == 0
+    assert edge.process.wait(TIMEOUT) == 0
     assert codes.count("00") <= 10**9 - curl.balance(card) <= codes.count("00") + codes.count("68")
 
 

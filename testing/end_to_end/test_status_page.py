@@ -90,6 +90,28 @@ def test_a_node_that_only_the_browser_cannot_reach_is_not_called_down(cluster, b
     browser.wait_for("#verdict", "1 missing from the totals")
 
 
+def test_the_page_shows_routers_and_names_the_shard_that_is_in_trouble(tmp_path, browser):
+    with Cluster(tmp_path, crash_after=500, options="--shards 2 --routers 2") as cluster:
+        nodes = {node["name"]: node for node in cluster.nodes()}
+        load = cluster.start(f"load {ACCOUNTS} --gateways 8 --rate {RATE} --seconds 600")
+        browser.visit(nodes["r0s0"]["metrics_url"].removesuffix("metrics"))
+        load.wait_for("load started")
+        browser.wait_for("#verdict", "All 4 nodes and 2 routers serving")
+        wait_for_traffic(browser)
+        eventually("the cards' rates", lambda: number(browser.text("#router0 .rate")) and number(browser.text("#r0s0 .rate")))
+
+        cluster.run("fault partition router1 s1")
+        browser.wait_for("#verdict", "router1 cannot reach shard 1")
+        cluster.run("drain router1")
+        browser.wait_for("#verdict", "4 of 4 nodes and 1 of 2 routers serving")
+
+        os.kill(nodes["r0s1"]["pid"], signal.SIGKILL)
+        eventually("the epoch", lambda: re.search(r"shard 1, epoch \d+\s+no frames from r0s1", browser.text("#epochs")))
+        os.kill(nodes["r1s1"]["pid"], signal.SIGKILL)
+        browser.wait_for("#verdict", "No service on shard 1")
+        browser.wait_for("#router0", "Cannot reach shard 1")
+
+
 def test_the_open_port_tells_nothing_of_an_account(cluster):
     card = Curl(cluster.http).open(73_519_846_207)
     for node in cluster.nodes():

@@ -1,4 +1,4 @@
-//! The project's chores, run as `cargo xtask NAME`.
+//! The project's tasks, run as `cargo xtask NAME`.
 
 mod debian;
 mod dependencies;
@@ -13,7 +13,7 @@ use std::process::{Command, ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 
-/// The project's chores.
+/// The project's tasks.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {

@@ -12,7 +12,7 @@ pub struct Reply(u8, Option<Decision>);
 struct Decision {
     position: (u64, u64),
     balance: i64,
-    node: u8,
+    node: u16,
     amount: Option<u64>,
     statement: Option<Statement>,
     payload: Vec<u8>,

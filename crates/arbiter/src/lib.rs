@@ -1,7 +1,8 @@
-//! The arbiter keeps one configuration, and lets exactly one successor replace it.
+//! The arbiter keeps one configuration for each shard, and lets exactly one successor replace it.
 //!
 //! Two replicas cannot tell a dead peer from a cut cable. Each may propose to go on alone, and the arbiter's
-//! compare-and-swap lets one of them win. It holds no balances and is asked only when the members change.
+//! compare-and-swap lets one of them win. It keeps no balances and is asked only when a shard's members change.
+//! No shard's swap waits for another's.
 //!
 //! A forgotten swap would let two configurations claim one epoch. So nothing is shown before it is on disk, and a
 //! configuration that is lost stays [missing](ArbiterReply::Missing) until an operator creates one.
@@ -20,18 +21,20 @@ pub use built_in::serve;
 use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
 use tls::{Credentials, TrustError};
-use types::{ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, HashKey, UnixTime};
+use types::{
+    ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, Grid, HashKey, ShardId, UnixTime,
+};
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Whoever keeps a cluster's configuration. Every method reconnects by itself. After an error a change may still have
+/// Whoever keeps a cluster's configurations. Every method reconnects by itself. After an error a change may still have
 /// been made, or may be made later.
 pub trait Arbiter: Send {
     /// Reads or swaps, within [`CALL_TIMEOUT`].
     fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError>;
 
-    /// Stores `record` if there is none.
+    /// Stores `configuration` if its shard has none.
     fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError>;
 
     /// From now on, does between calls whatever makes the next one quick.
@@ -39,24 +42,45 @@ pub trait Arbiter: Send {
         Ok(())
     }
 
-    /// Reads.
-    fn report(&mut self) -> Result<Report, ArbiterError> {
-        self.ask(&ArbiterRequest::Read)
+    /// Reads one shard's configuration.
+    fn report(&mut self, shard: ShardId) -> Result<Report, ArbiterError> {
+        self.ask(&ArbiterRequest::Read(shard))
     }
 
-    /// Offers `record`, and fails unless that very record is then there.
+    /// Reads each shard's configuration in turn.
+    fn report_all(&mut self, grid: Grid) -> Result<Vec<Report>, ArbiterError> {
+        grid.shard_ids().map(|shard| self.report(shard)).collect()
+    }
+
+    /// Offers `configuration`, and fails unless that very one is then there.
     fn create(&mut self, configuration: &Configuration) -> Result<(), ArbiterError> {
         match self.offer(configuration)?.configuration {
             Some(stored) if stored != *configuration => Err(ArbiterError::Exists(stored.epoch)),
             _ => Ok(()),
         }
     }
+
+    /// Gives each shard that has no configuration that of an empty shard. It may be interrupted, repeated, or run
+    /// twice at once: `hash_key` is used only if no shard has a key yet.
+    fn create_missing(&mut self, cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
+        let reports = self.report_all(cluster.grid)?;
+        let first = reports.iter().find_map(|report| report.configuration.as_ref());
+        let mut hash_key = first.map_or(hash_key, |first| first.hash_key);
+        for (shard, report) in cluster.grid.shard_ids().zip(&reports) {
+            if report.configuration.is_none() {
+                let offered =
+                    self.offer(&Configuration::genesis(cluster.id, shard, cluster.settings, hash_key))?;
+                hash_key = offered.configuration.map_or(hash_key, |stored| stored.hash_key);
+            }
+        }
+        Ok(())
+    }
 }
 
-/// What an arbiter held after a call.
+/// What an arbiter had stored after a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The configuration, unless it is missing.
+    /// The shard's configuration, unless it is missing.
     pub configuration: Option<Configuration>,
     /// A time that the wall clock of the machine that replied had reached.
     pub clock: UnixTime,
@@ -79,27 +103,34 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> 
     }
 }
 
-/// Creates a new cluster's configuration: in etcd, or in the built-in arbiter's folder on this machine before that
-/// runs.
+/// Creates a new cluster's configurations, as [`Arbiter::create_missing`] does: in etcd, or in the built-in arbiter's
+/// folder on this machine before that runs.
 pub fn initialize(cluster: &Cluster, hash_key: HashKey) -> Result<(), ArbiterError> {
-    initialize_with(cluster, Configuration::genesis(cluster.id, cluster.settings, hash_key))
+    before_first_start(cluster)?.create_missing(cluster, hash_key)
 }
 
 /// The same for a cluster that does not start empty.
-pub fn initialize_with(cluster: &Cluster, configuration: Configuration) -> Result<(), ArbiterError> {
-    match &cluster.arbiter.backend {
-        Backend::BuiltIn(_) => built_in::initialize(cluster, configuration),
-        Backend::Etcd(config) => etcd::Etcd::new(cluster, config).create(&configuration),
-    }
+pub fn initialize_with(cluster: &Cluster, configurations: &[Configuration]) -> Result<(), ArbiterError> {
+    let mut arbiter = before_first_start(cluster)?;
+    configurations.iter().try_for_each(|configuration| arbiter.create(configuration))
+}
+
+fn before_first_start(cluster: &Cluster) -> Result<Box<dyn Arbiter>, ArbiterError> {
+    Ok(match &cluster.arbiter.backend {
+        Backend::BuiltIn(_) => {
+            Box::new(built_in::Folder::open(&cluster.arbiter.data_dir, cluster.id, cluster.grid)?)
+        }
+        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, config)),
+    })
 }
 
 /// The whole rule of an arbiter: the configuration that `request` puts in place of `stored`, if any.
 pub fn decide<'a>(stored: &Configuration, request: &'a ArbiterRequest) -> Option<&'a Configuration> {
     match request {
-        ArbiterRequest::Read => None,
-        ArbiterRequest::Swap(next) => {
-            (next.cluster == stored.cluster && next.epoch == stored.epoch.next()).then_some(next)
-        }
+        ArbiterRequest::Read(_) => None,
+        ArbiterRequest::Swap(next) => ((next.cluster, next.shard, next.epoch)
+            == (stored.cluster, stored.shard, stored.epoch.next()))
+            .then_some(next),
     }
 }
 

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use types::{Configuration, Digest};
 
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Contents<R> {
@@ -54,6 +54,7 @@ mod tests {
     fn no_flipped_bit_and_no_truncation_goes_unseen() {
         let intact = encode(&Configuration::genesis(
             ClusterId(u64::MAX),
+            types::ShardId(0),
             Settings::default(),
             types::HashKey::new([1; 16]),
         ))
@@ -69,8 +70,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_not_mistaken_for_damage() {
-        let json = r#"{"format": 3, "record": []}"#;
+        let json = r#"{"format": 99, "record": []}"#;
         let text = format!("{}\n{json}", checksum_line(json));
-        assert_eq!(decode(text.as_bytes()), Err(Unreadable::OtherFormat(3)));
+        assert_eq!(decode(text.as_bytes()), Err(Unreadable::OtherFormat(99)));
     }
 }

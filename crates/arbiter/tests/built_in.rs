@@ -9,13 +9,14 @@ use clockwork_arbiter::{Arbiter, ArbiterError, connect, initialize, serve};
 use config::{Address, Cluster, Draft};
 use tempfile::TempDir;
 use tls::Authority;
-use types::{ArbiterRequest, ClusterId, Configuration, Epoch, Grid};
+use types::{ArbiterRequest, ClusterId, Configuration, Epoch, Grid, ShardId};
 
 fn lay_out() -> (TempDir, Cluster) {
     let folder = tempfile::tempdir().unwrap();
     let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let grid = Grid { replicas: 1, shards: 2, routers: 1 };
     let at = |port| Address::new("127.0.0.1", port).unwrap();
-    let draft = Draft::new(Grid { replicas: 1, shards: 1 }, &at(free), |_| [1, 2, 3, 4, 5].map(at));
+    let draft = Draft::new(grid, &at(free), |node| [1, 2, 3, 4, 5].map(|port| at(node.0 % 100 * 10 + port)));
     let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
     Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
     (folder, cluster)
@@ -29,7 +30,7 @@ fn connect_as(name: &str, cluster: &Cluster) -> Box<dyn Arbiter> {
 fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
     let served = cluster.clone();
     let server = thread::spawn(move || serve(&served));
-    while connect_as("operator", cluster).report().is_err() {
+    while connect_as("operator", cluster).report(ShardId(0)).is_err() {
         assert!(!server.is_finished(), "{:?}", server.join());
         thread::sleep(Duration::from_millis(5));
     }
@@ -39,21 +40,21 @@ fn start(cluster: &Cluster) -> JoinHandle<Result<Infallible, ArbiterError>> {
 fn configuration(cluster: &Cluster, epoch: u64) -> Configuration {
     Configuration {
         epoch: Epoch(epoch),
-        ..Configuration::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]))
+        ..Configuration::genesis(cluster.id, ShardId(0), cluster.settings, types::HashKey::new([1; 16]))
     }
 }
 
 /// A call can also fail by its timeout, so only the configuration shows that it was refused.
 fn stored(cluster: &Cluster) -> Option<Configuration> {
     loop {
-        if let Ok(report) = connect_as("r0s0", cluster).report() {
+        if let Ok(report) = connect_as("r0s0", cluster).report(ShardId(0)) {
             return report.configuration;
         }
     }
 }
 
 #[test]
-fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
+fn only_an_operator_creates_and_only_a_replica_of_that_very_shard_swaps() {
     let (_folder, cluster) = lay_out();
     start(&cluster);
     assert!(connect_as("r0s0", &cluster).create(&configuration(&cluster, 6)).is_err());
@@ -61,11 +62,14 @@ fn only_an_operator_creates_and_only_a_node_of_its_own_cluster_swaps() {
 
     let create = || connect_as("operator", &cluster).create(&configuration(&cluster, 0));
     while matches!(create(), Err(ArbiterError::Unreachable(..))) {}
-    assert!(connect_as("operator", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
+    for name in ["operator", "r0s1", "router0"] {
+        assert!(connect_as(name, &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
+    }
+    assert!(connect_as("router0", &cluster).report(ShardId(0)).is_err(), "a configuration has the hash key");
     assert_eq!(stored(&cluster), Some(configuration(&cluster, 0)));
 
     let stranger = Cluster { id: ClusterId(!cluster.id.0), ..cluster };
-    assert!(connect_as("r0s0", &stranger).report().is_err());
+    assert!(connect_as("r0s0", &stranger).report(ShardId(0)).is_err());
 }
 
 #[test]
@@ -73,10 +77,26 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let (_folder, cluster) = lay_out();
     initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
     let server = start(&cluster);
-    std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record.next")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record-0.next")).unwrap();
     while !server.is_finished() {
         assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
     }
     assert!(matches!(server.join().unwrap(), Err(ArbiterError::Disk(..))));
-    assert!(connect_as("r0s0", &cluster).report().is_err());
+    assert!(connect_as("r0s0", &cluster).report(ShardId(0)).is_err());
+}
+
+#[test]
+fn a_swap_that_hangs_on_its_disk_holds_up_no_other_shards() {
+    let (_folder, cluster) = lay_out();
+    initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
+    start(&cluster);
+    // Opening a pipe that nobody reads blocks for ever.
+    let pipe = cluster.arbiter.data_dir.join("record-0.next");
+    assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    while connect_as("r0s0", &cluster).report(ShardId(0)).is_ok() {
+        assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
+    }
+    let next = Configuration { shard: ShardId(1), ..configuration(&cluster, 1) };
+    let swap = || connect_as("r0s1", &cluster).ask(&ArbiterRequest::Swap(next.clone())).ok();
+    assert_eq!((0..100).find_map(|_| swap()).unwrap().configuration, Some(next));
 }

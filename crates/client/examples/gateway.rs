@@ -13,7 +13,7 @@ use clockwork_client::{AccountId, Client, Endpoints, Options, Outcome, Reply, Re
 fn main() -> anyhow::Result<()> {
     let file: PathBuf = std::env::args_os().nth(1).context("give the path of a cluster file")?.into();
     let cluster = config::Cluster::load(&file)?;
-    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    let addresses = cluster.gateway_addresses();
     // Only an issuer may open accounts. A gateway's certificate would do for the rest.
     let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
     let client =

@@ -3,17 +3,20 @@
 use std::io;
 
 use types::gateway::Reason;
-use types::{Grid, Malformed, NodeId};
+use types::{Grid, Malformed};
 
 /// Why a client could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// No cluster has this shape.
+    #[error("no cluster has {} replicas of {} shards and {} routers; take the numbers from its file", .0.replicas, .0.shards, .0.routers)]
+    ImpossibleGrid(Grid),
     /// The addresses do not match the grid.
     #[error(
-        "the grid has {nodes} nodes, but {addresses} addresses were given; give one for each of 1 to 64 nodes"
+        "{addresses} addresses were given, but the grid needs {nodes}; give one for each router, or without routers for each node"
     )]
     WrongAddressCount {
-        /// The size of the grid.
+        /// How many the grid needs.
         nodes: usize,
         /// How many addresses there were.
         addresses: usize,
@@ -37,9 +40,11 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn check_address_count(grid: Grid, addresses: usize) -> Result<(), Self> {
-        let fits = addresses == grid.size() && (1..=Grid::MAX_NODES).contains(&addresses);
-        if fits { Ok(()) } else { Err(Self::WrongAddressCount { nodes: grid.size(), addresses }) }
+    pub(crate) fn check_address_count(grid: Grid, nodes: usize, addresses: usize) -> Result<(), Self> {
+        if !(1..=Grid::MAX_NODES).contains(&grid.size()) || usize::from(grid.routers) > Grid::MAX_ROUTERS {
+            return Err(Self::ImpossibleGrid(grid));
+        }
+        if addresses == nodes { Ok(()) } else { Err(Self::WrongAddressCount { nodes, addresses }) }
     }
 }
 
@@ -61,7 +66,7 @@ pub enum Trouble {
     /// The node is running, but is joining or has been left out.
     #[error("it is not serving")]
     NotServing,
-    /// The node answers pings, but keeps more requests than the gateway can remember.
+    /// The node answers pings, but keeps more requests than the gateway can track.
     #[error("it leaves too many requests unanswered")]
     Stuck,
     /// The node closed the connection and said why.
@@ -73,8 +78,8 @@ pub enum Trouble {
         text: String,
     },
     /// Another node of the cluster has this address.
-    #[error("node number {} answers there; list the addresses by replica, then by shard", .0.0)]
-    WrongNode(NodeId),
+    #[error("number {0} answers there; list routers by their numbers, and nodes by replica, then by shard")]
+    WrongNode(u8),
     /// Whatever has this address does not speak the protocol.
     #[error("{0}; check that this is a node's address for gateways")]
     Malformed(#[from] Malformed),

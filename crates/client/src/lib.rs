@@ -13,8 +13,8 @@
 //!
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let folder = Folder("/etc/clockwork/certificates".into());
-//! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch__()?;
-//! let grid = Grid { replicas: 2, shards: 1 };
+//! let credentials = Credentials::load(&folder, &folder.holder("frankfurt-17"))?.watch()?;
+//! let grid = Grid::new(2, 1);
 //! let endpoints = Endpoints::resolve(credentials, grid, ["ledger-a:7401", "ledger-b:7401"])?;
 //! let client = Client::connect(endpoints, Options::default())?;
 //!
@@ -38,7 +38,7 @@ mod reply;
 
 pub use driver::{Driver, Endpoints, GatewayIndex, Waker};
 pub use error::{Error, Trouble};
-pub use gateway::{Action, ConnectionId, Gateway, Options};
+pub use gateway::{Action, ConnectionId, Gateway, Options, kept_connections};
 pub use handle::{Client, Pending};
 pub use reply::{Completion, Decision, Reply};
 pub use tls::{Credentials, Folder, Role, TrustError};

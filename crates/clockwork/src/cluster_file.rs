@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use config::{Cluster, ConfigError};
 use types::NodeSet;
 
@@ -23,13 +24,32 @@ impl ClusterFile {
     }
 }
 
-/// The nodes in a list such as `r0s0,r1s2`. `r1` stands for a whole replica set, and `all` for every node.
-pub fn select<'a>(cluster: &Cluster, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<NodeSet> {
+/// The processes in a list such as `r0s0,router2`. `r1` stands for a whole replica set, `s1` for a whole shard, `routers`
+/// for the routers that run on their own, and `all` for all of these.
+pub fn select_processes<'a>(
+    cluster: &Cluster,
+    names: impl IntoIterator<Item = &'a str>,
+) -> anyhow::Result<NodeSet> {
     let grid = cluster.grid;
     names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {
-        let group =
-            grid.nodes().filter(|node| name == "all" || name == format!("r{}", grid.replica_set_of(node)));
+        let group = match name {
+            "all" => grid.processes(),
+            "routers" => grid.router_ids(),
+            _ => grid.nodes().filter(|node| {
+                name == format!("r{}", grid.replica_of(node).0)
+                    || name == format!("s{}", grid.shard_of(node).0)
+            }),
+        };
         Ok(if group.is_empty() { selected.with(cluster.find(name)?) } else { selected | group })
+    })
+}
+
+/// The same for a command that needs a disk. `all` then stands for every node.
+pub fn select<'a>(cluster: &Cluster, names: impl IntoIterator<Item = &'a str>) -> anyhow::Result<NodeSet> {
+    names.into_iter().try_fold(NodeSet::EMPTY, |selected, name| {
+        let nodes = select_processes(cluster, [name])? & cluster.grid.nodes();
+        ensure!(!nodes.is_empty(), "a router has no disk; name a node in place of {name}");
+        Ok(selected | nodes)
     })
 }
 

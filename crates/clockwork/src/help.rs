@@ -11,7 +11,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ),
     ("For the back office", &["import", "feed"]),
     ("For operators: setting up", &["init", "doctor", "certificate", "completions"]),
-    ("For operators: the processes of a cluster", &["node", "arbiter", "edge"]),
+    ("For operators: the processes of a cluster", &["node", "router", "arbiter", "edge"]),
     ("For operators: day to day", &["status", "wait", "drain", "restart", "move", "replica", "backup"]),
     ("For operators: after a disaster", &["inspect", "restore", "recover"]),
     (

@@ -32,7 +32,7 @@ enum Command {
     Demo,
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(dev::Args),
-    /// Write a cluster file for given hosts, with certificates and the arbiter's configuration
+    /// Write a cluster file for given hosts, with certificates and the shards' first configurations
     Init(init::Args),
     /// Measure this host and its links, and recommend the timing
     Doctor(doctor::Args),
@@ -40,6 +40,8 @@ enum Command {
     Certificate(certificate::Args),
     /// Run one node
     Node(node::Args),
+    /// Run one router on its own, in front of the nodes
+    Router(node::RouterArgs),
     /// Run the built-in arbiter, or one member of etcd
     Arbiter(arbiter::Args),
     /// Serve HTTP and ISO 8583 in front of a cluster
@@ -119,6 +121,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Doctor(args) => doctor::run(&args),
         Command::Certificate(args) => certificate::run(&args),
         Command::Node(args) => node::run(&args),
+        Command::Router(args) => node::run_router(&args),
         Command::Arbiter(args) => arbiter::run(&args),
         Command::Edge(args) => edge::run(&args),
         Command::Status(args) => status::run(&args),

@@ -28,7 +28,9 @@ impl<'a> Placement<'a> {
     /// Whether frames cross a network.
     pub fn spans_machines(&self) -> bool {
         let is_loopback = |machine: &String| machine.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
-        self.nodes_by_machine.len() > 1 && !self.nodes_by_machine.keys().all(is_loopback)
+        let machines: BTreeSet<_> =
+            self.nodes_by_machine.keys().cloned().chain(self.router_machines()).collect();
+        machines.len() > 1 && !machines.iter().all(is_loopback)
     }
 
     /// One sentence for each way in which the loss of one machine would count as more than one failure, or its
@@ -37,7 +39,7 @@ impl<'a> Placement<'a> {
         let grid = self.cluster.grid;
         let mut warnings = Vec::new();
         for &nodes in self.nodes_by_machine.values() {
-            for shard in grid.shard_ids() {
+            for shard in nodes.iter().map(|node| grid.shard_of(node)).collect::<BTreeSet<_>>() {
                 let replicas = nodes.filter(|node| grid.shard_of(node) == shard);
                 if replicas.len() > 1 {
                     let names = self.names(replicas);
@@ -46,8 +48,18 @@ impl<'a> Placement<'a> {
                 }
             }
         }
+        if self.router_machines().len() == 1 {
+            warnings.push(
+                "all routers are on one machine, whose loss would stop every gateway; add one elsewhere"
+                    .into(),
+            );
+        }
         warnings.extend(self.arbiter_warnings());
         warnings
+    }
+
+    fn router_machines(&self) -> BTreeSet<String> {
+        self.cluster.routers.iter().map(|router| machine(&router.frames)).collect()
     }
 
     fn arbiter_warnings(&self) -> Vec<String> {

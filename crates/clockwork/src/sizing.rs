@@ -1,4 +1,4 @@
-//! From what a ledger must store and how fast, to its shards and each node's budgets.
+//! From what a ledger must hold and how fast, to its shards, its routers and each node's budgets.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use bytesize::{ByteSize, KIB, MIB};
 use config::{Cluster, Override, Size};
 use types::{Grid, Settings};
 
+use crate::network::ROUTER_MESSAGES_PER_S;
 use crate::output::{count, size};
 
 /// What an entry of the idempotency table takes of `id_memory`, and a command of the log.
@@ -27,8 +28,8 @@ const DISK_FOR_BUDGET: f64 = 0.8;
 /// The log must keep what arrives while a joiner copies a checkpoint.
 const LEAST_LOG: Duration = Duration::from_secs(60);
 
-/// All sequencers together may send a shard this many times its peak, so that a stall's backlog drains quickly even
-/// with a replica set gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
+/// A shard's replicas together may frame this many times its peak, so that a stall's backlog drains quickly even
+/// with a replica gone, and at least a gigabit a second. Without a bound near the network's own, a bulk load
 /// fills its queues, frames come late, and healthy nodes are evicted.
 const FRAMES_OVER_PEAK: f64 = 6.0;
 const LEAST_FRAMED_PER_S: f64 = 125e6;
@@ -41,6 +42,13 @@ const LEAST_COPIED_PER_S: u64 = 64 * MIB;
 /// Requests a second for each core of a replica set. Packets set this, not the ledger, and it leaves a lone replica
 /// set the capacity for the gateways of a lost one.
 const RATE_FOR_A_CORE: u64 = 50_000;
+/// The same for a replica behind routers, which take the gateways' packets off it.
+const RATE_FOR_A_CORE_BEHIND_ROUTERS: u64 = 100_000;
+
+/// The machine that a router is planned for. More small ones delay fewer gateways when one of them pauses.
+pub const ROUTER_CORES: u64 = 4;
+/// A busy gateway should be able to send this often: every 2 ms.
+const MESSAGES_PER_S_FOR_A_GATEWAY: u64 = 500;
 
 /// The ledger and the machines that a cluster is sized for.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -62,7 +70,10 @@ pub struct Demand {
     /// Requests a second at the peak
     #[arg(long, value_name = "R", required = false)]
     rate: u64,
-    /// Each machine's cores
+    /// How many gateways will be connected
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    gateways: u32,
+    /// The cores of each node's machine
     #[arg(long, value_name = "N", required = false, value_parser = clap::value_parser!(u16).range(1..))]
     cores: u16,
     /// Each machine's memory, such as 32GiB
@@ -76,7 +87,9 @@ pub struct Demand {
 /// How a replica set is laid out.
 #[derive(Clone, Copy, Debug)]
 pub struct Spread {
-    pub shards: u8,
+    pub shards: u16,
+    /// Whether routers run on their own.
+    pub has_routers: bool,
     /// The most nodes that share a machine.
     pub nodes_on_a_machine: usize,
     pub retry_window: Duration,
@@ -89,6 +102,7 @@ impl Spread {
     pub fn of(cluster: &Cluster) -> Self {
         Self {
             shards: cluster.grid.shards,
+            has_routers: cluster.grid.routers > 0,
             nodes_on_a_machine: 1,
             retry_window: cluster.settings.retry_window(),
             feed_bytes: cluster.tuning.feed_bytes,
@@ -121,14 +135,31 @@ impl Budgets {
 
 impl Demand {
     /// The fewest shards that carry the demand with a machine for each node, and otherwise `like` this.
-    pub fn fewest_shards(&self, replicas: u8, like: Spread) -> anyhow::Result<u8> {
-        let most = Grid::MAX_NODES as u8 / replicas;
-        let is_enough = |&shards: &u8| {
+    pub fn fewest_shards(&self, replicas: u8, like: Spread) -> anyhow::Result<u16> {
+        let most = (Grid::MAX_NODES / usize::from(replicas)).min(Grid::MAX_SHARDS) as u16;
+        let is_enough = |&shards: &u16| {
             let spread = Spread { shards, nodes_on_a_machine: 1, ..like };
             self.budgets(spread).is_ok() && self.lack_of_cores(spread).is_none()
         };
         (1..=most).find(is_enough).with_context(|| {
             format!("{most} shards, the most for {replicas} replicas, are too few; take larger machines")
+        })
+    }
+
+    /// How many routers carry the requests and the gateways' messages: equally many near each replica set, and at
+    /// least two, so that every gateway has a standby.
+    pub fn routers(&self, replicas: u8) -> u64 {
+        let messages = self.rate.min(u64::from(self.gateways) * MESSAGES_PER_S_FOR_A_GATEWAY);
+        let for_requests = self.rate.div_ceil(ROUTER_CORES * RATE_FOR_A_CORE);
+        for_requests.max(messages.div_ceil(ROUTER_MESSAGES_PER_S)).max(2).next_multiple_of(replicas.into())
+    }
+
+    /// Advice if `grid` has too few routers, or has none although it needs more than the fewest.
+    pub fn lack_of_routers(&self, grid: Grid) -> Option<String> {
+        let wanted = self.routers(grid.replicas);
+        let present = if grid.routers == 0 { grid.replicas.max(2).into() } else { u64::from(grid.routers) };
+        (wanted > present).then(|| {
+            format!("this load is best served by {wanted} routers of {ROUTER_CORES} cores each; name their hosts with --routers")
         })
     }
 
@@ -156,18 +187,19 @@ impl Demand {
         Ok(Budgets { account_memory, id_memory, disk_budget: Size(disk.0 - spread.feed_bytes) })
     }
 
-    /// The most that one sequencer should send one shard in a slot.
+    /// The most that one replica should put in a slot.
     pub fn frame_bytes(&self, grid: Grid, slot: Duration) -> Size {
         let per_s =
             (self.busiest_rate(grid.shards) * LOGGED_BYTES * FRAMES_OVER_PEAK).max(LEAST_FRAMED_PER_S);
-        let for_a_sequencer = (per_s * slot.as_secs_f64() / grid.size() as f64) as u64;
+        let for_a_sequencer = (per_s * slot.as_secs_f64() / f64::from(grid.replicas)) as u64;
         Size(for_a_sequencer.min(Settings::default().frame_bytes.into()).next_multiple_of(KIB))
     }
 
     /// A warning if the rate is more than the cores are likely to carry.
     pub fn lack_of_cores(&self, spread: Spread) -> Option<String> {
         let cores = u64::from(self.cores) * u64::from(spread.shards);
-        let likely = cores * RATE_FOR_A_CORE / spread.nodes_on_a_machine as u64;
+        let for_a_core = if spread.has_routers { RATE_FOR_A_CORE_BEHIND_ROUTERS } else { RATE_FOR_A_CORE };
+        let likely = cores * for_a_core / spread.nodes_on_a_machine as u64;
         (self.rate > likely).then(|| {
             format!(
                 "these cores are planned for {} requests a second; measure the peak, or add hosts",
@@ -186,7 +218,7 @@ impl Demand {
         (accounts + controls + holds).max(holds * ledger::HOLDS_PART_OF_MEMORY as f64)
     }
 
-    fn busiest_rate(&self, shards: u8) -> f64 {
+    fn busiest_rate(&self, shards: u16) -> f64 {
         self.rate as f64 * (HOTTEST_ACCOUNT + (1.0 - HOTTEST_ACCOUNT) / f64::from(shards))
     }
 }
@@ -199,14 +231,20 @@ fn whole(bytes: f64) -> Size {
 mod tests {
     use super::*;
 
-    const USUAL: Spread =
-        Spread { shards: 8, nodes_on_a_machine: 1, retry_window: Duration::from_secs(120), feed_bytes: 0 };
+    const USUAL: Spread = Spread {
+        shards: 8,
+        has_routers: false,
+        nodes_on_a_machine: 1,
+        retry_window: Duration::from_secs(120),
+        feed_bytes: 0,
+    };
     const KESTREL: Demand = Demand {
         accounts: 80_000_000,
         profile_bytes: 750,
         holds: 0,
         controlled_accounts: 0,
         rate: 3_000_000,
+        gateways: 2_000,
         cores: 8,
         memory: ByteSize::gib(32),
         disk: ByteSize::gib(32),
@@ -223,6 +261,22 @@ mod tests {
     }
 
     #[test]
+    fn the_rate_or_the_gateways_set_the_number_of_routers_and_a_small_ledger_needs_none() {
+        assert_eq!([2, 3].map(|replicas| KESTREL.routers(replicas)), [16, 18]);
+        assert_eq!(Demand { gateways: 10, ..KESTREL }.routers(2), 16);
+        assert_eq!(Demand { rate: 500_000, ..KESTREL }.routers(2), 8);
+        assert_eq!(Demand { rate: 500_000, gateways: 10, ..KESTREL }.routers(2), 4);
+        let lacks = |demand: Demand, routers| {
+            demand.lack_of_routers(Grid { replicas: 2, shards: 4, routers }).is_some()
+        };
+        assert_eq!([0, 15, 16].map(|routers| lacks(KESTREL, routers)), [true, true, false]);
+        assert_eq!(
+            [0, 1, 2].map(|routers| lacks(Demand { rate: 50_000, ..KESTREL }, routers)),
+            [false, true, false]
+        );
+    }
+
+    #[test]
     fn holds_get_memory_beside_the_accounts_and_within_their_quarter() {
         assert_eq!(Demand { holds: 1_000, ..KESTREL }.account_bytes() - KESTREL.account_bytes(), 240_000.0);
         assert_eq!(Demand { accounts: 10, holds: 1_000, ..KESTREL }.account_bytes(), 960_000.0);
@@ -231,9 +285,9 @@ mod tests {
 
     #[test]
     fn frames_fit_a_gigabit_link_unless_the_rate_needs_more() {
-        let frame = |shards| KESTREL.frame_bytes(Grid { replicas: 2, shards }, Duration::from_millis(1));
-        assert_eq!(frame(16), Size(4 * KIB));
-        assert_eq!(frame(8), Size(8 * KIB));
+        let frame = |shards| KESTREL.frame_bytes(Grid::new(2, shards), Duration::from_millis(1));
+        assert_eq!(frame(16), Size(62 * KIB));
+        assert_eq!(frame(4), Size(102 * KIB));
         assert_eq!(frame(1), Size(352 * KIB));
     }
 

@@ -29,7 +29,7 @@ impl Cluster {
         Identity::node(self.id, self.grid, node)
     }
 
-    /// The credentials of a node or the arbiter, which can speak only as itself. They follow their files.
+    /// The credentials of a node, a router or the arbiter, which can speak only as itself. They follow their files.
     pub fn credentials_of(&self, process: &Identity) -> Result<Credentials, TrustError> {
         let (path, credentials) = self.load_credentials(process.name())?;
         if credentials.identity() != process {

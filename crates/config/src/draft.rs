@@ -9,7 +9,7 @@ use toml::{Table, Value};
 use types::{ClusterId, Grid, NodeId};
 
 use crate::edit::edit;
-use crate::file::{self, ADDRESS_KEYS, File, SECTIONS, TESTING_KEYS};
+use crate::file::{self, ADDRESS_KEYS, File, SECTIONS, TESTING_KEYS, table_of};
 use crate::{Address, Cluster, ConfigError, EtcdUrl, Mistake, NodeConfig, Size, absolute, invalid, resolve};
 
 const OPENING: &str = "\
@@ -25,8 +25,9 @@ const TESTING: &str = "
 const PROCESSES: &str = "
 # ---- Where each process listens ----
 #
-# Frames use UDP, and the rest TCP. Each process keeps its files in `data_dir`: by default a folder with
-# its name, beside this file.
+# Frames use UDP, and the rest TCP. Each node keeps its files in `data_dir`: by default a folder with
+# its name, beside this file. If there are [routers.router0] and so on, gateways connect to those, and
+# otherwise to the nodes.
 
 ";
 
@@ -77,7 +78,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// A new cluster with a random identity. `addresses` gives each node's, in the order of
+    /// A new cluster with a random identity. `addresses` gives each node's and router's, in the order of
     /// [`NodeConfig::addresses`].
     pub fn new(
         grid: Grid,
@@ -87,16 +88,16 @@ impl Draft {
         let mut draft = Self { keys: Table::new(), text: None };
         draft.insert("id", ClusterId(rand::random()).to_string().into());
         draft.insert("replicas", grid.replicas.into());
-        draft.insert("shards", grid.shards.into());
+        draft.insert("shards", i64::from(grid.shards).into());
         draft.insert("arbiter.address", arbiter.to_string().into());
-        grid.nodes().iter().fold(draft, |draft, node| draft.with_node(&grid.name(node), &addresses(node)))
+        grid.processes().iter().fold(draft, |draft, node| draft.with_node(&grid.name(node), &addresses(node)))
     }
 
-    /// Gives the node these addresses, and adds it if it is new.
+    /// Gives the node or router these addresses, and adds it if it is new.
     #[must_use]
     pub fn with_node(mut self, name: &str, addresses: &[Address; NodeConfig::PORTS]) -> Self {
         for (key, address) in ADDRESS_KEYS.into_iter().zip(addresses) {
-            self.insert(&format!("nodes.{name}.{key}"), address.to_string().into());
+            self.insert(&format!("{}.{key}", table_of(name)), address.to_string().into());
         }
         self
     }
@@ -111,11 +112,13 @@ impl Draft {
         self
     }
 
-    /// Takes out the node's table.
+    /// Takes out the table of the node or router.
     #[must_use]
     pub fn without_node(mut self, name: &str) -> Self {
-        if let Some(nodes) = self.keys.get_mut("nodes").and_then(Value::as_table_mut) {
-            nodes.retain(|key, _| key != name);
+        for kind in ["nodes", "routers"] {
+            if let Some(tables) = self.keys.get_mut(kind).and_then(Value::as_table_mut) {
+                tables.retain(|key, _| key != name);
+            }
         }
         self
     }
@@ -168,7 +171,7 @@ impl Draft {
                 return;
             };
             let place = table.entry(first).or_insert(Table::new().into());
-            let mut inner = place.as_table().cloned().unwrap_or_default();
+            let mut inner = place.as_table_mut().map(std::mem::take).unwrap_or_default();
             descend(&mut inner, rest, value);
             *place = inner.into();
         }

@@ -35,12 +35,14 @@ macro_rules! keys {
             pub arbiter: Option<ArbiterTable>,
             #[serde(skip_serializing)]
             pub nodes: BTreeMap<String, NodeTable>,
+            #[serde(skip_serializing)]
+            pub routers: BTreeMap<String, NodeTable>,
         }
 
         impl Default for File {
             fn default() -> Self {
                 let testing = TestingTable { $($test_key: $test_default,)+ };
-                Self { $($($key: $default,)+)+ testing, arbiter: None, nodes: BTreeMap::new() }
+                Self { $($($key: $default,)+)+ testing, arbiter: None, nodes: BTreeMap::new(), routers: BTreeMap::new() }
             }
         }
 
@@ -68,8 +70,8 @@ keys! {
     "Fixed once the arbiter's configuration has been created" {
         /// Tells this cluster from every other: 16 hexadecimal digits.
         id: Option<String> = None,
-        /// Accounts are hashed to this many shards. A replica set has one node of each.
-        shards: u8 = Settings::default().shards,
+        /// The parts into which accounts are hashed. Each has replicas of its own, and waits for no other.
+        shards: u16 = Settings::default().shards,
         /// A shard with fewer live replicas refuses requests. At 1, a lone survivor answers from one disk.
         min_copies: u8 = Settings::default().min_copies,
         /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
@@ -83,7 +85,7 @@ keys! {
         retry_window_millis: u64 = Settings::default().retry_window_millis,
         /// The length of a slot.
         slot_micros: u32 = Settings::default().slot_micros,
-        /// The most commands that a sequencer sends one shard in one slot. By default 512 KiB, or what fits the log.
+        /// The most commands that one replica puts in one slot. By default 512 KiB, or what fits the log.
         frame_bytes: Option<Size> = None,
         /// Each node's disk, such as "20 GiB". The log gets a third of what checkpoints leave, up to 8 GiB.
         disk_budget: Option<Size> = None,
@@ -91,7 +93,7 @@ keys! {
         log_bytes: Option<Size> = None,
     }
     "Followed by running processes, as the nodes' addresses are" {
-        /// Replicas of each shard. To survive f failures, have f + 1. `clockwork replica` changes it.
+        /// The replicas of each shard. To survive f failures, have f + 1. `clockwork replica` changes it.
         replicas: u8 = 2,
     }
     "Read when a node starts" {
@@ -112,7 +114,7 @@ keys! {
         certificates: PathBuf = "certificates".into(),
         /// The largest packet between nodes, such as 1500. By default each route's own.
         mtu: Option<usize> = None,
-        /// The messages a second that a node aims to get from its gateways, by giving each a send window:
+        /// The messages a second that a router aims to get from its gateways, by giving each a send window:
         /// a moment at which it may send. Each message takes a packet each way.
         send_window_budget_per_s: u64 = 50_000,
         /// The longest time between a gateway's send windows, even if the budget is then exceeded.
@@ -144,6 +146,8 @@ keys! {
         reserve_disk: bool = true,
         /// Whether every ID that is older than the retry window is refused, as it would be once `id_memory` is full.
         enforce_retry_window: bool = Tuning::default().enforce_retry_window,
+        /// Whether only a shard's first member sequences, while its last returns the answers. It exists to be measured.
+        chain: bool = false,
     }
 }
 
@@ -158,6 +162,11 @@ pub(crate) struct NodeTable {
     pub data_dir: Option<PathBuf>,
     #[serde(default)]
     pub faults: types::fault_injection::Faults,
+}
+
+/// The table of the node or router with this name, such as `nodes.r1s0`.
+pub fn table_of(name: &str) -> String {
+    format!("{}.{name}", if name.starts_with("router") { "routers" } else { "nodes" })
 }
 
 /// Keys of release 0.1, each with the name that it has now.

@@ -1,8 +1,8 @@
-//! Following a cluster file while running: where the nodes are, and how many replicas there are.
+//! Following a cluster file while running: where the nodes and routers are, and how many there are.
 
 use std::path::Path;
 
-use types::Grid;
+use types::{Grid, NodeSet};
 
 use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
 
@@ -30,8 +30,8 @@ impl Follower {
             return Ok(());
         }
         self.text = text.as_ref().ok().cloned();
-        let Cluster { grid, nodes, .. } = self.cluster.successor(&text?, path)?;
-        (self.cluster.grid, self.cluster.nodes) = (grid, nodes);
+        let Cluster { grid, nodes, routers, .. } = self.cluster.successor(&text?, path)?;
+        (self.cluster.grid, self.cluster.nodes, self.cluster.routers) = (grid, nodes, routers);
         Ok(())
     }
 }
@@ -55,24 +55,28 @@ impl Cluster {
         Ok(next)
     }
 
-    /// For a gateway: each call gives the grid and its nodes' addresses for gateways, as the file has them then.
+    /// For a gateway: each call gives the grid and its entry points' addresses, as the file has them then.
     pub fn follow_gateways(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
-        self.follow_addresses(|node| &node.gateways)
+        self.follow_addresses(Grid::entry_points, |node| &node.gateways)
     }
 
-    /// The same for a reader of the feed, with the addresses for administration.
+    /// The same for a reader of the feed, with the nodes' addresses for administration.
     pub fn follow_feed(&self) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
-        self.follow_addresses(|node| &node.admin)
+        self.follow_addresses(Grid::nodes, |node| &node.admin)
     }
 
     fn follow_addresses(
         &self,
+        processes: fn(Grid) -> NodeSet,
         of: fn(&NodeConfig) -> &Address,
     ) -> impl FnMut() -> (Grid, Vec<String>) + Send + use<> {
         let mut follower = self.follow();
         move || {
-            let Cluster { grid, nodes, .. } = follower.look();
-            (*grid, nodes.iter().map(|node| of(node).to_string()).collect())
+            let cluster = follower.look();
+            (
+                cluster.grid,
+                processes(cluster.grid).iter().map(|node| of(cluster.node(node)).to_string()).collect(),
+            )
         }
     }
 }

@@ -20,6 +20,7 @@ pub use address::Address;
 pub use arbiter::{ArbiterConfig, Backend, Etcd, EtcdMember, EtcdUrl};
 pub use certificates::Certificates;
 pub use draft::{Draft, Override};
+pub use file::table_of;
 pub use follower::Follower;
 pub use resolve::{disk_for, grid};
 pub use size::Size;
@@ -41,7 +42,7 @@ pub struct Cluster {
     pub file: Option<PathBuf>,
     /// Tells this cluster from every other.
     pub id: ClusterId,
-    /// Replicas by shards.
+    /// Replicas by shards, and the routers in front of them.
     pub grid: Grid,
     /// What every node must agree on.
     pub settings: Settings,
@@ -49,6 +50,8 @@ pub struct Cluster {
     pub tuning: Tuning,
     /// Every node of the grid, by `NodeId`.
     pub nodes: Vec<NodeConfig>,
+    /// The routers that run on their own, by their numbers.
+    pub routers: Vec<NodeConfig>,
     /// Who keeps the configuration.
     pub arbiter: ArbiterConfig,
     /// Where the certificates are.
@@ -63,7 +66,7 @@ pub struct Cluster {
     pub reserve_disk: bool,
     /// Threads that talk to gateways. `None`: choose by the number of cores.
     pub router_threads: Option<usize>,
-    /// The messages a second that a node aims to get from its gateways.
+    /// The messages a second that a router aims to get from its gateways.
     pub send_window_budget_per_s: u64,
     /// The longest time between a gateway's send windows.
     pub longest_send_window_micros: u64,
@@ -73,22 +76,22 @@ pub struct Cluster {
     pub fault_seed: u64,
 }
 
-/// Where one node listens and keeps its files.
+/// Where one node listens and keeps its files, or where one router listens.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NodeConfig {
-    /// Such as `r1s0`.
+    /// Such as `r1s0` or `router3`.
     pub name: String,
-    /// For other nodes' frames, over UDP.
+    /// For frames, and for requests between routers and replicas, over UDP.
     pub frames: Address,
     /// For gateways.
     pub gateways: Address,
-    /// For nodes that copy from this one.
+    /// For agreeing on the keys of datagrams, and for nodes that copy from this one.
     pub transfer: Address,
     /// For operators' commands.
     pub admin: Address,
     /// For metrics, over HTTP.
     pub metrics: Address,
-    /// Its log and checkpoints. The path is absolute.
+    /// Its log and checkpoints. The path is absolute, but empty for a router, which keeps no files.
     pub data_dir: PathBuf,
     /// The faults that it starts with.
     pub faults: types::fault_injection::Faults,
@@ -159,12 +162,23 @@ impl Cluster {
         resolve::cluster(&file, &absolute(path)?).map_err(|mistake| invalid(path, mistake))
     }
 
-    /// The node that has this number.
+    /// The node or router that has this number.
     pub fn node(&self, node: NodeId) -> &NodeConfig {
-        &self.nodes[node.index()]
+        node.router_number()
+            .map_or_else(|| &self.nodes[node.index()], |number| &self.routers[usize::from(number)])
     }
 
-    /// The node that has this name.
+    /// Every node, and then every router, in the order of [`Grid::processes`].
+    pub fn processes(&self) -> impl Iterator<Item = &NodeConfig> {
+        self.nodes.iter().chain(&self.routers)
+    }
+
+    /// Where gateways connect, in the order of [`Grid::entry_points`].
+    pub fn gateway_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.grid.entry_points().iter().map(|process| &self.node(process).gateways)
+    }
+
+    /// The node or router that has this name.
     pub fn find(&self, name: &str) -> Result<NodeId, Mistake> {
         self.grid.find(name).ok_or_else(|| resolve::no_such_node(self.grid, name))
     }

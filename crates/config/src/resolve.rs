@@ -9,12 +9,12 @@ use bytesize::{GIB, KIB, MIB, TIB};
 use tls::Folder;
 use types::{ClusterId, Grid, NodeId, NodeSet, Request, Settings, Tuning};
 
-use crate::file::File;
+use crate::file::{File, table_of};
 use crate::{Certificates, Cluster, Mistake, NodeConfig, Size};
 
 const LEAST_LOG: u64 = MIB;
 const MOST_DERIVED_LOG: u64 = 8 * GIB;
-/// One entry contains a frame of every sequencer, each behind a sequencer number and a length.
+/// One entry holds a frame of each of the shard's replicas, each behind a sequencer number and a length.
 const MOST_ENTRY: u64 = 16 * MIB;
 const FRAME_HEADER: u64 = 5;
 /// A frame takes one command even if that is more than `frame_bytes`.
@@ -40,13 +40,16 @@ fn size_within(key: &str, size: Size, least: u64, most: u64) -> Result<u64, Mist
 pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
     let folder = path.parent().unwrap_or(path);
     let id = id(file)?;
-    let grid = grid(file.replicas, file.shards)?;
+    let grid = grid(file.replicas, file.shards, file.routers.len())?;
     size_within("account_memory", file.account_memory, MIB, TIB)?;
     size_within("id_memory", file.id_memory, MIB, TIB)?;
     let tuning = tuning(file)?;
-    if let Some(name) = file.nodes.keys().find(|name| grid.find(name).is_none()) {
-        return Err(no_such_node(grid, name));
+    if let Some(name) = file.nodes.keys().find(|name| grid.find(name).is_none_or(NodeId::is_router)) {
+        return Err(no_such_node(Grid { routers: 0, ..grid }, name));
     }
+    let each = |processes: NodeSet| {
+        processes.iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()
+    };
     let certificates = Folder(folder.join(&file.certificates));
     let arbiter = file.arbiter.as_ref().ok_or(Mistake("add an [arbiter] table with an `address`".into()))?;
     let cluster = Cluster {
@@ -55,7 +58,8 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         grid,
         settings: settings(file, grid, tuning.log_bytes)?,
         tuning,
-        nodes: grid.nodes().iter().map(|id| node(file, grid, id, folder)).collect::<Result<_, _>>()?,
+        nodes: each(grid.nodes())?,
+        routers: each(grid.router_ids())?,
         arbiter: arbiter.resolve(folder, &certificates)?,
         certificates: Certificates { folder: certificates, chosen: None },
         frame_key_bytes: size_within("frame_key_bytes", file.testing.frame_key_bytes, KIB, 64 * GIB)?,
@@ -65,7 +69,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         router_threads: file
             .testing
             .router_threads
-            .map(|count| within("router_threads", count, 1..=64))
+            .map(|count| within("router_threads", count, 1..=types::Ticket::MAX_IO_THREADS))
             .transpose()?,
         send_window_budget_per_s: within(
             "send_window_budget_per_s",
@@ -92,11 +96,14 @@ fn id(file: &File) -> Result<ClusterId, Mistake> {
 }
 
 /// The grid of this shape, if a cluster can have it.
-pub fn grid(replicas: u8, shards: u8) -> Result<Grid, Mistake> {
-    let grid = Grid { replicas, shards };
+pub fn grid(replicas: u8, shards: u16, routers: usize) -> Result<Grid, Mistake> {
+    within("replicas", replicas.into(), 1..=Grid::MAX_REPLICAS)?;
+    within("shards", shards.into(), 1..=Grid::MAX_SHARDS)?;
+    let routers = within("the number of routers", routers, 0..=Grid::MAX_ROUTERS)? as u16;
+    let grid = Grid { replicas, shards, routers };
     require!(
-        (1..=Grid::MAX_NODES).contains(&grid.size()),
-        "{replicas} replicas of {shards} shards make {} nodes; choose them to make from 1 to {}",
+        grid.size() <= Grid::MAX_NODES,
+        "{replicas} replicas of {shards} shards make {} nodes; choose them to make at most {}",
         grid.size(),
         Grid::MAX_NODES
     );
@@ -104,8 +111,12 @@ pub fn grid(replicas: u8, shards: u8) -> Result<Grid, Mistake> {
 }
 
 pub(crate) fn no_such_node(grid: Grid, name: &str) -> Mistake {
-    let last = grid.name(NodeId(grid.size() as u8 - 1));
-    Mistake(format!("there is no node `{name}`; this cluster's names run from r0s0 to {last}"))
+    let last = grid.name(NodeId(grid.size() as u16 - 1));
+    let routers = match grid.routers {
+        0 => String::new(),
+        count => format!(", and from router0 to router{}", count - 1),
+    };
+    Mistake(format!("there is no node `{name}`; this cluster's names run from r0s0 to {last}{routers}"))
 }
 
 /// The disk that a node needs for these budgets and this log.
@@ -167,6 +178,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             size => size_within("feed_bytes", size, MIB, TIB)?,
         },
         enforce_retry_window: file.testing.enforce_retry_window,
+        chain: file.testing.chain,
     })
 }
 
@@ -186,11 +198,11 @@ fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake
 }
 
 fn frame_bytes(file: &File, grid: Grid, log_bytes: u64) -> Result<u32, Mistake> {
-    let nodes = grid.size() as u64;
-    let most = ((log_bytes / 8).min(MOST_ENTRY) / nodes - FRAME_HEADER) / KIB * KIB;
+    let replicas = u64::from(grid.replicas);
+    let most = ((log_bytes / 8).min(MOST_ENTRY) / replicas - FRAME_HEADER) / KIB * KIB;
     require!(
         most >= LONGEST_COMMAND,
-        "a log of {} is too small for a slot of {nodes} sequencers; raise log_bytes or disk_budget",
+        "a log of {} is too small for a slot of {replicas} replicas; raise log_bytes or disk_budget",
         Size(log_bytes)
     );
     let size = file.frame_bytes.unwrap_or(Size(most.min(Settings::default().frame_bytes.into())));
@@ -203,8 +215,10 @@ pub(crate) fn data_dir(folder: &Path, written: Option<&Path>, name: &str) -> Pat
 
 fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig, Mistake> {
     let name = grid.name(id);
-    let table = file.nodes.get(&name).cloned();
-    let table = table.ok_or_else(|| Mistake(format!("add a [nodes.{name}] table with its addresses")))?;
+    let tables = if id.is_router() { &file.routers } else { &file.nodes };
+    let missing = || Mistake(format!("add a [{}] table with its addresses", table_of(&name)));
+    let table = tables.get(&name).cloned().ok_or_else(missing)?;
+    require!(!id.is_router() || table.data_dir.is_none(), "{name} keeps no files; remove its data_dir");
     let faults = table.faults;
     require!(
         file.testing.allow_faults || faults.is_none(),
@@ -212,7 +226,7 @@ fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig
     );
     faults.validate().map_err(|error| Mistake(format!("{name}'s {error}")))?;
     require!(
-        (faults.network.cut_to | faults.network.cut_from) - grid.nodes() == NodeSet::EMPTY,
+        (faults.network.cut_to | faults.network.cut_from) - grid.processes() == NodeSet::EMPTY,
         "{name} is cut from a node that the cluster lacks; use numbers below {}",
         grid.size()
     );
@@ -222,7 +236,11 @@ fn node(file: &File, grid: Grid, id: NodeId, folder: &Path) -> Result<NodeConfig
         transfer: table.transfer,
         admin: table.admin,
         metrics: table.metrics,
-        data_dir: data_dir(folder, table.data_dir.as_deref(), &name),
+        data_dir: if id.is_router() {
+            PathBuf::new()
+        } else {
+            data_dir(folder, table.data_dir.as_deref(), &name)
+        },
         faults,
         name,
     })
@@ -236,13 +254,15 @@ fn check_nothing_is_shared(cluster: &Cluster) -> Result<(), Mistake> {
         require!(ports.insert(address, key.to_owned()).is_none(), "{key} has {address} twice; remove one");
         folders.insert((address.host(), &arbiter.data_dir), "the arbiter");
     }
-    for node in &cluster.nodes {
+    for node in cluster.processes() {
         let name = &node.name;
         for (key, address) in node.addresses() {
             if let Some(first) = ports.insert(address, format!("{name}.{key}")) {
                 return Err(Mistake(format!("{first} and {name}.{key} are both {address}; change one port")));
             }
         }
+    }
+    for node @ NodeConfig { name, .. } in &cluster.nodes {
         if let Some(first) = folders.insert((node.frames.host(), &node.data_dir), name) {
             return Err(Mistake(format!("{first} and {name} share a data_dir; give each its own")));
         }

@@ -8,11 +8,11 @@ use types::Grid;
 
 const MIB: u64 = 1 << 20;
 
-fn draft(replicas: u8, shards: u8, overrides: &[&str]) -> Draft {
+fn draft(replicas: u8, shards: u16, overrides: &[&str]) -> Draft {
     let at = |port| Address::new("127.0.0.1", port).unwrap();
     let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
-    let ports = |node: types::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + u16::from(node.0) * 10 + port));
-    Draft::new(Grid { replicas, shards }, &at(7000), ports).with(&overrides)
+    let ports = |node: types::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + node.0 * 10 + port));
+    Draft::new(Grid::new(replicas, shards), &at(7000), ports).with(&overrides)
 }
 
 fn meaning(draft: &Draft) -> Cluster {
@@ -101,10 +101,10 @@ fn a_shard_of_ten_gigabytes_fits_a_disk_of_twenty() {
 }
 
 #[test]
-fn the_default_frame_shrinks_until_a_slot_of_every_sequencer_fits_the_log() {
+fn the_default_frame_shrinks_until_a_slot_of_every_replica_fits_the_log() {
     for (shards, log) in [(1, 1), (32, 4), (32, 8192)] {
         let cluster = meaning(&draft(2, shards, &[&format!("log_bytes={log} MiB")]));
-        let entry = cluster.grid.size() as u64 * u64::from(cluster.settings.frame_bytes + 5);
+        let entry = u64::from(cluster.grid.replicas) * u64::from(cluster.settings.frame_bytes + 5);
         assert!(entry <= (log * MIB / 8).min(16 * MIB));
     }
 }
@@ -113,8 +113,8 @@ fn the_default_frame_shrinks_until_a_slot_of_every_sequencer_fits_the_log() {
 fn each_mistake_is_named_with_what_to_do() {
     let cases = [
         ("id=\"abc\"", "16 hexadecimal digits"),
-        ("shards=33", "make 66 nodes"),
-        ("replicas=0", "make 0 nodes"),
+        ("shards=513", "from 1 to 512"),
+        ("replicas=0", "from 1 to 8"),
         ("replicas=3", "add a [nodes.r2s0] table"),
         ("replicas=1", "there is no node `r1s0`"),
         ("crash_after=3", "more than loss_bound"),
@@ -136,6 +136,30 @@ fn each_mistake_is_named_with_what_to_do() {
         let error = draft(2, 1, &[mistake]).check(Path::new("cluster.toml")).unwrap_err().to_string();
         assert!(error.contains(advice) && !error.contains('\n'), "{mistake}: {error}");
     }
+}
+
+#[test]
+fn the_largest_grid_has_the_frames_of_the_smallest() {
+    let frame = |shards| meaning(&draft(2, shards, &[])).settings.frame_bytes;
+    assert_eq!(frame(512), frame(1));
+    assert!(clockwork_config::grid(3, 512, 0).unwrap_err().to_string().contains("make 1536 nodes"));
+}
+
+#[test]
+fn gateways_are_sent_to_the_routers_once_a_running_cluster_has_some() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let addresses = [1, 2, 3, 4, 5].map(|port| format!("127.0.1.1:{port}").parse().unwrap());
+    let mut follow = draft(2, 1, &[]).write(&path).unwrap().follow_gateways();
+    assert_eq!(follow().1, ["127.0.0.1:7011", "127.0.0.1:7021"]);
+
+    let with = |name| Draft::read(&path).unwrap().with_node(name, &addresses);
+    let mistake = |draft: Draft| draft.check(&path).unwrap_err().to_string();
+    assert!(mistake(with("router1")).contains("add a [routers.router0] table"));
+    let folder = [Override::new("routers.router0.data_dir", "here")];
+    assert!(mistake(with("router0").with(&folder)).contains("keeps no files"));
+    with("router0").write(&path).unwrap();
+    assert_eq!(follow(), (Grid { replicas: 2, shards: 1, routers: 1 }, vec!["127.0.1.1:2".to_owned()]));
 }
 
 #[test]

@@ -6,17 +6,19 @@
 //! messages, each exactly once.
 //!
 //! ```text
-//! client::Gateway                                                   router's Connection
+//! client::Gateway                                                      router's Connection
 //!   Path monitor: when to ask, when to give up                              |
 //!   Reliable channel: numbers, acknowledgments, retransmission  <---->  Reliable channel
 //! ```
 //!
-//! [`ReliableChannel`] and [`PathMonitor`] do no I/O and know no cipher. `net::udp` has the system calls.
+//! [`GatewayEnd`] joins the left-hand side together. Nothing here does I/O or knows a cipher. `net::udp` has the system calls.
 
+mod gateway_end;
 mod note;
 mod path_monitor;
 mod reliable_channel;
 
+pub use gateway_end::GatewayEnd;
 pub use note::{Streamed, offer};
 pub use path_monitor::PathMonitor;
 pub use reliable_channel::{Heard, ReliableChannel, Way};

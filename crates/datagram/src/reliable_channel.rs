@@ -14,6 +14,7 @@ use std::mem;
 
 use types::Malformed;
 use types::gateway::{Framed, Outbox};
+use types::planted::Bug;
 
 use crate::MAX_NOTE_BYTES;
 use crate::note::{self, HEADER_BYTES, Header};
@@ -80,7 +81,7 @@ impl ReliableChannel {
         if payload.is_some() {
             let behind = self.known - header.sent;
             let bit = if behind < WINDOW { 1 << behind } else { 0 };
-            is_new = self.missing & bit != 0;
+            is_new = self.missing & bit != 0 || Bug::DeliverPayloadTwice.is_planted();
             self.missing &= !bit;
             revealed &= !bit;
         }
@@ -210,7 +211,7 @@ impl ReliableChannel {
         let mut kept = self.kept.unsent();
         for number in self.oldest..self.sent {
             let payload = take_kept(&mut kept);
-            if due >> (number - self.oldest) & 1 == 1 {
+            if due >> (number - self.oldest) & 1 == 1 && !Bug::NeverRetransmitPayload.is_planted() {
                 Header { sent: number + 1, ..self.header() }.write_to_stream(payload.whole(), stream);
             }
         }

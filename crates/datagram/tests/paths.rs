@@ -14,18 +14,18 @@ const TICK: Duration = Duration::from_millis(1);
 const WORK: u64 = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Weather {
+struct Conditions {
     loss: f64,
     duplication: f64,
     /// A datagram takes up to this many ticks more than one.
     jitter: u64,
 }
 
-const BLACK: Weather = Weather { loss: 1.0, duplication: 0.0, jitter: 0 };
+const BLACK: Conditions = Conditions { loss: 1.0, duplication: 0.0, jitter: 0 };
 
 /// One direction.
 struct Line {
-    weather: Weather,
+    conditions: Conditions,
     random: Xoshiro256PlusPlus,
     datagrams: Vec<(u64, Vec<u8>)>,
     stream: Outbox,
@@ -35,14 +35,14 @@ struct Line {
 
 impl Line {
     fn new(seed: u64) -> Self {
-        let (weather, datagrams, stream) = Default::default();
+        let (conditions, datagrams, stream) = Default::default();
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { weather, random, datagrams, stream, datagram_count: 0, streamed_count: 0 }
+        Self { conditions, random, datagrams, stream, datagram_count: 0, streamed_count: 0 }
     }
 
     fn send(&mut self, tick: u64, channel: &mut ReliableChannel, messages: &Outbox) {
         let datagram = |pieces: &[&[u8]]| {
-            let (note, Weather { loss, duplication, jitter }) = (pieces.concat(), self.weather);
+            let (note, Conditions { loss, duplication, jitter }) = (pieces.concat(), self.conditions);
             assert!(note.len() <= MAX_NOTE_BYTES);
             self.datagram_count += 1;
             for _ in 0..=u8::from(self.random.random_bool(duplication)) {
@@ -65,7 +65,7 @@ impl Line {
         for (_, note) in self.datagrams.extract_if(.., |(sent, _)| *sent < tick) {
             keep(handle(Way::Datagram, &note));
         }
-        if self.random.random_range(0..=self.weather.jitter) == 0 {
+        if self.random.random_range(0..=self.conditions.jitter) == 0 {
             let stream = std::mem::take(&mut self.stream);
             let mut bytes = stream.unsent();
             while let Some(framed) = Framed::take(&mut bytes).unwrap() {
@@ -178,7 +178,7 @@ impl World {
 }
 
 #[test]
-fn every_request_and_answer_arrives_exactly_once_in_any_weather() {
+fn every_request_and_answer_arrives_exactly_once_on_any_path() {
     for seed in 0..1_000 {
         // The harness shows this only if the test fails.
         println!("to replay, run only seed {seed}");
@@ -187,8 +187,8 @@ fn every_request_and_answer_arrives_exactly_once_in_any_weather() {
             for line in [&mut world.up, &mut world.down] {
                 let [loss, duplication] =
                     [(); 2].map(|()| [0.0, 0.0, 0.02, 0.1, 0.5, 1.0][random.random_range(0..6)]);
-                line.weather =
-                    Weather { loss, duplication, jitter: [0, 0, 0, 2, 20][random.random_range(0..5)] };
+                line.conditions =
+                    Conditions { loss, duplication, jitter: [0, 0, 0, 2, 20][random.random_range(0..5)] };
             }
             world.is_node_paused = random.random_bool(0.1);
             world.run(random.random_range(1..20), [0, 1, 6, 40, 150][random.random_range(0..5)]);
@@ -223,13 +223,13 @@ fn a_batch_is_cut_to_fit_and_a_large_one_goes_on_the_stream() {
 }
 
 #[test]
-fn a_last_datagram_that_is_lost_is_repaired_well_within_the_gateways_patience() {
+fn a_last_datagram_that_is_lost_is_retransmitted_well_within_the_gateways_timeout() {
     for is_request in [true, false] {
         let mut world = World::opened();
-        if is_request { &mut world.up } else { &mut world.down }.weather = BLACK;
+        if is_request { &mut world.up } else { &mut world.down }.conditions = BLACK;
         world.run(1, 1);
         world.run(5, 0);
-        (world.up.weather, world.down.weather) = Default::default();
+        (world.up.conditions, world.down.conditions) = Default::default();
         world.run(10, 0);
         assert!(world.unanswered.is_empty() && world.is_open());
     }
@@ -250,13 +250,13 @@ fn a_pause_brings_two_questions_and_no_repairs() {
 
 #[test]
 fn a_path_that_turns_black_is_left_soon_and_used_again_once_it_heals() {
-    for [up, down] in [[BLACK, BLACK], [BLACK, Weather::default()], [Weather::default(), BLACK]] {
+    for [up, down] in [[BLACK, BLACK], [BLACK, Conditions::default()], [Conditions::default(), BLACK]] {
         let mut world = World::opened();
         world.run(50, 6);
-        (world.up.weather, world.down.weather) = (up, down);
+        (world.up.conditions, world.down.conditions) = (up, down);
         world.run(3_000, 6);
         assert!(!world.is_open() && world.longest_wait < 30, "{}", world.longest_wait);
-        (world.up.weather, world.down.weather) = Default::default();
+        (world.up.conditions, world.down.conditions) = Default::default();
         world.run(1_010, 6);
         assert!(world.is_open());
     }
@@ -265,7 +265,7 @@ fn a_path_that_turns_black_is_left_soon_and_used_again_once_it_heals() {
 #[test]
 fn an_occasional_loss_does_not_close_the_datagram_transport() {
     let mut world = World::opened();
-    (world.up.weather.loss, world.down.weather.loss) = (0.01, 0.01);
+    (world.up.conditions.loss, world.down.conditions.loss) = (0.01, 0.01);
     world.run(20_000, 6);
     assert!(world.up.streamed_count < 2_000, "{}", world.up.streamed_count);
 }

@@ -1,8 +1,8 @@
-//! The news that the edge is about to stop.
+//! The signal that the edge is about to stop.
 
 use tokio::sync::watch;
 
-/// Clones share the news.
+/// Clones share the signal.
 #[derive(Clone, Debug, Default)]
 pub struct Closing(watch::Sender<bool>);
 

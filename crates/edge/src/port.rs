@@ -20,7 +20,7 @@ use crate::{Edge, Stream, http, iso8583};
 const MAX_CONNECTIONS: usize = 4_096;
 const MAX_HANDSHAKES: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A caller that has vanished, or takes nothing of what is sent to it, loses its seat after about this long.
+/// A caller that has vanished, or takes nothing of what is sent to it, loses its connection after about this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepting fails at once for as long as descriptors are short.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -98,7 +98,7 @@ impl Port {
         let thread = thread::Builder::new().name("usher".into());
         if self.is_secure {
             let places = MAX_HANDSHAKES.min(descriptors / 8);
-            let limits = HandshakeQueueLimits { places, patience: HANDSHAKE_TIMEOUT };
+            let limits = HandshakeQueueLimits { places, timeout: HANDSHAKE_TIMEOUT };
             let handshake_queue = HandshakeQueue::new(self.listener, edge.credentials.clone(), limits)?;
             thread.spawn(move || usher.admit_holders(handshake_queue))?;
         } else {
@@ -168,7 +168,7 @@ impl Acceptor {
         }
     }
 
-    /// Closes the socket if there is no seat. An error means that the caller has left already.
+    /// Closes the socket if the listener is full. An error means that the caller has left already.
     fn accept_connection(&self, socket: TcpStream, session: Option<Session>) -> io::Result<()> {
         // Without TLS all callers have one role, and no quota.
         let peer = session.as_ref().map(Session::peer);

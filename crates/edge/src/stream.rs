@@ -58,8 +58,8 @@ impl AsyncRead for Stream {
         let Self { socket, tls } = self.get_mut();
         let Some(tls) = tls else { return Pin::new(socket).poll_read(context, out) };
         while tls.unread.is_empty() {
-            let mut room = [MaybeUninit::uninit(); PIECE_BYTES];
-            let mut piece = ReadBuf::uninit(&mut room);
+            let mut buffer = [MaybeUninit::uninit(); PIECE_BYTES];
+            let mut piece = ReadBuf::uninit(&mut buffer);
             ready!(Pin::new(&mut *socket).poll_read(context, &mut piece))?;
             if piece.filled().is_empty() {
                 return Poll::Ready(Ok(()));

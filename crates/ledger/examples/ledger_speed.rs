@@ -3,7 +3,7 @@
 //! `cargo run --release --example ledger_speed -- [ACCOUNTS] [PROFILE_BYTES] [WARMERS] [AHEAD] [ID_GIB]`
 //!
 //! With no warmers the ledger uses ordinary pages and takes its own faults. With AHEAD it keeps that many
-//! entries applied ahead, with their undo records.
+//! entries applied speculatively, with their undo records.
 
 #![allow(
     clippy::disallowed_methods,
@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
 use types::{
-    AccountId, Entry, Epoch, HashKey, Kind, NodeId, Point, Request, RequestId, Settings, ShardId, UnixTime,
+    AccountId, Entry, Epoch, HashKey, Kind, Point, ReplicaId, Request, RequestId, Settings, ShardId, UnixTime,
 };
 
 const COMMANDS_IN_SLOT: u64 = 3_000;
@@ -82,7 +82,7 @@ impl Run {
             let id = RequestId::new(millis - self.random.random_range(0..20), self.random.random());
             Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut commands);
         }
-        Entry::push_frame(&mut body, NodeId(1), &commands);
+        Entry::push_frame(&mut body, ReplicaId(1), &commands);
         let entry =
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
         self.last = entry.point;
@@ -117,7 +117,7 @@ impl Run {
         self.apply(calls, Kind::AUTHORIZE, &[], orders.into_iter());
     }
 
-    /// Undoes the entries that are applied ahead, and applies others, many times over.
+    /// Undoes the entries that are applied speculatively, and applies others, many times over.
     fn undo(&mut self) {
         let (mut calls, mut entries) = (Calls::default(), 0);
         for _ in 0..1_000 {

@@ -43,7 +43,7 @@ pub struct Account {
     profile: u32,
     /// What is left of all its open holds.
     pub held: u64,
-    /// None of them expires before this. It only saves a search, so copies need not agree on it.
+    /// None of them expires before this. It only saves a search, so replicas need not agree on it.
     pub next_expiry_millis: u64,
     pub open_holds: u32,
     /// Its controls' row plus one, or zero.
@@ -96,7 +96,7 @@ impl Account {
     }
 }
 
-/// An account's place in the array. It differs between copies.
+/// An account's place in the array. It differs between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Row(usize);
 
@@ -204,7 +204,7 @@ impl Accounts {
         self.edit(row).0.profile = profile.0 + 1;
     }
 
-    /// Adds an account that does not exist yet. `None` if there is no room.
+    /// Adds an account that does not exist yet. `None` if there is no space.
     pub fn open(&mut self, key: AccountKey, account: Account) -> Option<Row> {
         let growth = self.index.growth(&self.table, key.hash).filter(|growth| !growth.is_lopsided)?;
         self.push(key, account, growth.segments)
@@ -322,7 +322,7 @@ impl Snapshot {
             part[start..start + 2].copy_from_slice(&(widths as u16 | HAS_ANNEX).to_le_bytes());
             self.sum += account.write_annex(annexes, part);
         }
-        if !self.scan.has_room_for(LONGEST_RECORD) {
+        if !self.scan.has_space_for(LONGEST_RECORD) {
             self.finish_part();
         }
     }

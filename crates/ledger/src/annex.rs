@@ -19,7 +19,7 @@ pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
 /// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
 pub const HOLDS_PART_OF_MEMORY: u64 = 4;
 
-/// Tells one stretch of counting against an account's daily cap from the others.
+/// Tells one period of counting against an account's daily cap from the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
 pub struct Day(pub u64);
 
@@ -107,7 +107,7 @@ impl Annexes {
         account.controls.checked_sub(1).map_or(Controls::NONE, |row| self.controls[row as usize])
     }
 
-    /// The caller has checked that there is room.
+    /// The caller has checked that there is space.
     pub fn set_controls(&mut self, account: &mut Account, controls: Controls) {
         match account.controls.checked_sub(1) {
             Some(row) => *self.controls.edit(row as usize) = controls,
@@ -172,14 +172,14 @@ impl Annexes {
 
     /// Gives an account that has no annex yet the one that `reader` is at.
     pub fn load(&mut self, account: &mut Account, reader: &mut Reader) -> Result<(), Malformed> {
-        const NO_ROOM: Malformed =
+        const NO_SPACE: Malformed =
             Malformed("the checkpoint's holds and controls do not fit in account_memory");
         let (has_controls, holds) = (reader.u8()? != 0, reader.u8()?);
         if has_controls {
             let [payment_cap, daily_cap, day_ends_millis] = take(reader)?.map(|field| field.wrapping_sub(1));
             let [today, spent_today, day_starts, frozen] = take(reader)?;
             if self.controls.len() == self.controls.capacity() {
-                return Err(NO_ROOM);
+                return Err(NO_SPACE);
             }
             let (today, day_starts, frozen) = (Day(today), day_starts as u32, frozen as u32);
             let controls =
@@ -196,7 +196,7 @@ impl Annexes {
                 return Err(Malformed("an account has a hold that it cannot have"));
             }
             if self.is_full_of_holds() {
-                return Err(NO_ROOM);
+                return Err(NO_SPACE);
             }
             self.set_hold(account, id, Hold { remaining, captured, expires_millis, day: Day(day), counted });
         }

@@ -156,8 +156,9 @@ impl<'a> Card<'a> {
             (self.account.balance.abs_diff(self.account.limit), Outcome::INSUFFICIENT_FUNDS),
             (i64::MAX.cast_unsigned() - so_far, Outcome::OVERFLOW),
         ];
-        let within =
-            |most: u64, (room, decline)| if room < least { Err(decline) } else { Ok(most.min(room)) };
+        let within = |most: u64, (allowance, decline)| {
+            if allowance < least { Err(decline) } else { Ok(most.min(allowance)) }
+        };
         bounds.into_iter().try_fold(most, within)
     }
 
@@ -173,7 +174,7 @@ impl<'a> Card<'a> {
         controls.today
     }
 
-    /// Makes room under the daily cap, if `day` is not over.
+    /// Lowers the count against the daily cap, if `day` is not over.
     fn uncount(&mut self, day: Day, amount: u64) {
         let controls = self.controls();
         if day == controls.today {

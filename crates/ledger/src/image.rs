@@ -23,7 +23,7 @@ pub struct Part {
     pub bytes: Vec<u8>,
 }
 
-/// Names a part among those of one copy's images. Another copy may use the same key for other bytes.
+/// Names a part among those of one replica's images. Another replica may use the same key for other bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PartKey {
     /// Balances, limits, holds and controls. Every snapshot writes them all.
@@ -41,7 +41,7 @@ pub struct Image {
     pub applied: Point,
     /// That entry's epoch.
     pub applied_epoch: Epoch,
-    /// Covers the whole state. Copies at one slot have the same, however it is divided into parts.
+    /// Covers the whole state. Replicas at one slot have the same, however it is divided into parts.
     pub digest: Digest,
     /// In order, which is that of loading. Each came from this snapshot, or else is listed by the previous image.
     pub parts: Vec<PartKey>,

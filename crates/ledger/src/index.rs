@@ -7,7 +7,7 @@
 //!
 //! Nothing is removed from a table until all of it is, and a segment splits exactly when it is overfull. So
 //! the number of segments depends on which keys a table has and not on their order. A table that is rebuilt
-//! from a checkpoint therefore runs out of room at the same command as the one that was there all along.
+//! from a checkpoint therefore runs out of space at the same command as the one that was there all along.
 
 use types::HashKey;
 use zerocopy::{FromBytes, IntoBytes};
@@ -221,7 +221,7 @@ impl Index {
         self.heads.edit(vacancy.group >> self.group_bits).values += 1;
     }
 
-    /// What inserting the key would take. `None` if no amount of splitting makes room.
+    /// What inserting the key would take. `None` if no amount of splitting makes space.
     #[inline]
     pub fn growth(&self, table: &Table, hash: KeyHash) -> Option<Growth> {
         let segment = table.segment_of(hash.0);

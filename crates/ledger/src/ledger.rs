@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{AccountId, Digest, Entry, Epoch, HashKey, NodeId, Point, Requests, Settings, ShardId, Slot};
+use types::{AccountId, Digest, Entry, Epoch, HashKey, Point, ReplicaId, Requests, Settings, ShardId, Slot};
 
 use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals};
@@ -32,7 +32,7 @@ pub struct Stats {
     pub holds: u64,
     /// How much of `account_memory` is taken.
     pub account_bytes: u64,
-    /// How many requests are remembered.
+    /// How many entries the idempotency table has.
     pub idempotency_entries: u64,
     /// How much of `id_memory` is taken.
     pub id_bytes: u64,
@@ -62,7 +62,7 @@ struct Progress {
     results: Vec<u8>,
 }
 
-/// One shard's accounts and idempotency table entries.
+/// One shard's accounts and idempotency table.
 pub struct Ledger {
     pub(crate) state: State,
     /// The last committed entry that the state has.
@@ -78,7 +78,7 @@ pub struct Ledger {
     corrupt: BTreeSet<PartKey>,
     /// Of the frame that is being applied.
     results: Vec<u8>,
-    /// Oldest first. The last are those of the entries applied ahead. The caller bounds them.
+    /// Oldest first. The last are those of the entries applied speculatively. The caller bounds them.
     trails: VecDeque<Trail>,
     trail_bytes: usize,
 }
@@ -123,7 +123,7 @@ impl Ledger {
 
     /// Applies a committed entry, and calls `results` for each of its frames, in order, with the encoded
     /// answers to the frame's commands.
-    pub fn apply(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+    pub fn apply(&mut self, entry: &Entry, results: impl FnMut(ReplicaId, &[u8])) {
         self.apply_while(entry, || true, results);
     }
 
@@ -135,7 +135,7 @@ impl Ledger {
         &mut self,
         entry: &Entry,
         mut has_time: impl FnMut() -> bool,
-        results: impl FnMut(NodeId, &[u8]),
+        results: impl FnMut(ReplicaId, &[u8]),
     ) -> bool {
         assert!(self.speculative.is_empty(), "what follows an uncommitted entry is not committed");
         let progress = match self.unfinished.take() {
@@ -154,7 +154,7 @@ impl Ledger {
     }
 
     /// As [`apply`](Self::apply), for an entry that may yet be cut off. Later it is either [kept](Self::keep) or undone.
-    pub fn apply_speculatively(&mut self, entry: &Entry, results: impl FnMut(NodeId, &[u8])) {
+    pub fn apply_speculatively(&mut self, entry: &Entry, results: impl FnMut(ReplicaId, &[u8])) {
         self.apply_speculatively_while(entry, || true, results);
     }
 
@@ -164,7 +164,7 @@ impl Ledger {
         &mut self,
         entry: &Entry,
         mut has_time: impl FnMut() -> bool,
-        results: impl FnMut(NodeId, &[u8]),
+        results: impl FnMut(ReplicaId, &[u8]),
     ) {
         assert!(self.unfinished.is_none(), "an unfinished entry comes first");
         self.state.undo_step(UndoStep::Begin);
@@ -183,14 +183,14 @@ impl Ledger {
         self.state.hash_key
     }
 
-    /// How many entries are applied ahead.
+    /// How many entries are applied speculatively.
     pub fn speculative(&self) -> usize {
         self.speculative.len()
     }
 
     /// Takes note that the oldest of them is committed.
     pub fn keep(&mut self) {
-        self.applied = self.speculative.pop_front().expect("an entry is applied ahead");
+        self.applied = self.speculative.pop_front().expect("an entry is applied speculatively");
         self.state.undo_step(UndoStep::Keep);
     }
 
@@ -206,7 +206,7 @@ impl Ledger {
         undone
     }
 
-    /// Forgets an unfinished entry that was applied ahead and lies past `slot`. If so, the caller must undo it.
+    /// Forgets an unfinished entry that was applied speculatively and lies past `slot`. If so, the caller must undo it.
     fn abandon_unfinished(&mut self, slot: Slot) -> bool {
         let is_abandoned = self.unfinished.take_if(|it| it.is_speculative && it.slot > slot).is_some();
         if is_abandoned {
@@ -273,7 +273,7 @@ impl Ledger {
         entry: &Entry,
         mut progress: Progress,
         mut has_time: impl FnMut() -> bool,
-        mut results: impl FnMut(NodeId, &[u8]),
+        mut results: impl FnMut(ReplicaId, &[u8]),
     ) -> Option<Reached> {
         let mut frames = entry.frames().skip(progress.frames_done).peekable();
         let mut batch = Vec::with_capacity(BATCH);
@@ -369,7 +369,7 @@ impl Ledger {
         self.applied.epoch
     }
 
-    /// Whether that entry ended a checkpoint interval. Every copy says so at the same slots.
+    /// Whether that entry ended a checkpoint interval. Every replica says so at the same slots.
     pub fn checkpoint_is_due(&self) -> bool {
         self.applied.checkpoint_is_due
     }
@@ -382,7 +382,7 @@ impl Ledger {
     /// Starts a snapshot at that entry, in parts of about `part_bytes`. None may be running, and the ledger
     /// must [be able to](Self::can_begin_snapshot).
     ///
-    /// Whatever is applied ahead is undone first, and may then be applied again.
+    /// Whatever is applied speculatively is undone first, and may then be applied again.
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         assert!(self.snapshot.is_none(), "one snapshot runs at a time");
         assert!(self.can_begin_snapshot(), "a snapshot is of the state between two entries");
@@ -434,7 +434,7 @@ impl Ledger {
         self.corrupt.insert(key);
     }
 
-    /// How big it is, with whatever is applied ahead.
+    /// How big it is, with whatever is applied speculatively.
     pub fn stats(&self) -> Stats {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;
         Stats {
@@ -448,7 +448,7 @@ impl Ledger {
         }
     }
 
-    /// The digest of the state, with whatever is applied ahead: that of a snapshot there. It takes a pass
+    /// The digest of the state, with whatever is applied speculatively: that of a snapshot there. It takes a pass
     /// over the accounts and the stored responses.
     pub fn state_digest(&self) -> Digest {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;

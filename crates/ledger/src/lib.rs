@@ -1,7 +1,7 @@
-//! Accounts, holds and idempotency table entries: one shard's pure state machine.
+//! Accounts, holds and the idempotency table: one shard's pure state machine.
 //!
 //! A [`Ledger`] applies committed entries and answers each command. Every answer, the horizon and the use of
-//! each memory budget are functions of the log and the shared settings and key alone, so copies agree whether they
+//! each memory budget are functions of the log and the shared settings and key alone, so replicas agree whether they
 //! applied the whole log or loaded a checkpoint on the way.
 //!
 //! It can also apply entries ahead of their commit, and undo them without a trace. And it can stop within an entry
@@ -37,5 +37,5 @@ pub use ledger::{Ledger, Stats};
 pub use loader::{LoadError, Loader};
 pub use memory::{Memory, OutOfMemory, Warmer};
 pub use profiles::LABEL_BYTES;
-pub use resharder::{Misfit, Resharder};
+pub use resharder::{Misfit, Places, Resharder};
 pub use trail::Trail;

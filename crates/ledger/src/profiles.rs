@@ -2,7 +2,7 @@
 //!
 //! On disk they form a log. A snapshot writes only the profiles that have no *home*, that is no stored part
 //! with their present bytes, and keeps the older parts. Changing a profile takes its home away and leaves a
-//! dead record there. When the dead take too much room, the emptiest parts are given up, which makes their
+//! dead record there. When the dead take too much space, the emptiest parts are given up, which makes their
 //! remaining profiles homeless too. A part that rotted on disk is given up in the same way.
 //!
 //! As with accounts, a snapshot is a [`Scan`] of the rows. A part is a run of records: `account u64 | profile`.
@@ -31,7 +31,7 @@ const STEP_ROWS: usize = 8192;
 /// Parts are numbered from 1.
 const NO_HOME: u32 = 0;
 
-/// A profile's place in the array. It differs between copies.
+/// A profile's place in the array. It differs between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct ProfileRow(pub u32);
 
@@ -262,7 +262,7 @@ impl Profiles {
         part.extend_from_slice(&self.labels[row].account.to_le_bytes());
         part.extend_from_slice(&self.bytes[span]);
         self.move_into_last_part(ProfileRow(row as u32));
-        if !self.scan.has_room_for(self.record_bytes()) {
+        if !self.scan.has_space_for(self.record_bytes()) {
             self.finish_part();
         }
     }

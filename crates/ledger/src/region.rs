@@ -142,7 +142,7 @@ impl<T: FromBytes + IntoBytes> Deref for Region<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        // SAFETY: the mapping is page-aligned and has room for `capacity` items, and any bytes are a valid
+        // SAFETY: the mapping is page-aligned and has space for `capacity` items, and any bytes are a valid
         // `T`. Only this region makes references into it.
         unsafe { std::slice::from_raw_parts(self.mapping.0.as_ptr().cast(), self.length) }
     }

@@ -1,15 +1,15 @@
 //! Builds a shard of a new cluster out of the shards of an old one.
 //!
 //! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
-//! controls and profile, and every remembered request with its first answer.
+//! controls and profile, and every entry of the idempotency table.
 //!
 //! Only the horizon belongs to a shard. An ID that any of the old shards had forgotten may have been applied, so
 //! the new shard starts from the latest of their horizons.
 //!
-//! The result depends on nothing but the old shards, their order and the arguments, so the copies of a new shard
+//! The result depends on nothing but the old shards, their order and the arguments, so the replicas of a new shard
 //! can be built on separate machines and still have one digest.
 
-use types::{AccountId, Epoch, HashKey, Point, Reader, Settings, ShardId, UnixTime};
+use types::{AccountId, Epoch, HashKey, Point, Reader, ReplicaId, Settings, ShardId, UnixTime};
 
 use crate::accounts::{Account, AccountKey};
 use crate::idempotency::{Detail, StoredResponse};
@@ -23,11 +23,21 @@ pub enum Misfit {
     #[error("its accounts do not fit in account_memory; raise that, or choose more shards")]
     Accounts,
     /// The requests of the last retry window are over the budget.
-    #[error("its idempotency table entries do not fit in id_memory; raise that, or choose more shards")]
+    #[error("its idempotency table does not fit in id_memory; raise that, or choose more shards")]
     IdempotencyTable,
     /// A shard has one size of profile, and the old ones had several.
     #[error("it would have profiles of two sizes; choose the old number of shards, or a multiple of it")]
     ProfileSizes,
+}
+
+/// How a cluster numbered the places within a slot. A retry must get the very number that its first answer had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Places {
+    /// As [`Position`](types::Position) does.
+    #[default]
+    ShardFirst,
+    /// As release 0.1 did, where any node sequenced for any shard: `node << 32 | shard << 24 | index`.
+    NodeFirst,
 }
 
 /// A new shard that is being filled. After an error it is of no further use.
@@ -54,7 +64,12 @@ impl Resharder {
     /// Takes over the accounts of `old` that are `wanted`. No other old shard may have had them.
     ///
     /// Profiles are most of a shard, and the memory of the old ones is given back as the new ones grow.
-    pub fn take_from(&mut self, old: Ledger, wanted: impl Fn(AccountId) -> bool) -> Result<(), Misfit> {
+    pub fn take_from(
+        &mut self,
+        old: Ledger,
+        places: Places,
+        wanted: impl Fn(AccountId) -> bool,
+    ) -> Result<(), Misfit> {
         let (new, old) = (&mut self.ledger.state, old.state);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
@@ -70,7 +85,7 @@ impl Resharder {
             .stored_responses()
             .filter(|stored_response| wanted(stored_response.account))
         {
-            let stored_response = moved(stored_response, old.shard, new.shard);
+            let stored_response = moved(stored_response, places, old.shard, new.shard);
             new.idempotency_table
                 .adopt(&new.hash_key, &stored_response, self.time.millis())
                 .or(Err(Misfit::IdempotencyTable))?;
@@ -87,13 +102,13 @@ impl Resharder {
     }
 }
 
-/// `None` if there is no room.
+/// `None` if there is no space.
 fn add_account(new: &mut State, old: &Account, annex: &[u8]) -> Option<()> {
     let account = Account::new(old.number(), old.balance, old.limit);
     let row = new.accounts.open(AccountKey::new(&new.hash_key, old.number()), account)?;
     let (account, annexes) = new.accounts.edit(row);
     annexes.load(account, &mut Reader::new(annex)).ok()?;
-    new.has_room_for(0).then_some(())
+    new.has_space_for(0).then_some(())
 }
 
 fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<(), Misfit> {
@@ -104,9 +119,15 @@ fn add_profile(new: &mut State, account: AccountId, profile: &[u8]) -> Result<()
 }
 
 /// A position names its shard, which a stored response leaves out for as long as it stays there.
-fn moved(stored_response: StoredResponse, from: ShardId, to: ShardId) -> StoredResponse {
+fn moved(mut stored_response: StoredResponse, places: Places, from: ShardId, to: ShardId) -> StoredResponse {
     let detail = stored_response.detail.unwrap_or_default();
-    let first_shard = Some(detail.first_shard.unwrap_or(from)).filter(|&first| first != to);
+    let mut first_shard = detail.first_shard.unwrap_or(from);
+    if places == Places::NodeFirst {
+        // The two fields change places, and so give the number that the gateway was told. There were at most 64 shards.
+        let node = std::mem::replace(&mut stored_response.framed.sequencer, ReplicaId(first_shard.0 as u8));
+        first_shard = ShardId(node.0.into());
+    }
+    let first_shard = (first_shard != to).then_some(first_shard);
     StoredResponse {
         detail: Detail { first_shard, ..detail }.if_needed(stored_response.kind),
         ..stored_response

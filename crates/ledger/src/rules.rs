@@ -1,7 +1,7 @@
 //! What each command does, and what it is answered.
 //!
 //! The checks come in a fixed order: is it valid, is its ID too old, has it been answered before, is there
-//! room to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
+//! space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
 //!
 //! The main job, an authorization on an account with neither holds nor controls, has a short way of its own.
 //! Whatever else moves money is decided by a [`Card`].
@@ -142,13 +142,13 @@ impl State {
             + self.accounts.annexes().charged_bytes()
     }
 
-    pub fn has_room_for(&self, bytes: u64) -> bool {
+    pub fn has_space_for(&self, bytes: u64) -> bool {
         self.account_bytes() + bytes <= self.account_memory
     }
 
     #[inline]
     fn position(&self, framed: Framed) -> Position {
-        Position::new(framed.slot, framed.sequencer, self.shard, framed.index)
+        Position::new(framed.slot, self.shard, framed.sequencer, framed.index)
     }
 
     /// The account as it is now.
@@ -218,7 +218,7 @@ impl State {
         let recalled = self.idempotency_table.recall(&command.key).ok();
         let recalled =
             recalled.filter(|recalled| recalled.original.is_none() && recalled.reversal.is_none())?;
-        Some(self.idempotency_table.make_room(&command.key, &recalled, now_millis).map(|room| {
+        Some(self.idempotency_table.reserve(&command.key, &recalled, now_millis).map(|reservation| {
             let &Account { balance, limit, .. } = self.accounts.get(row);
             let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
                 Some(left) => {
@@ -229,7 +229,7 @@ impl State {
             };
             let stored_response =
                 StoredResponse { account, id, kind, terms: amount, outcome, balance, framed, detail: None };
-            self.idempotency_table.remember(room, &command.key, &stored_response);
+            self.idempotency_table.remember(reservation, &command.key, &stored_response);
             (outcome, balance)
         }))
     }
@@ -246,7 +246,7 @@ impl State {
                     self.payload.extend(amount.to_le_bytes());
                 }
                 let shard = detail.and_then(|detail| detail.first_shard).unwrap_or(self.shard);
-                let position = Position::new(framed.slot, framed.sequencer, shard, framed.index);
+                let position = Position::new(framed.slot, shard, framed.sequencer, framed.index);
                 Answer { outcome, position, balance, payload: &self.payload }
             }
             Err(refusal) => Answer::undecided(refusal),
@@ -288,12 +288,12 @@ impl State {
                 first.terms == terms || first.terms == change.terms(&HashKey::NONE, &command.request);
             return if first.kind == kind && has_same_terms { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
         }
-        let room = self.idempotency_table.make_room(&command.key, &recalled, now_millis)?;
+        let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
         let (decided, balance) = self.decide(command, change, &recalled, now_millis);
         let (outcome, detail) =
             (decided.err().unwrap_or(Outcome::OK), decided.unwrap_or_default().if_needed(kind));
         let stored_response = StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
-        self.idempotency_table.remember(room, &command.key, &stored_response);
+        self.idempotency_table.remember(reservation, &command.key, &stored_response);
         Ok(stored_response)
     }
 
@@ -349,7 +349,7 @@ impl State {
             return Err(Outcome::WRONG_PROFILE_SIZE);
         }
         let profile_bytes = if profile.is_empty() { 0 } else { LABEL_BYTES + profile.len() as u64 };
-        if !self.has_room_for(ACCOUNT_BYTES + profile_bytes) {
+        if !self.has_space_for(ACCOUNT_BYTES + profile_bytes) {
             return Err(Outcome::LEDGER_FULL);
         }
         let row = self.accounts.open(command.account, account).ok_or(Outcome::LEDGER_FULL)?;
@@ -370,7 +370,7 @@ impl State {
             return Err(Outcome::WRONG_PROFILE_SIZE);
         }
         let old = self.accounts.get(row).profile();
-        if old.is_none() && !self.has_room_for(LABEL_BYTES + profile.len() as u64) {
+        if old.is_none() && !self.has_space_for(LABEL_BYTES + profile.len() as u64) {
             return Err(Outcome::LEDGER_FULL);
         }
         let written = self.profiles.write(old, account, profile);

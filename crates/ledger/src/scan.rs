@@ -30,7 +30,7 @@ impl Scan {
         *self = Self { stamp: self.stamp + 1, unvisited, part_bytes, ..Self::default() };
     }
 
-    /// The part that is being filled. A new one has room enough that filling it never moves it.
+    /// The part that is being filled. A new one has so much space that filling it never moves it.
     #[inline]
     pub fn filling(&mut self) -> &mut Vec<u8> {
         if self.filling.is_empty() {
@@ -44,7 +44,7 @@ impl Scan {
     }
 
     #[inline]
-    pub fn has_room_for(&self, bytes: usize) -> bool {
+    pub fn has_space_for(&self, bytes: usize) -> bool {
         self.filling.len() + bytes <= self.part_bytes
     }
 

@@ -90,7 +90,7 @@ impl Trail {
     fn for_each_decision(&self, mut sink: impl FnMut(Change)) {
         let (mut rest, mut effects) = (&self.results[..], self.notes.effects.iter().copied());
         for (sequencer, commands) in self.entry.frames() {
-            let position = |index| Position::new(self.slot(), sequencer, self.shard, index);
+            let position = |index| Position::new(self.slot(), self.shard, sequencer, index);
             let mut results = Results::new(position(0), rest);
             for (request, index) in Requests::new(commands).zip(0..) {
                 let answer = results.take().expect("every command has its answer");

@@ -2,7 +2,7 @@
 //!
 //! While an entry's record is open, each container saves what a change is about to overwrite. None can be
 //! changed in any other way, so a rule need not know that undo exists. Undoing puts the saved cells back, newest
-//! first, which restores even the layout of the tables: a copy that undid an entry goes on exactly like one that
+//! first, which restores even the layout of the tables: a replica that undid an entry goes on exactly like one that
 //! never saw it.
 //!
 //! Whatever is made of these containers passes each [`UndoStep`] on to all its fields. It takes itself apart without
@@ -14,7 +14,7 @@ use std::ops::{Deref, DerefMut, Range, RangeBounds};
 /// How many emptied records keep their memory for the next entries.
 const SPARE_RECORDS: usize = 4;
 
-/// What happens to the records of the entries that are applied ahead.
+/// What happens to the records of the entries that are applied speculatively.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UndoStep {
     /// One more entry is about to be applied.
@@ -25,7 +25,7 @@ pub enum UndoStep {
     Undo,
 }
 
-/// One container's records: for each entry that is applied ahead, what was saved, oldest first.
+/// One container's records: for each entry that is applied speculatively, what was saved, oldest first.
 pub struct Saved<T> {
     earlier: VecDeque<Vec<T>>,
     newest: Option<Vec<T>>,
@@ -47,7 +47,7 @@ impl<T> Saved<T> {
         }
     }
 
-    /// Returns what must be put back, which is nothing unless the turn is an undo.
+    /// Returns what must be put back, which is nothing unless the step is an undo.
     #[must_use]
     pub fn undo_step(&mut self, undo_step: UndoStep) -> Vec<T> {
         match undo_step {

@@ -14,14 +14,15 @@ const MAGIC: [u8; 4] = *b"CWNT";
 
 /// Covers all that nodes, the arbiter and tools say to each other. Frames need keys from a call, so it covers them
 /// too. Releases with the same version can run in one cluster.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 /// What a port is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
     /// The built-in arbiter.
     Arbiter = 1,
-    /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other. Backups too.
+    /// Nodes that agree on keys for their frames, and copy checkpoints and slots from each other. Routers
+    /// only agree on keys, and backups only copy.
     Transfer = 2,
     /// A node's status, faults and recovery.
     Admin = 3,
@@ -36,7 +37,7 @@ impl Service {
     pub(crate) fn is_for(self, role: Role) -> bool {
         match self {
             Self::Arbiter => matches!(role, Role::Node | Role::Operator),
-            Self::Transfer => matches!(role, Role::Node | Role::Backup),
+            Self::Transfer => matches!(role, Role::Node | Role::Router | Role::Backup),
             Self::Admin => role == Role::Operator,
             Self::Load => role == Role::Issuer,
             Self::Feed => role == Role::Settlement,

@@ -37,7 +37,7 @@ pub struct HandshakeQueueLimits {
     /// The most handshakes at one time.
     pub places: usize,
     /// How long one may take.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 /// How many files and sockets this process may have open.
@@ -185,7 +185,7 @@ impl HandshakeQueue {
         self.poll.registry().register(&mut socket, self.newest, Interest::READABLE)?;
         self.pending.insert(
             self.newest,
-            PendingConnection { socket, session: None, deadline: now + self.limits.patience },
+            PendingConnection { socket, session: None, deadline: now + self.limits.timeout },
         );
         Ok(())
     }

@@ -54,8 +54,15 @@ mod tests {
         {
             let quotas = &RoleQuotas::new(connections);
             let hoard = || {
-                let roles =
-                    [rival, Role::Operator, Role::Settlement, Role::Backup, Role::Node, Role::Arbiter];
+                let roles = [
+                    rival,
+                    Role::Operator,
+                    Role::Settlement,
+                    Role::Backup,
+                    Role::Node,
+                    Role::Router,
+                    Role::Arbiter,
+                ];
                 Vec::from_iter(roles.into_iter().flat_map(|role| iter::from_fn(move || quotas.admit(role))))
             };
             assert_eq!(hoard().len(), connections - left);

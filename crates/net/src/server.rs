@@ -43,7 +43,7 @@ impl Server {
         let handshake_queue = HandshakeQueue::new(
             listener,
             credentials,
-            HandshakeQueueLimits { places, patience: HANDSHAKE_TIMEOUT },
+            HandshakeQueueLimits { places, timeout: HANDSHAKE_TIMEOUT },
         )?;
         Ok(Self { handshake_queue, terms, max_connections, others: Vec::new() })
     }

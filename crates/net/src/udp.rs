@@ -271,6 +271,12 @@ impl Departures {
         is_written
     }
 
+    /// Whether nothing waits.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     /// Whether waiting for more would save no call.
     #[inline]
     pub fn is_full(&self) -> bool {

@@ -5,44 +5,13 @@ use std::time::Duration;
 
 use storage::Job;
 use types::planted::Bug;
-use types::{Digest, Grid, Incarnation, Moment, NodeId, NodeSet, ShardId};
+use types::{Digest, Grid, Incarnation, Moment, NodeId, ReplicaId, ReplicaSet, ShardId};
 
-use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, Now, TransferRequest};
-
-/// The timeouts, worked out once from the settings.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The length of a slot.
-    pub slot: Duration,
-    /// A silence this long marks a node as crashed.
-    pub crash: Duration,
-    /// Long enough for news to reach every node, the arbiter's included. Second-hand trouble must last this
-    /// long before a node acts on it, however short `crash_after` is.
-    pub settle: Duration,
-    /// A disk or a call that makes no progress for this long is hung.
-    pub hung: Duration,
-    /// How far two slot clocks may differ.
-    pub skew: Duration,
-}
-
-impl Limits {
-    pub fn new(config: &Config) -> Self {
-        let (slot, tuning) = (config.settings.slot(), config.tuning);
-        // After K losses the next frame is due K+1 slots after the last. The half slot lets it arrive.
-        let crash = slot * tuning.crash_after + slot / 2;
-        Self {
-            slot,
-            crash,
-            settle: crash.clamp(slot * 50, slot * 200),
-            hung: slot * tuning.hung_after,
-            skew: Duration::from_micros(tuning.skew_bound_micros.into()),
-        }
-    }
-}
+use crate::{Action, CallId, Config, Counters, Event, Fatal, Names, Now, Timing, TransferRequest};
 
 pub struct Context {
     pub config: Config,
-    pub limits: Limits,
+    pub timing: Timing,
     pub incarnation: Incarnation,
     /// Time that passed while this process was running. Every timeout counts in it, so a node that was
     /// paused does not blame others for what it missed itself.
@@ -60,7 +29,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config, now: Now) -> Self {
         let mut context = Self {
-            limits: Limits::new(&config),
+            timing: Timing::new(&config.settings, &config.tuning),
             incarnation: Incarnation(config.seed),
             config,
             awake: Moment(0),
@@ -80,50 +49,48 @@ impl Context {
         self.incarnation = Incarnation(Digest(self.incarnation.0).then(&[self.me().0]).0);
     }
 
-    /// How much of a log a joiner fetches in one round trip. Small parts must not hold it below a sequencer's pace,
+    /// How much of a log a joiner fetches in one round trip. Small parts must not keep it below a sequencer's pace,
     /// and the smallest entry takes a whole block of the log.
-    pub fn stretch_bytes(&self) -> usize {
+    pub fn log_range_bytes(&self) -> usize {
         const SIXTEEN_BLOCKS: u32 = 64 * 1024;
         let frame = if Bug::FetchLessThanAFrame.is_planted() { 0 } else { self.config.settings.frame_bytes };
         let blocks = if Bug::FetchFewBlocks.is_planted() { 0 } else { SIXTEEN_BLOCKS };
         self.config.tuning.part_bytes.max(frame).max(blocks) as usize
     }
 
-    pub fn me(&self) -> NodeId {
-        self.config.me
+    pub fn me(&self) -> ReplicaId {
+        self.grid().replica_of(self.config.me)
     }
 
     pub fn grid(&self) -> Grid {
         self.config.grid
     }
 
-    /// Routes that have been found are kept, as their nodes may come back.
-    pub fn set_grid(&mut self, grid: Grid) {
-        let Config { datagram_bytes, .. } = &mut self.config;
-        datagram_bytes.resize(datagram_bytes.len().max(grid.size()), Config::MIN_DATAGRAM_BYTES);
-        self.config.grid = grid;
-    }
-
     pub fn shard(&self) -> ShardId {
-        self.grid().shard_of(self.me())
+        self.grid().shard_of(self.config.me)
     }
 
-    /// Every node of the grid but this one.
-    pub fn others(&self) -> NodeSet {
-        self.grid().nodes().without(self.me())
+    /// The shard's replicas, as this node's cluster file has them.
+    pub fn replicas(&self) -> ReplicaSet {
+        self.grid().replica_ids()
     }
 
-    /// The other nodes that hold this node's shard.
-    pub fn shard_peers(&self) -> NodeSet {
-        self.grid().replicas_of(self.shard()).without(self.me())
+    /// All of them but this one.
+    pub fn others(&self) -> ReplicaSet {
+        self.replicas().without(self.me())
     }
 
-    pub fn name(&self, node: NodeId) -> Names {
-        Names::one(self.grid(), node)
+    /// The process that is this replica of the shard.
+    pub fn node(&self, replica: ReplicaId) -> NodeId {
+        self.grid().node(replica, self.shard())
     }
 
-    pub fn names(&self, nodes: NodeSet) -> Names {
-        Names::all(self.grid(), nodes)
+    pub fn name(&self, node: ReplicaId) -> Names {
+        Names::one(self.shard(), node)
+    }
+
+    pub fn names(&self, nodes: ReplicaSet) -> Names {
+        Names::all(self.shard(), nodes)
     }
 
     pub fn since(&self, earlier: Moment) -> Duration {
@@ -147,10 +114,10 @@ impl Context {
         self.act(Action::Disk(job));
     }
 
-    pub fn call(&mut self, to: NodeId, request: TransferRequest) -> CallId {
+    pub fn call(&mut self, to: ReplicaId, request: TransferRequest) -> CallId {
         self.calls_made += 1;
         let call = CallId(self.calls_made);
-        self.act(Action::Call { call, to, request });
+        self.act(Action::Call { call, to: self.node(to), request });
         call
     }
 
@@ -158,6 +125,23 @@ impl Context {
     pub fn stop(&mut self, why: Fatal) {
         self.act(Action::Stop(why));
         self.stopped = true;
+    }
+}
+
+#[cfg(test)]
+impl Context {
+    /// That of `r0s0`, the first of two replicas, with the default settings.
+    pub fn example() -> Self {
+        let config = Config {
+            cluster: types::ClusterId(7),
+            grid: Grid::new(2, 1),
+            me: NodeId(0),
+            settings: types::Settings::default(),
+            tuning: types::Tuning::default(),
+            receive_buffer_bytes: 1 << 20,
+            seed: 1,
+        };
+        Self::new(config, Now { monotonic: Moment(0), wall: types::UnixTime(0), slot_clock_error: 0 })
     }
 }
 

@@ -3,37 +3,37 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use types::{Digest, Epoch, Grid, NodeId, NodeSet, ShardId, Slot};
+use types::{Digest, Epoch, ReplicaId, ReplicaSet, ShardId, Slot};
 
-/// One or more nodes, with the grid that gives them their names.
+/// Some of one shard's replicas, for people to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Names {
-    grid: Grid,
-    /// The nodes.
-    pub nodes: NodeSet,
+    shard: ShardId,
+    /// The replicas.
+    pub replicas: ReplicaSet,
 }
 
 impl Names {
-    pub(crate) fn all(grid: Grid, nodes: NodeSet) -> Self {
-        Self { grid, nodes }
+    /// These replicas of `shard`.
+    pub fn all(shard: ShardId, replicas: ReplicaSet) -> Self {
+        Self { shard, replicas }
     }
 
-    pub(crate) fn one(grid: Grid, node: NodeId) -> Self {
-        Self::all(grid, NodeSet::only(node))
+    pub(crate) fn one(shard: ShardId, replica: ReplicaId) -> Self {
+        Self::all(shard, ReplicaSet::only(replica))
     }
 }
 
 impl fmt::Display for Names {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Names travel in datagrams, so the grid may have no shards. A node of a removed replica still has a name.
-        let nodes = self.nodes.filter(|_| self.grid.shards > 0);
-        let names: Vec<_> = nodes.iter().map(|node| self.grid.name(node)).collect();
+        let names: Vec<_> =
+            self.replicas.iter().map(|replica| format!("r{}s{}", replica.0, self.shard.0)).collect();
         f.write_str(if names.is_empty() { "nobody" } else { "" })?;
         f.write_str(&names.join(", "))
     }
 }
 
-/// Why a node that is alive should be left out, if its shard can do without it. Each node judges itself.
+/// Why a node that is alive should be left out, if its shard can do without it. Each node decides that for itself.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::IntoStaticStr, thiserror::Error,
 )]
@@ -85,12 +85,25 @@ pub enum Reason {
     ClockSetBack,
 }
 
+impl Reason {
+    /// The members whose fault it is.
+    pub(crate) fn blamed(self) -> ReplicaSet {
+        match self {
+            Self::Silent(names)
+            | Self::OneWayPartition(names)
+            | Self::Absent(names)
+            | Self::Unhealthy(names, _) => names.replicas,
+            _ => ReplicaSet::EMPTY,
+        }
+    }
+}
+
 /// What set off a change of epoch. A member that seals because another has takes over that one's cause, so whoever
 /// proposes the next configuration can put the first cause in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cause {
     /// The member that sealed of its own accord.
-    pub seen_by: NodeId,
+    pub seen_by: ReplicaId,
     /// Why it did.
     pub reason: Reason,
 }
@@ -115,7 +128,7 @@ pub enum Drain {
 /// Why a member does not leave yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum DrainBlocker {
-    /// No other replica is fit and means to stay.
+    /// No other replica is healthy and means to stay.
     #[error("it is the last replica of shard {}", .shard.0)]
     LastReplica {
         /// Its shard.
@@ -145,7 +158,7 @@ pub enum DrainBlocker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Stuck {
     /// No replica of the shard has sealed, and not all of them have come back (Rule 10).
-    #[error("shard {} waits for {missing}, which may hold slots that no other replica has", .shard.0)]
+    #[error("shard {} waits for {missing}, which may have slots that no other replica has", .shard.0)]
     Missing {
         /// The shard.
         shard: ShardId,
@@ -158,18 +171,12 @@ pub enum Stuck {
         /// The shard.
         shard: ShardId,
     },
-    /// Nodes that no epoch can do without cannot hear each other.
-    #[error("{0} are all needed, but do not all hear each other")]
-    Split(Names),
     /// Replicas of the shard disagree, and nobody guesses which is right (Rule 4).
     #[error("the replicas of shard {} disagree", .shard.0)]
     Diverged {
         /// The shard.
         shard: ShardId,
     },
-    /// Its first slot would be too far ahead of the wall clocks that have been heard (Rule 5).
-    #[error("ledger time is over 5 s ahead of most wall clocks, or fewer than two machines are heard")]
-    TimeAhead,
 }
 
 /// What two replicas disagreed about.
@@ -240,9 +247,11 @@ pub enum Event {
     )]
     FeedDamaged { reason: String },
     #[error(
-        "repairs to {to} keep being lost, so heartbeats are padded to test each path; if this lasts, lower `mtu`"
+        "retransmissions to {to} keep being lost, so heartbeats are padded to test each path; if this lasts, lower `mtu`"
     )]
     RetransmissionsLost { to: Names },
+    #[error("gave up the session with {router}: {why}")]
+    SessionBroken { router: String, why: &'static str },
     #[error("this node is unhealthy: {0}")]
     Unhealthy(Unhealthy),
     #[error("this node is healthy again")]
@@ -320,7 +329,7 @@ mod tests {
 
     #[test]
     fn a_cold_start_names_the_missing_replica_even_if_its_replica_was_removed() {
-        let missing = Names::one(Grid { replicas: 2, shards: 2 }, NodeId(5));
+        let missing = Names::one(ShardId(1), ReplicaId(2));
         assert!(Stuck::Missing { shard: ShardId(1), missing }.to_string().contains("waits for r2s1,"));
     }
 }

@@ -1,7 +1,7 @@
 //! A replica's part in the feed: handing committed entries' trails to the disk, scrubbing the files, and filling gaps
 //! from other replicas.
 //!
-//! Readers appear nowhere here. They read the files, and so they cannot hold up a slot.
+//! Readers appear nowhere here. They read the files, and so they cannot delay a slot.
 
 use std::time::Duration;
 
@@ -10,13 +10,13 @@ use ledger::Ledger;
 use storage::{FeedRepair, Job};
 use types::feed::Scrubbed;
 use types::planted::Bug;
-use types::{Moment, NodeId, NodeSet, Slot};
+use types::{Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::{Context, Pace};
 use crate::recovery::join::choose_source;
 use crate::{CallId, Event, TransferReply, TransferRequest};
 
-/// Trails are gathered for this many slots, which makes for fewer and larger writes.
+/// Trails are batched for this many slots, which makes for fewer and larger writes.
 const SLOTS_BETWEEN_WRITES: u32 = 8;
 /// The most trails in one job, so that readers see a backlog go by in steps.
 const JOB_BYTES: usize = 8 << 20;
@@ -50,7 +50,7 @@ pub struct Feed {
     writing: Option<Slot>,
     next_write: Moment,
     gap_repair: GapRepair,
-    source: NodeId,
+    source: ReplicaId,
     pace: Pace,
     scrub: Scrub,
     has_gap: bool,
@@ -76,7 +76,7 @@ impl Feed {
         self.written
     }
 
-    /// Whether the files lacked entries that they have room for, when last looked at.
+    /// Whether the files lacked entries that they have space for, when last looked at.
     pub fn has_gap(&self) -> bool {
         self.has_gap
     }
@@ -93,7 +93,7 @@ impl Feed {
         let trails = ledger.take_trails(JOB_BYTES);
         if let Some(last) = trails.last() {
             self.writing = Some(last.slot());
-            self.next_write = cx.awake + cx.limits.slot * SLOTS_BETWEEN_WRITES;
+            self.next_write = cx.awake + cx.timing.slot * SLOTS_BETWEEN_WRITES;
             cx.run(Job::AppendFeed(trails));
         }
     }
@@ -122,7 +122,7 @@ impl Feed {
     }
 
     /// Once a slot. `sources` are its shard's other members, if it is one. Without any it still replaces damaged files.
-    pub fn repair(&mut self, cx: &mut Context, sources: NodeSet) {
+    pub fn repair(&mut self, cx: &mut Context, sources: ReplicaSet) {
         match self.gap_repair {
             GapRepair::Resting if self.pace.allows(cx.awake) => {
                 // Each round asks another replica, as the last may have had the same gap.
@@ -134,7 +134,7 @@ impl Feed {
                 let call = cx.call(self.source, TransferRequest::Feed(gap));
                 self.gap_repair = GapRepair::Asking { gap, call, made: cx.awake };
             }
-            GapRepair::Asking { made, .. } if cx.since(made) > cx.limits.hung * 5 => self.rest(cx),
+            GapRepair::Asking { made, .. } if cx.since(made) > cx.timing.hung * 5 => self.rest(cx),
             _ => {}
         }
     }

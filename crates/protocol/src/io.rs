@@ -26,17 +26,10 @@ pub struct Config {
     pub settings: Settings,
     /// Its own choices.
     pub tuning: Tuning,
-    /// For each node, the largest UDP payload that reaches it. At least [`Config::MIN_DATAGRAM_BYTES`].
-    pub datagram_bytes: Vec<usize>,
     /// How many bytes of frames can wait in the socket before the kernel drops one.
     pub receive_buffer_bytes: usize,
     /// Where incarnations come from. It must be fresh for each process (Rule 8).
     pub seed: u64,
-}
-
-impl Config {
-    /// Every IP network carries this much, and the longest header fits in it.
-    pub const MIN_DATAGRAM_BYTES: usize = 480;
 }
 
 /// The host's clocks at one instant.
@@ -115,6 +108,8 @@ pub enum BackupReadRequest {
     Committed {
         /// The caller's last entry.
         after: Slot,
+        /// It waits for an entry in this slot or a later one (Rule 15). A slot up to `after` asks for nothing.
+        needed: Slot,
     },
     /// The cluster's secret, without which the log cannot be replayed.
     HashKey,
@@ -127,13 +122,13 @@ pub enum TransferReply {
     Checkpoint(Arc<Checkpoint>),
     /// The part's bytes.
     Part(Bytes),
-    /// The next stretch of the log.
-    Entries(Stretch),
+    /// The next range of the log.
+    Entries(LogRange),
     /// The source no longer has that. Only a newer checkpoint can help.
     Gone,
     /// The source is in another epoch, or has no log just now.
     NotNow,
-    /// The next stretch of the log, for a backup.
+    /// The next range of the log, for a backup.
     Committed {
         /// The entries.
         entries: Vec<Entry>,
@@ -144,9 +139,9 @@ pub enum TransferReply {
     HashKey(HashKey),
 }
 
-/// A stretch of a source's log, and where that log stood when it was read.
+/// A range of a source's log, and where that log stood when it was read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stretch {
+pub struct LogRange {
     /// The entries. The last few may not be committed yet.
     pub entries: Vec<Entry>,
     /// Entries up to this slot are committed.
@@ -157,6 +152,6 @@ pub struct Stretch {
     pub lag_bytes: u64,
     /// How much of that these entries took up. Small entries take much more than their own size.
     pub covered_bytes: u64,
-    /// The `after` of the next few stretches, so that they can be asked for together.
+    /// The `after` of the next few ranges, so that they can be asked for together.
     pub next_starts: Vec<Slot>,
 }

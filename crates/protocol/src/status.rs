@@ -15,10 +15,12 @@ pub struct Status {
     /// The newest epoch that it knows.
     pub epoch: Epoch,
     /// That epoch's members.
+    #[serde(with = "types::node_list")]
     pub members: NodeSet,
     /// Why that epoch began.
     pub reason: String,
     /// The nodes whose frames arrive.
+    #[serde(with = "types::node_list")]
     pub hears: NodeSet,
     /// How many replicas it knows of.
     pub replicas: u8,
@@ -32,7 +34,7 @@ pub struct Status {
     pub ledger_time: UnixTime,
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
     pub lead_nanos: i64,
-    /// How far the farthest member's slot clock is ahead of its own (or behind, if negative).
+    /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
     /// Why the others should do without it, if they can.
     pub unhealthy: Option<Unhealthy>,
@@ -46,9 +48,9 @@ pub struct Status {
     pub throttle: u8,
     /// Its latest checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
-    /// Whether its feed lacks changes that it has room for, with older ones before them.
+    /// Whether its feed lacks changes that it has space for, with older ones before them.
     pub feed_has_gap: bool,
-    /// Its accounts and idempotency table entries.
+    /// Its accounts and idempotency table.
     pub ledger: Option<ledger::Stats>,
     /// Totals since the process started.
     pub counters: Counters,
@@ -147,12 +149,8 @@ pub struct CheckpointStatus {
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
-    /// Answers that the sequencer gave with a position.
-    pub decided: u64,
-    /// Requests that the sequencer refused.
-    pub refused: u64,
-    /// Requests whose fate the sequencer could not learn.
-    pub unknown: u64,
+    /// Commands that its sequencer took and answered.
+    pub applied: u64,
     /// Commands that the sequencer framed again in a new epoch.
     pub resent: u64,
     /// Slots that the sequencer closed.

@@ -11,7 +11,7 @@ use crate::SendWindows;
 pub struct RouterConfig {
     /// Gateways of any other cluster are turned away.
     pub cluster: ClusterId,
-    /// Gives the node its name.
+    /// Gives the process its name.
     pub grid: Grid,
     /// The node.
     pub me: NodeId,

@@ -166,7 +166,7 @@ impl<C: Cipher> Connection<C> {
         self.response_batch.is_due(now) || self.path.as_ref().is_some_and(Path::has_output)
     }
 
-    /// Ends a connection that has kept the node waiting for too long.
+    /// Ends a connection that has kept the router waiting for too long.
     pub fn check_time(&self, now: Moment, shared: &Shared) -> Result<(), Goodbye> {
         if !self.is_greeted && now - self.opened > shared.limits.hello {
             Err(too_slow("no hello came in time"))
@@ -243,7 +243,7 @@ impl<C: Cipher> Connection<C> {
             (ToNode::Hello { version, cluster }, false) => {
                 check_hello(version, cluster, intake.shared)?;
                 self.is_greeted = true;
-                ToGateway::Welcome(intake.shared.config.me).encode(&mut self.outbox);
+                ToGateway::Welcome(intake.shared.config.me.0 as u8).encode(&mut self.outbox);
                 self.path.take_if(|_| version == STREAM_ONLY_VERSION);
                 if let Some(path) = &self.path {
                     path.offer(&mut self.outbox);
@@ -274,15 +274,15 @@ impl<C: Cipher> Connection<C> {
         let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
         for (tag, request) in requests {
             let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
-            if !self.permissions.allow(request.kind) {
+            let outcome = if !self.permissions.allow(request.kind) {
                 counters.forbidden.add(1);
-                self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::FORBIDDEN));
+                Outcome::FORBIDDEN
             } else if !request.is_valid() && serving {
                 invalid += 1;
-                self.response_batch.refuse(now, tag, &Answer::undecided(Outcome::INVALID));
+                Outcome::INVALID
             } else if !granted.try_spend(shard, cost) {
                 refused += 1;
-                self.response_batch.refuse(now, tag, &Answer::undecided(refusal));
+                refusal
             } else {
                 self.in_flight[shard.index()] += cost;
                 self.response_batch.expect(group);
@@ -295,7 +295,10 @@ impl<C: Cipher> Connection<C> {
                     cost,
                 };
                 core.push_request(tickets.issue(origin), &request);
-            }
+                continue;
+            };
+            core.note_refusal(&request, outcome);
+            self.response_batch.refuse(now, tag, &Answer::undecided(outcome));
         }
         granted.drain(|shard, rest| shared.in_flight_limits[shard.index()].give_back_unused(rest));
         refusals.add(refused);
@@ -311,10 +314,12 @@ impl<C: Cipher> Connection<C> {
         granted: &mut ShardCosts,
     ) {
         let mut dearest = 0;
-        for (_, request) in requests.filter(|(_, it)| self.permissions.allow(it.kind) && it.is_valid()) {
-            let cost = request.cost();
-            granted.add(shared.shard_for(request.account), cost as u32);
-            dearest = dearest.max(cost);
+        for (_, request) in requests {
+            if self.permissions.allow(request.kind) && request.is_valid() {
+                let cost = request.cost();
+                granted.add(shared.shard_for(request.account), cost as u32);
+                dearest = dearest.max(cost);
+            }
         }
         granted.replace_each(|shard, wanted| {
             shared.in_flight_limits[shard.index()].take(

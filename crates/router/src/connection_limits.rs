@@ -13,7 +13,7 @@ use crate::{Goodbye, Shared};
 pub struct Permissions([u64; 4]);
 
 impl Permissions {
-    /// The kinds for which `is_allowed` holds.
+    /// The kinds for which `is_allowed` is true.
     pub fn new(is_allowed: impl Fn(Kind) -> bool) -> Self {
         let mut bits = [0; 4];
         for kind in (0..=u8::MAX).filter(|&kind| is_allowed(Kind(kind))) {

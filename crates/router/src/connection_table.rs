@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::planted::Bug;
 use types::{Answer, Moment};
 
 use crate::connection::{Connection, Intake};
@@ -44,7 +45,9 @@ struct ConnectionEntry<S: Stream> {
 
 impl<S: Stream> ConnectionTable<S> {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let batching_timeout = BATCHING_SLOTS * shared.config.slot;
+        // A router with a machine of its own can afford more packets, so that a slow shard delays the others' answers less.
+        let slot = shared.config.slot;
+        let batching_timeout = if shared.config.me.is_router() { slot / 2 } else { BATCHING_SLOTS * slot };
         Self {
             shared,
             all: Vec::new(),
@@ -82,6 +85,10 @@ impl<S: Stream> ConnectionTable<S> {
         for index in 0..self.all.len() {
             self.mark_ready(index);
         }
+    }
+
+    pub fn is_open(&self, index: usize) -> bool {
+        self.all[index].open.is_some()
     }
 
     pub fn any_is_ready(&self) -> bool {
@@ -184,7 +191,7 @@ impl<S: Stream> ConnectionTable<S> {
 
     fn leave_orphans(&mut self, index: usize, orphans: usize) {
         self.all[index].orphans = orphans;
-        if orphans == 0 {
+        if orphans == 0 || Bug::ReuseConnectionIndex.is_planted() {
             self.free.push(index);
         }
     }

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use types::{Answer, Request, Ticket};
+use types::{Answer, Outcome, Request, Ticket};
 
 use crate::Goodbye;
 
@@ -74,6 +74,9 @@ pub trait DatagramSocket {
 pub trait CoreQueues {
     /// Queues an admitted request. Its ticket must come back from `take_answers` exactly once.
     fn push_request(&mut self, ticket: Ticket, request: &Request<'_>);
+
+    /// Learns that a request was refused, and so will not reach the core. Only a checker needs to know.
+    fn note_refusal(&mut self, _request: &Request<'_>, _outcome: Outcome) {}
 
     /// Whether the core is so far behind that no more requests should be admitted.
     fn is_full(&self) -> bool;

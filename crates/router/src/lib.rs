@@ -16,15 +16,20 @@
 //! A request's `connection` checks that it is allowed and valid, and charges its cost to its shard's `in_flight_limit`.
 //! It goes to the core with one of the `tickets`, which says where the answer belongs. The answer frees that cost, and
 //! waits in the `response_batch` for the others of its message.
+//!
+//! On the core thread, a [`Forwarder`] sends each admitted request to a replica of its shard, and sends it again if that
+//! replica fails. A [`Process`] joins it to the node's own replica, if there is one.
 
 mod config;
 mod connection;
 mod connection_limits;
 mod connection_table;
 mod controller;
+mod forwarding;
 mod in_flight_limit;
 pub mod io;
 mod path;
+mod process;
 mod quota_controller;
 mod response_batch;
 mod send_window;
@@ -37,8 +42,10 @@ pub use config::{ConnectionLimits, RouterConfig};
 pub use connection::Goodbye;
 pub use connection_limits::{Admitted, Caller, Permissions};
 pub use controller::Controller;
+pub use forwarding::{Forwarder, ForwarderConfig, ForwarderCounters, ForwarderStatus};
 pub use path::Path;
+pub use process::Process;
 pub use send_window::SendWindows;
 pub use sessions::Sessions;
 pub use shared::{RouterStats, Shared};
-pub use tickets::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of};
+pub use tickets::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of, shard_of};

@@ -1,7 +1,7 @@
-//! A connection's datagram transport, as the node sees it: the reliable channel, its keys, and where its datagrams go.
+//! A connection's datagram transport, as the router sees it: the reliable channel, its keys, and where its datagrams go.
 //!
 //! Datagrams are taken only from the host at the other end of the stream, and are sent only to the port from
-//! which the newest authentic one came. So nobody, with or without a certificate, can aim a node at a third host.
+//! which the newest authentic one came. So nobody, with or without a certificate, can aim a router at a third host.
 
 use std::net::SocketAddr;
 

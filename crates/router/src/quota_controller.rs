@@ -8,9 +8,9 @@
 //! becomes what the greediest had in flight *when that request came*, scaled by the latency wanted over the latency that it had.
 //! (Scaling the present quota would cut it again and again while an old queue drains.)
 //!
-//! All sequencers feed the same queue and see the same latency. If all wanted the same latency too, any quotas that added
-//! up to it would last, however unequal. So a sequencer with a smaller quota accepts a longer latency. It then grows
-//! while the others shrink, until all have the same, and no sequencer need hear of another. (FAST TCP shares a link
+//! All routers feed the same queue and see the same latency. If all wanted the same latency too, any quotas that added
+//! up to it would last, however unequal. So a router with a smaller quota accepts a longer latency. It then grows
+//! while the others shrink, until all have the same, and no router need hear of another. (FAST TCP shares a link
 //! in much this way.)
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ use types::Moment;
 
 use crate::in_flight_limit::InFlightLimit;
 
-/// How long the sequencer is watched before it is evaluated again, and the latency that is allowed unless it is swamped.
+/// How long the shard is watched before it is evaluated again, and the latency that is allowed unless it is swamped.
 const WINDOW: Duration = Duration::from_millis(250);
 /// The latency that is allowed if it is, so that it is soon normal again.
 const SHORT_LATENCY: Duration = Duration::from_millis(30);
@@ -31,7 +31,7 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(16);
 /// detect again.
 const CALM_WINDOWS: usize = 4;
 /// It is also lifted after this many with under half the answers that there were. The latency may then be a slow disk's,
-/// which no quota shortens. Fewer can be another sequencer's backlog going through.
+/// which no quota shortens. Fewer can be another router's backlog going through.
 const LEAN_WINDOWS: usize = 4;
 /// A quota never aims at a queue of fewer requests than this, as a slow disk makes long latencies without any queue. It
 /// counts requests and not their cost, which is only an upper bound: a trickle of reads can cost this much.
@@ -50,6 +50,8 @@ pub struct QuotaController {
     /// How many requests had been answered when this window began.
     answers_before: usize,
     sampled_at: Moment,
+    /// The most that some connection is known to have in flight.
+    peak_in_flight: usize,
     timed: Option<Timed>,
     window: Window,
     quota_state: Option<QuotaState>,
@@ -92,7 +94,9 @@ impl QuotaController {
     /// Call it at least once a slot.
     pub fn review(&mut self, now: Moment, in_flight_limit: &InFlightLimit) {
         let taken = in_flight_limit.taken();
-        self.answered = in_flight_limit.answered();
+        let answered_before = std::mem::replace(&mut self.answered, in_flight_limit.answered());
+        // A connection that has not sent again still has what it had, less at most all that was answered.
+        self.peak_in_flight = self.peak_in_flight.saturating_sub(self.answered - answered_before);
         self.window.least_taken = self.window.least_taken.min(taken);
         if now - self.window.since >= WINDOW {
             let total = in_flight_limit.answers();
@@ -115,7 +119,8 @@ impl QuotaController {
         }
         if now - self.sampled_at >= SAMPLE_EVERY {
             self.sampled_at = now;
-            let peak_in_flight = in_flight_limit.take_peak_in_flight();
+            let peak_in_flight = in_flight_limit.take_peak_in_flight().max(self.peak_in_flight);
+            self.peak_in_flight = peak_in_flight;
             if self.timed.is_none() && peak_in_flight > 0 && taken > 0 {
                 self.timed =
                     Some(Timed { came: now, number: self.answered + taken, queue: taken, peak_in_flight });
@@ -129,7 +134,7 @@ impl QuotaController {
             self.window;
         let (answered, excess) =
             (self.answered - answered_before, (taken + refused).saturating_sub(taken_before));
-        // A long stall can fill one window, but its backlog drains in the next. If no answer came, the sequencer is
+        // A long stall can fill one window, but its backlog drains in the next. If no answer came, the shard is
         // waiting for a failover, and has shown nothing about its speed.
         let is_standing = answered > 0 && least_taken > answered / 2;
         let has_queue = answered > 0 && least_taken > answered / 8;
@@ -181,8 +186,8 @@ mod tests {
 
     use super::*;
 
-    /// Runs a sequencer for as many milliseconds as `speeds` lists. Returns the requests refused, and left waiting.
-    fn run_sequencer(offered: usize, speeds: impl IntoIterator<Item = usize>) -> (usize, usize) {
+    /// Runs a shard for as many milliseconds as `speeds` lists. Returns the requests refused, and left waiting.
+    fn run_shard(offered: usize, speeds: impl IntoIterator<Item = usize>) -> (usize, usize) {
         let (in_flight_limit, mut quota_controller, mut refused) =
             (InFlightLimit::new(500_000), QuotaController::default(), 0);
         for (millis, speed) in (0..).zip(speeds) {
@@ -195,8 +200,8 @@ mod tests {
     }
 
     #[test]
-    fn a_sequencer_that_cannot_keep_up_soon_queues_only_a_quarter_of_a_second() {
-        let (refused, waiting) = run_sequencer(400, [200; 2_000]);
+    fn a_shard_that_cannot_keep_up_soon_queues_only_a_quarter_of_a_second() {
+        let (refused, waiting) = run_shard(400, [200; 2_000]);
         assert!(refused > 0 && waiting <= 200 * 250, "{refused} refused, {waiting} waiting");
     }
 
@@ -242,7 +247,7 @@ mod tests {
     }
 
     #[test]
-    fn hundreds_of_gateways_share_an_overloaded_sequencer_fairly_behind_a_short_queue() {
+    fn hundreds_of_gateways_share_an_overloaded_shard_fairly_behind_a_short_queue() {
         const SPEED: usize = 1_500;
         let asked = |gateway: usize| 1 + gateway % 12;
         let (in_flight_limit, mut quota_controller) =
@@ -269,25 +274,25 @@ mod tests {
         assert!(queue.len() < 80 * SPEED, "{} are waiting", queue.len());
     }
 
-    /// Four sequencers, whose windows begin at different times, feed one shard for eight seconds. Gateway `n` uses
-    /// sequencer `n % 4`. Returns what each gateway had decided in the last three.
+    /// Four routers, whose windows begin at different times, feed one shard for eight seconds. Gateway `n` uses
+    /// router `n % 4`. Returns what each gateway had decided in the last three.
     fn share_a_shard(asked: impl Fn(u64, usize) -> usize) -> [usize; 480] {
         const SPEED: usize = 1_500;
-        let mut sequencers = [(); 4].map(|()| (InFlightLimit::new(1 << 18), QuotaController::default()));
+        let mut routers = [(); 4].map(|()| (InFlightLimit::new(1 << 18), QuotaController::default()));
         let (mut queue, mut in_flight, mut decided) = (VecDeque::new(), [0; 480], [0; 480]);
         for millis in 0..8_000 {
             for (gateway, in_flight) in in_flight.iter_mut().enumerate() {
-                let granted = sequencers[gateway % 4].0.take(*in_flight, asked(millis, gateway), 1);
+                let granted = routers[gateway % 4].0.take(*in_flight, asked(millis, gateway), 1);
                 *in_flight += granted;
                 queue.extend(iter::repeat_n(gateway, granted));
             }
             for gateway in queue.drain(..SPEED.min(queue.len())) {
-                let (in_flight_limit, _) = &sequencers[gateway % 4];
+                let (in_flight_limit, _) = &routers[gateway % 4];
                 in_flight[gateway] -= 1;
                 decided[gateway] += usize::from(millis >= 5_000);
                 in_flight_limit.give_back(1);
             }
-            for ((in_flight_limit, quota_controller), offset) in sequencers.iter_mut().zip(0..) {
+            for ((in_flight_limit, quota_controller), offset) in routers.iter_mut().zip(0..) {
                 quota_controller.review(Moment((millis + offset * 70) * 1_000_000), in_flight_limit);
             }
         }
@@ -296,15 +301,15 @@ mod tests {
     }
 
     #[test]
-    fn the_greedy_gateways_of_different_sequencers_get_the_same() {
+    fn the_greedy_gateways_of_different_routers_get_the_same() {
         let size = |gateway: usize| 1 + gateway / 4 % 12;
         let even = share_a_shard(|_, gateway| size(gateway));
         let uneven = share_a_shard(|_, gateway| size(gateway) * (1 + gateway % 4));
-        let one_sequencer_late =
+        let one_router_late =
             share_a_shard(
                 |millis, gateway| if gateway % 4 == 0 && millis < 3_000 { 1 } else { size(gateway) },
             );
-        for decided in [even, uneven, one_sequencer_late] {
+        for decided in [even, uneven, one_router_late] {
             let greedy = &decided[44..48];
             assert!(greedy.iter().all(|it| it.abs_diff(greedy[0]) < greedy[0] / 20), "{greedy:?}");
             assert!(decided[0].abs_diff(3_000) < 30, "a modest gateway got {}", decided[0]);
@@ -312,10 +317,37 @@ mod tests {
     }
 
     #[test]
+    fn a_flooder_that_sends_in_bursts_does_not_get_a_modest_gateway_refused() {
+        const SPEED: usize = 200;
+        for burst_every in [20, 35, 50, 90] {
+            let (in_flight_limit, mut quota_controller) =
+                (InFlightLimit::new(60_000), QuotaController::default());
+            let (mut queue, mut in_flight) = (VecDeque::new(), [0; 2]);
+            for millis in 0..3_000 {
+                let burst = (millis % burst_every == 0).then_some((1, 100_000));
+                for (gateway, asked) in iter::once((0, 2)).chain(burst) {
+                    let granted = in_flight_limit.take(in_flight[gateway], asked, 1);
+                    assert!(
+                        gateway == 1 || granted == asked,
+                        "refused after {millis} ms, with bursts every {burst_every}"
+                    );
+                    in_flight[gateway] += granted;
+                    queue.extend(iter::repeat_n(gateway, granted));
+                }
+                for gateway in queue.drain(..SPEED.min(queue.len())) {
+                    in_flight[gateway] -= 1;
+                    in_flight_limit.give_back(1);
+                }
+                quota_controller.review(Moment(millis * 1_000_000), &in_flight_limit);
+            }
+        }
+    }
+
+    #[test]
     fn a_stall_that_fills_one_window_is_not_taken_for_a_slow_shard_even_if_its_backlog_drains_slowly() {
         for before in 500..750 {
             let speeds = [vec![1_200; before], vec![0; 330], vec![1_200; 1_500]].concat();
-            assert_eq!(run_sequencer(1_000, speeds).0, 0, "the stall began after {before} ms");
+            assert_eq!(run_shard(1_000, speeds).0, 0, "the stall began after {before} ms");
         }
     }
 
@@ -323,7 +355,7 @@ mod tests {
     fn the_backlog_of_a_failover_is_never_refused_wherever_it_falls_in_a_window() {
         for (before, stall) in (500..750).flat_map(|before| [(before, 150), (before, 330)]) {
             let speeds = [vec![2_000; before], vec![0; stall], vec![2_000; 600]].concat();
-            assert_eq!(run_sequencer(1_000, speeds), (0, 0));
+            assert_eq!(run_shard(1_000, speeds), (0, 0));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! When gateways may send.
 //!
-//! A message costs the node a hundred times what a request does. A quiet sequencer lets gateways send at once. A
-//! busy one gives each a send window in every period, so that requests gather into fewer messages. The period is the
-//! shortest that keeps the sequencer within its budget of messages, since every request waits half of it on average.
+//! A message costs the router a hundred times what a request does. A quiet router lets gateways send at once. A
+//! busy one gives each a send window in every period, so that requests are batched into fewer messages. The period is the
+//! shortest that keeps the router within its budget of messages, since every request waits half of it on average.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const WINDOW: Duration = Duration::from_millis(25);
 /// follows it is the worst time to end the send windows. Each change also costs a write to every gateway's stream.
 const WINDOWS_TO_SHORTEN: u32 = 8;
 
-/// The bounds within which a sequencer chooses its period.
+/// The bounds within which a router chooses its period.
 #[derive(Clone, Copy, Debug)]
 pub struct SendWindows {
     /// The messages in a second that it aims to stay under.
@@ -40,7 +40,7 @@ pub struct Traffic {
     pub requests: u64,
 }
 
-/// Chooses the sequencer's period.
+/// Chooses the router's period.
 #[derive(Debug, Default)]
 pub struct Pacer {
     send_windows: SendWindows,
@@ -125,15 +125,15 @@ impl Phase {
 mod tests {
     use super::*;
 
-    /// A sequencer whose gateways all send at random times, at the same rate.
+    /// A router whose gateways all send at random times, at the same rate.
     #[derive(Default)]
-    struct Sequencer {
+    struct Router {
         pacer: Pacer,
         now: Moment,
         total: Traffic,
     }
 
-    impl Sequencer {
+    impl Router {
         /// The period in microseconds after each of 20 windows.
         fn run(&mut self, gateways: f64, requests_per_s: f64) -> Vec<u128> {
             let window = |_| {
@@ -151,44 +151,44 @@ mod tests {
     }
 
     #[test]
-    fn a_quiet_sequencer_has_no_send_windows() {
-        assert_eq!(Sequencer::default().run(2_000.0, 40_000.0), [0; 20]);
+    fn a_quiet_router_has_no_send_windows() {
+        assert_eq!(Router::default().run(2_000.0, 40_000.0), [0; 20]);
     }
 
     #[test]
-    fn a_busy_sequencer_soon_settles_on_the_shortest_period_within_its_budget() {
-        assert_eq!(Sequencer::default().run(4.0, 1e6)[4..], [250; 16]);
-        assert_eq!(Sequencer::default().run(90.0, 4e5)[4..], [2_000; 16]);
+    fn a_busy_router_soon_settles_on_the_shortest_period_within_its_budget() {
+        assert_eq!(Router::default().run(4.0, 1e6)[4..], [250; 16]);
+        assert_eq!(Router::default().run(90.0, 4e5)[4..], [2_000; 16]);
     }
 
     #[test]
     fn the_period_is_capped_however_many_gateways_there_are() {
-        assert_eq!(Sequencer::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
+        assert_eq!(Router::default().run(2_000.0, 3e6)[4..], [4_000; 16]);
     }
 
     #[test]
     fn a_larger_budget_shortens_the_period_and_a_higher_cap_lengthens_it() {
         let settled = |budget_per_s, longest| {
             let pacer = Pacer::new(SendWindows { budget_per_s, longest: Duration::from_millis(longest) });
-            Sequencer { pacer, ..Sequencer::default() }.run(500.0, 3e6)[19]
+            Router { pacer, ..Router::default() }.run(500.0, 3e6)[19]
         };
         assert_eq!([settled(260_000, 4), settled(50_000, 7), settled(50_000, 0)], [2_000, 6_000, 0]);
     }
 
     #[test]
     fn send_windows_shorten_and_end_as_traffic_falls() {
-        let mut sequencer = Sequencer::default();
-        sequencer.run(2_000.0, 3e6);
-        assert_eq!(sequencer.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
-        assert_eq!(sequencer.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
+        let mut router = Router::default();
+        router.run(2_000.0, 3e6);
+        assert_eq!(router.run(40.0, 1e6), [&[4_000; 7][..], &[1_000; 13]].concat());
+        assert_eq!(router.run(2_000.0, 10_000.0), [&[1_000; 7][..], &[0; 13]].concat());
     }
 
     #[test]
     fn a_pause_of_the_node_does_not_end_the_send_windows() {
-        let mut sequencer = Sequencer::default();
-        let before = sequencer.run(2_000.0, 3e6)[19];
-        sequencer.now = sequencer.now + 10 * WINDOW;
-        assert_eq!(sequencer.pacer.period(sequencer.now, sequencer.total).as_micros(), before);
+        let mut router = Router::default();
+        let before = router.run(2_000.0, 3e6)[19];
+        router.now = router.now + 10 * WINDOW;
+        assert_eq!(router.pacer.period(router.now, router.total).as_micros(), before);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use types::Moment;
 use types::gateway::MAX_MESSAGE_BYTES;
+use types::planted::Bug;
 
 use crate::connection::{Connection, Intake};
 use crate::connection_table::ConnectionTable;
@@ -119,7 +120,11 @@ impl<S: Stream> Sessions<S> {
         core.take_answers(|ticket, answer| {
             let origin = self.tickets.redeem(ticket);
             self.connections.deliver(now, origin, &answer);
-            self.costs.add(origin.shard, origin.cost);
+            if !Bug::LeakCostOfClosedConnection.is_planted()
+                || self.connections.is_open(origin.connection_index)
+            {
+                self.costs.add(origin.shard, origin.cost);
+            }
             self.answers.add(origin.shard, 1);
         });
         self.costs.drain(|shard, cost| self.shared.in_flight_limits[shard.index()].give_back(cost));

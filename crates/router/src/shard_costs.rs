@@ -7,28 +7,31 @@ use types::{Grid, ShardId};
 #[derive(Debug)]
 pub struct ShardCosts {
     costs: Box<[u32]>,
-    in_use: Vec<ShardId>,
+    /// The first `count` are in use. It has one more entry than there are shards, for `add` to write to.
+    in_use: Box<[ShardId]>,
+    count: usize,
 }
 
 impl ShardCosts {
     pub fn new(grid: Grid) -> Self {
-        Self { costs: grid.shard_ids().map(|_| 0).collect(), in_use: Vec::new() }
+        let shards = usize::from(grid.shards);
+        Self { costs: vec![0; shards].into(), in_use: vec![ShardId(0); shards + 1].into(), count: 0 }
     }
 
-    /// All additions must come before any other change.
+    /// All additions must come before any other change, and no cost is zero.
     #[inline]
     pub fn add(&mut self, shard: ShardId, cost: u32) {
         let total = &mut self.costs[shard.index()];
-        if *total == 0 {
-            self.in_use.push(shard);
-        }
+        // Accounts hash to shards at random, so a branch here would often be mispredicted.
+        self.in_use[self.count] = shard;
+        self.count += usize::from(*total == 0);
         *total += cost;
     }
 
     /// Replaces the cost of each shard that is in use.
     #[inline]
     pub fn replace_each(&mut self, mut replace: impl FnMut(ShardId, usize) -> usize) {
-        for &shard in &self.in_use {
+        for &shard in &self.in_use[..self.count] {
             let cost = &mut self.costs[shard.index()];
             *cost = replace(shard, *cost as usize) as u32;
         }
@@ -44,7 +47,7 @@ impl ShardCosts {
     /// Shows `take` the costs that are not zero, and sets them to zero.
     #[inline]
     pub fn drain(&mut self, mut take: impl FnMut(ShardId, usize)) {
-        for shard in self.in_use.drain(..) {
+        for &shard in &self.in_use[..std::mem::take(&mut self.count)] {
             let cost = std::mem::take(&mut self.costs[shard.index()]);
             if cost > 0 {
                 take(shard, cost as usize);

@@ -11,7 +11,7 @@ use types::{AccountId, Moment, ShardId, ShardMap};
 
 use crate::in_flight_limit::InFlightLimit;
 use crate::send_window::Traffic;
-use crate::{ConnectionLimits, RouterConfig};
+use crate::{ConnectionLimits, MAX_CONNECTIONS_PER_THREAD, RouterConfig};
 
 /// A core that has not flushed for this long, or for two slots if that is longer, counts as frozen.
 const HEARTBEAT: Duration = Duration::from_millis(20);
@@ -134,7 +134,8 @@ pub struct Shared {
 
 impl Shared {
     /// A router with no connections, whose node does not serve yet.
-    pub fn new(config: RouterConfig, limits: ConnectionLimits) -> Self {
+    pub fn new(config: RouterConfig, mut limits: ConnectionLimits) -> Self {
+        limits.connections = limits.connections.min(config.threads * MAX_CONNECTIONS_PER_THREAD);
         Self {
             config,
             limits,

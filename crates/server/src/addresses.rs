@@ -34,8 +34,11 @@ impl Route {
     fn to(name: &Address, mtu: Option<usize>) -> io::Result<Self> {
         let address = name.resolve()?;
         let mtu = mtu.map_or_else(|| net::host::route_mtu(address), Ok)?;
-        let room = mtu.saturating_sub(net::host::header_bytes(address) + ENVELOPE_BYTES);
-        Ok(Self { address, datagram_bytes: room.clamp(protocol::Config::MIN_DATAGRAM_BYTES, MAX_DATAGRAM) })
+        let space = mtu.saturating_sub(net::host::header_bytes(address) + ENVELOPE_BYTES);
+        Ok(Self {
+            address,
+            datagram_bytes: space.clamp(protocol::transport::MIN_DATAGRAM_BYTES, MAX_DATAGRAM),
+        })
     }
 }
 

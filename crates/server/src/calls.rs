@@ -42,7 +42,7 @@ pub const PEER_TERMS: Terms =
 pub enum PeerCall {
     /// To send and receive frames under this session's keys.
     FrameKeys,
-    /// For state or slots, which only a copy of the same shard may have.
+    /// For state or slots, which only a replica of the same shard may have.
     Transfer(TransferRequest),
     /// For state or committed slots, which only a backup may ask for in this way.
     BackupRead(BackupReadRequest),
@@ -175,12 +175,13 @@ fn answer(grid: Grid, me: NodeId, inbox: &Inbox, session: &mut Session, call: Pe
     match call {
         PeerCall::FrameKeys => keys::accept(peer?, session, inbox).map(|()| PeerReply::Done),
         PeerCall::Transfer(request) => {
-            let replica = peer.filter(|&peer| grid.shard_of(peer) == grid.shard_of(me))?;
+            let replica =
+                peer.filter(|&peer| !me.is_router() && grid.replicas_of(grid.shard_of(me)).contains(peer))?;
             inbox
                 .ask(CALL_TIMEOUT, |responder| Input::Call(replica, request, responder))
                 .map(PeerReply::Transfer)
         }
-        PeerCall::BackupRead(request) if caller.role() == Role::Backup => inbox
+        PeerCall::BackupRead(request) if caller.role() == Role::Backup && !me.is_router() => inbox
             .ask(CALL_TIMEOUT, |responder| Input::BackupRead(request, responder))
             .map(PeerReply::Transfer),
         PeerCall::BackupRead(_) => None,

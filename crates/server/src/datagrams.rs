@@ -12,7 +12,7 @@ use net::udp::{self, Arrivals, Departures};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
 use tls::{Decryptor, ENVELOPE_BYTES, Encryptor, Keyring, Rejection};
-use types::{Grid, Malformed, NodeId, NodeSet};
+use types::{Malformed, NodeId};
 
 use crate::keys::KeySignals;
 
@@ -66,7 +66,7 @@ pub(crate) struct Datagrams {
     socket: UdpSocket,
     peers: Vec<Peer>,
     /// The peers whose departures may not be empty.
-    unflushed: NodeSet,
+    unflushed: Vec<NodeId>,
     keyring: Keyring,
     /// A key that has encrypted this much is due for renewal.
     key_bytes: u64,
@@ -82,10 +82,10 @@ impl Datagrams {
         net::host::enlarge_buffers(&socket)?;
         Ok(Self {
             socket,
-            peers: (0..Grid::MAX_NODES)
+            peers: (0..NodeId::LIMIT)
                 .map(|_| Peer { departures: Departures::new(has_offload), ..Peer::default() })
                 .collect(),
-            unflushed: NodeSet::EMPTY,
+            unflushed: Vec::new(),
             keyring: Keyring::default(),
             key_bytes,
             arrivals: Arrivals::default(),
@@ -125,8 +125,11 @@ impl Datagrams {
         if self.peers[to.index()].departures.would_exceed_a_run(datagram.len() + ENVELOPE_BYTES) {
             self.flush_peer(to.index());
         }
-        self.unflushed = self.unflushed.with(to);
         let Peer { address, encryptor, signs, departures } = &mut self.peers[to.index()];
+        if departures.is_empty() {
+            signs.is_addressed.store(true, Relaxed);
+            self.unflushed.push(to);
+        }
         let is_queued = address.zip(encryptor.as_mut()).is_some_and(|(address, encryptor)| {
             if encryptor.encrypted_bytes() >= self.key_bytes {
                 signs.is_worn.store(true, Relaxed);
@@ -137,10 +140,13 @@ impl Datagrams {
     }
 
     pub(crate) fn flush(&mut self) {
-        std::mem::take(&mut self.unflushed).iter().for_each(|peer| self.flush_peer(peer.index()));
+        for at in 0..self.unflushed.len() {
+            self.flush_peer(self.unflushed[at].index());
+        }
+        self.unflushed.clear();
     }
 
-    /// A datagram that cannot be sent is one more loss, which the protocol retransmits.
+    /// A datagram that cannot be sent is one more loss, after which the protocol retransmits.
     fn flush_peer(&mut self, index: usize) {
         let sent = self.peers[index].departures.send(&self.socket);
         self.stats.sent += sent.datagrams as u64;

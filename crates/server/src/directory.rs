@@ -3,6 +3,7 @@
 //! One thread reads the file again and again. Each peer gets its threads when it is first met, and keeps them if
 //! its replica is removed, as that may be added again.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, net, thread};
@@ -26,12 +27,15 @@ pub(crate) struct Directory(Arc<Mutex<Known>>);
 struct Known {
     cluster: Arc<Cluster>,
     /// The last that was known of every node. One that has been removed may still be draining.
-    nodes: Vec<NodeConfig>,
+    nodes: BTreeMap<NodeId, NodeConfig>,
 }
 
 impl Directory {
     pub(crate) fn new(cluster: &Cluster) -> Self {
-        Self(Arc::new(Mutex::new(Known { cluster: Arc::new(cluster.clone()), nodes: cluster.nodes.clone() })))
+        Self(Arc::new(Mutex::new(Known {
+            cluster: Arc::new(cluster.clone()),
+            nodes: processes(cluster).collect(),
+        })))
     }
 
     /// The cluster with its latest grid and addresses. This node may no longer be part of it.
@@ -44,11 +48,11 @@ impl Directory {
     }
 
     pub(crate) fn frames(&self, node: NodeId) -> Address {
-        self.lock().nodes[node.index()].frames.clone()
+        self.lock().nodes[&node].frames.clone()
     }
 
     pub(crate) fn transfer(&self, node: NodeId) -> Address {
-        self.lock().nodes[node.index()].transfer.clone()
+        self.lock().nodes[&node].transfer.clone()
     }
 
     fn update(&self, cluster: &Cluster) {
@@ -56,18 +60,27 @@ impl Directory {
         if *known.cluster == *cluster {
             return;
         }
-        for (old, new) in known.nodes.iter().zip(&cluster.nodes).filter(|(old, new)| old.frames != new.frames)
-        {
-            tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
+        for (id, new) in processes(cluster) {
+            if let Some(old) = known.nodes.get(&id).filter(|old| old.frames != new.frames) {
+                tracing::info!("{} has moved from {} to {}", new.name, old.frames, new.frames);
+            }
+            known.nodes.insert(id, new);
         }
-        let removed = known.nodes.iter().skip(cluster.nodes.len());
-        known.nodes = cluster.nodes.iter().chain(removed).cloned().collect();
         known.cluster = Arc::new(cluster.clone());
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {
         self.0.lock().expect("nothing panics while it holds the directory")
     }
+}
+
+fn processes(cluster: &Cluster) -> impl Iterator<Item = (NodeId, NodeConfig)> {
+    cluster.grid.processes().iter().map(|id| (id, cluster.node(id).clone()))
+}
+
+/// The processes that `me` exchanges datagrams with. Routers have nothing to say to each other.
+fn peers_of(me: NodeId, grid: Grid) -> NodeSet {
+    (if me.is_router() { grid.nodes() } else { grid.processes() }).without(me)
 }
 
 /// A peer's transfer port, wherever that is when it is dialled.
@@ -93,8 +106,8 @@ pub(crate) struct DirectoryUpdater {
 
 impl DirectoryUpdater {
     pub(crate) fn start(self, cluster: &Cluster) -> Result<(), NodeError> {
-        let mut met = cluster.grid.nodes();
-        self.meet(cluster, met.without(self.me))?;
+        let mut met = peers_of(self.me, cluster.grid);
+        self.meet(cluster, met)?;
         let mut follower = cluster.follow();
         threads::spawn("cluster-file", Priority::Normal, move || {
             loop {
@@ -102,10 +115,10 @@ impl DirectoryUpdater {
                 let (cluster, before) = (follower.look(), self.directory.grid());
                 self.directory.update(cluster);
                 if cluster.grid != before {
-                    if let Err(error) = self.meet(cluster, cluster.grid.nodes() - met) {
+                    if let Err(error) = self.meet(cluster, peers_of(self.me, cluster.grid) - met) {
                         return self.inbox.post(Input::Failed(error));
                     }
-                    met = met | cluster.grid.nodes();
+                    met = met | peers_of(self.me, cluster.grid);
                 }
             }
         })
@@ -114,7 +127,8 @@ impl DirectoryUpdater {
     /// The core thread must be able to call a peer before it knows of it, and know of it before it gets its route.
     fn meet(&self, cluster: &Cluster, peers: NodeSet) -> Result<(), NodeError> {
         let Self { me, directory, credentials, signs, inbox } = self;
-        for source in (peers & cluster.grid.replicas_of(cluster.grid.shard_of(*me))).iter() {
+        let own_shard = (!me.is_router()).then(|| cluster.grid.replicas_of(cluster.grid.shard_of(*me)));
+        for source in (peers & own_shard.unwrap_or_default()).iter() {
             inbox.post(Input::Source(
                 source,
                 calls::start_callers(cluster, source, directory, credentials, inbox)?,

@@ -21,7 +21,7 @@ const BULK_THREADS: usize = 8;
 /// More than the protocol's own jobs and one read for each open call of a joiner.
 const QUEUE_CAPACITY: usize = 1_024;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every chore is a job")]
+#[expect(clippy::large_enum_variant, reason = "nearly every task is a job")]
 enum DiskTask {
     Run(Job),
     Discard(Box<Ledger>),

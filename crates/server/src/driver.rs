@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use net::Wakeup;
-use protocol::{Action, Config, Node, Now};
+use protocol::{Action, Node, Now};
+use router::Process;
 use storage::Done;
 use types::fault_injection::{Faults, NetworkLayer};
-use types::{ArbiterReply, Moment, NodeId, Ticket};
+use types::{Answer, ArbiterReply, Moment, NodeId, Outcome, Ticket};
 
-use crate::admin::{AfterDrain, NodeReport, Timings};
+use crate::admin::{AfterDrain, ProcessReport, Timings};
 use crate::calls::Callers;
 use crate::clock::Clock;
 use crate::datagrams::Datagrams;
@@ -27,7 +28,7 @@ use crate::monitor::ReportPublisher;
 use crate::open_calls::OpenCalls;
 use crate::{NodeError, events};
 
-/// A flood of datagrams may not keep an iteration from ending. This many batches hold what 63 peers send in a
+/// A flood of datagrams may not keep an iteration from ending. This many batches hold what 63 processes send in a
 /// pause of twice the usual `crash_after`.
 const MAX_BATCHES_PER_ITERATION: usize = 256;
 /// However much the protocol has to do, it stops this often in a slot, so that frames come in and go out.
@@ -39,13 +40,19 @@ pub(crate) struct DriverIo {
     pub(crate) wakeup: Arc<Wakeup>,
     pub(crate) datagrams: Datagrams,
     pub(crate) router: RouterHandle,
-    pub(crate) disk: DiskThreads,
-    pub(crate) callers: Callers,
+    /// A router on its own has none.
+    pub(crate) replica: Option<ReplicaIo>,
     pub(crate) report_reader: ReportPublisher,
 }
 
+/// The threads that only a replica needs.
+pub(crate) struct ReplicaIo {
+    pub(crate) disk: DiskThreads,
+    pub(crate) callers: Callers,
+}
+
 pub(crate) struct Driver {
-    node: Node,
+    process: Process,
     outside: DriverIo,
     clock: Clock,
     network: NetworkLayer,
@@ -64,11 +71,16 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) fn new(config: Config, fault_seed: u64, outside: DriverIo) -> Self {
+    pub(crate) fn new(
+        start: impl FnOnce(Now) -> Process,
+        slot: Duration,
+        fault_seed: u64,
+        outside: DriverIo,
+    ) -> Self {
         let mut clock = Clock::new(fault_seed);
         Self {
-            slot: config.settings.slot(),
-            node: Node::new(config, clock.now()),
+            slot,
+            process: start(clock.now()),
             outside,
             clock,
             network: NetworkLayer::new(!fault_seed),
@@ -93,7 +105,7 @@ impl Driver {
 
     /// Runs until the node has drained, or must stop.
     pub(crate) fn run(mut self, is_terminated: impl Fn() -> bool) -> Result<AfterDrain, NodeError> {
-        while !self.node.has_drained() {
+        while !self.process.has_drained() {
             if is_terminated() {
                 self.drain(AfterDrain::Exit);
             }
@@ -113,23 +125,25 @@ impl Driver {
             let Ok(input) = self.outside.inputs.try_recv() else { break };
             self.handle(input)?;
         }
-        self.outside.router.take_requests(|ticket, request| self.node.handle_request(ticket, request));
+        self.outside
+            .router
+            .take_requests(|shard, ticket, request| self.process.handle_request(shard, ticket, request));
         let now = self.hear_peers();
         let work_until = Instant::now() + self.slot / ITERATIONS_IN_A_BUSY_SLOT;
-        let deadline = self.node.advance(now, || Instant::now() < work_until);
-        while let Some(action) = self.node.poll_action() {
+        let deadline = self.process.advance(now, || Instant::now() < work_until);
+        while let Some(action) = self.process.replica_mut().and_then(Node::poll_action) {
             self.perform(action)?;
         }
         self.send_datagrams();
-        self.node.poll_answers(|ticket, answer| {
+        self.process.poll_answers(|ticket, answer| {
             if ticket.0 >= Ticket::FIRST_INTERNAL.0 {
                 return self.barriers.answer(ticket, &answer);
             }
             self.outcomes[usize::from(answer.outcome.0)] += 1;
             self.outside.router.answer(ticket, answer);
         });
-        self.outside.router.flush(self.node.shard_map().filter(|_| self.node.is_serving()));
-        if self.outside.report_reader.is_due(now.monotonic, self.node.is_serving()) {
+        self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
+        if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
             self.outside.report_reader.post(self.report(now));
         }
         // The router counts on an iteration in every slot, whatever the protocol is doing.
@@ -163,7 +177,7 @@ impl Driver {
             now = self.clock.now();
             self.outside.datagrams.deliver(|from, datagram| {
                 let is_heard = self.network.can_hear(now.monotonic, from);
-                if is_heard { self.node.handle_datagram(now, from, datagram) } else { Ok(()) }
+                if is_heard { self.process.handle_datagram(now, from, datagram) } else { Ok(()) }
             });
         }
         now
@@ -174,7 +188,7 @@ impl Driver {
         while let Some((to, datagram)) = self.network.poll_delayed(now.monotonic) {
             self.outside.datagrams.send(to, &datagram);
         }
-        while let Some(to) = self.node.poll_datagram(now, &mut self.datagram) {
+        while let Some(to) = self.process.poll_datagram(now, &mut self.datagram) {
             if self.network.send(now.monotonic, to, &self.datagram) {
                 self.outside.datagrams.send(to, &self.datagram);
             }
@@ -189,44 +203,49 @@ impl Driver {
                 if let Done::Synced(_) = done {
                     self.timings.sync.record(took);
                 }
-                self.node.handle_disk(now, done);
+                self.replica().handle_disk(now, done);
             }
             Input::Failed(error) => return Err(error),
             Input::Arbiter(reply) => {
                 let arrives = self.network.reaches_arbiter(now.monotonic);
-                self.node.handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
+                self.replica().handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
             }
             Input::Call(from, request, responder) => {
                 if self.has_stream_to(from)
                     && let Some(call) = self.open_calls.open_for_peer(responder)
                 {
-                    self.node.handle_call(now, from, call, request);
+                    self.replica().handle_call(now, from, call, request);
                 }
             }
             Input::BackupRead(request, responder) => {
                 if let Some(call) = self.open_calls.open_for_backup(responder) {
-                    self.node.handle_backup_read(call, request);
+                    self.replica().handle_backup_read(call, request);
                 }
             }
             Input::Reply(from, call, reply) => {
                 let reply = reply.filter(|_| self.has_stream_to(from));
-                self.node.handle_reply(now, call, reply);
+                self.replica().handle_reply(now, call, reply);
             }
-            Input::Source(source, queue) => self.outside.callers.add_source(source, queue),
-            Input::Replicas(replicas) => self.node.set_replicas(replicas),
+            Input::Source(source, queue) => self.replica_io().callers.add_source(source, queue),
+            Input::Replicas(replicas) => self.process.set_replicas(replicas),
             Input::Route(peer, route) => {
                 self.outside.datagrams.set_address(peer, route.address);
-                self.node.set_datagram_bytes(peer, route.datagram_bytes);
+                self.process.set_datagram_bytes(peer, route.datagram_bytes);
             }
             Input::Decryptor(peer, decryptor, responder) => {
                 self.outside.datagrams.add_decryptor(peer, *decryptor);
                 responder.respond(());
             }
             Input::Encryptor(peer, encryptor) => self.outside.datagrams.set_encryptor(peer, *encryptor),
-            Input::Frontier(responder) => responder.respond(self.node.frontier()),
+            Input::Frontier(needed, responder) => {
+                self.replica().want_entry(needed);
+                responder.respond(self.replica().frontier());
+            }
             Input::Barrier(responder) => {
-                if let Some(ticket) = self.barriers.open(responder) {
-                    self.node.handle_barrier(ticket);
+                if let Some(ticket) =
+                    self.barriers.open(responder).filter(|&it| !self.process.handle_barrier(it))
+                {
+                    self.barriers.answer(ticket, &Answer::undecided(Outcome::UNAVAILABLE));
                 }
             }
             Input::Order(order) => self.obey(now, order),
@@ -237,21 +256,21 @@ impl Driver {
     fn obey(&mut self, now: Now, order: Order) {
         match order {
             Order::Report(responder) => responder.respond(self.report(now)),
-            Order::Configuration(responder) => responder.respond(self.node.configuration().cloned()),
-            Order::Testify(responder) => responder.respond(self.node.testify()),
+            Order::Configuration(responder) => responder.respond(self.replica().configuration().cloned()),
+            Order::Testify(responder) => responder.respond(self.replica().testify()),
             Order::SetFaults(faults, responder) => {
-                self.set_faults(faults);
+                self.set_faults(*faults);
                 responder.respond(());
             }
             Order::Drain(afterward, responder) => {
-                let need = self.node.need_to_stay();
+                let need = self.process.replica().and_then(Node::need_to_stay);
                 if need.is_none() {
                     self.drain(afterward);
                 }
                 responder.respond(need);
             }
             Order::AcceptLoss(consent, responder) => {
-                self.node.accept_loss(consent);
+                self.replica().accept_loss(consent);
                 responder.respond(());
             }
         }
@@ -259,22 +278,22 @@ impl Driver {
 
     fn drain(&mut self, afterward: AfterDrain) {
         self.afterward = afterward;
-        self.node.drain();
+        self.process.drain(self.clock.now());
     }
 
     fn perform(&mut self, action: Action) -> Result<(), NodeError> {
         match action {
-            Action::Disk(job) => self.outside.disk.run(job),
-            Action::Discard(ledger) => self.outside.disk.discard(ledger),
+            Action::Disk(job) => self.replica_io().disk.run(job),
+            Action::Discard(ledger) => self.replica_io().disk.discard(ledger),
             Action::Arbiter(request) => {
                 if self.network.reaches_arbiter(self.clock.monotonic()) {
-                    self.outside.callers.ask_arbiter(request);
+                    self.replica_io().callers.ask_arbiter(request);
                 } else {
                     self.failed_calls.push(Input::Arbiter(ArbiterReply::Unreachable));
                 }
             }
             Action::Call { call, to, request } => {
-                if !(self.has_stream_to(to) && self.outside.callers.call(call, to, request)) {
+                if !(self.has_stream_to(to) && self.replica_io().callers.call(call, to, request)) {
                     self.failed_calls.push(Input::Reply(to, call, None));
                 }
             }
@@ -285,20 +304,31 @@ impl Driver {
         Ok(())
     }
 
+    /// Only a node starts the threads whose inputs are for a replica, and takes the orders that are.
+    fn replica(&mut self) -> &mut Node {
+        self.process.replica_mut().expect("only a node gets a replica's inputs")
+    }
+
+    fn replica_io(&mut self) -> &mut ReplicaIo {
+        self.outside.replica.as_mut().expect("only a replica has a disk and makes calls")
+    }
+
     /// TCP needs both directions, so a one-way cut breaks it.
     fn has_stream_to(&self, peer: NodeId) -> bool {
         let now = self.clock.monotonic();
         self.network.can_send(now, peer) && self.network.can_hear(now, peer)
     }
 
-    fn report(&self, now: Now) -> NodeReport {
-        NodeReport {
+    fn report(&self, now: Now) -> ProcessReport {
+        ProcessReport {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             uptime: now.monotonic - Moment(0),
-            is_serving: self.node.is_serving(),
-            status: self.node.status(now),
-            replayed_commands: self.outside.disk.replayed_commands(),
+            is_serving: self.process.is_serving(),
+            is_draining_router: self.process.is_draining_router(),
+            status: self.process.replica().map(|replica| replica.status(now)),
+            forwarder: self.process.forwarder().status(),
+            replayed_commands: self.outside.replica.as_ref().map_or(0, |io| io.disk.replayed_commands()),
             outcomes: self.outcomes.to_vec(),
             router: self.outside.router.stats(),
             datagrams: self.outside.datagrams.stats(),

@@ -1,5 +1,5 @@
 //! Serving the feed's readers, each on a thread of its own. The core thread only says where the replica stands, and
-//! puts their barriers through the log.
+//! puts their barriers, and the empty entries that they need, through the log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ const MAX_CONNECTIONS: usize = 32;
 
 pub(crate) fn add_to(server: Server, store: Arc<Store<FileDisk>>, inbox: Inbox) -> Server {
     server.also(Terms::FEED, MAX_CONNECTIONS, move |_, call: Call| {
-        let frontier = inbox.ask(Terms::FEED.timeout, Input::Frontier)?;
+        let needed = if let Call::Read { needed, .. } = call { needed } else { Slot(0) };
+        let frontier = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(needed, responder))?;
         if call == Call::Barrier && frontier.is_some() && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, Input::Barrier)?;
             return Some(slot.map_or(Reply::NotServing, Reply::Barrier));

@@ -16,7 +16,7 @@ use types::{ArbiterReply, Configuration, NodeId, Slot};
 
 use crate::NodeError;
 use crate::addresses::Route;
-use crate::admin::{AfterDrain, NodeReport};
+use crate::admin::{AfterDrain, ProcessReport};
 use crate::calls::Outgoing;
 
 /// More than there are threads that post, so that in practice none of them waits.
@@ -43,8 +43,8 @@ pub(crate) enum Input {
     Decryptor(NodeId, Box<Decryptor>, Responder<()>),
     /// The key for frames to a peer from now on.
     Encryptor(NodeId, Box<Encryptor>),
-    /// Where the replica stands, for a reader of the feed.
-    Frontier(Responder<Option<Frontier>>),
+    /// Where the replica stands, for a reader of the feed that needs an entry at or after this slot (Rule 15).
+    Frontier(Slot, Responder<Option<Frontier>>),
     /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
     Barrier(Responder<Option<Slot>>),
     Order(Order),
@@ -52,10 +52,10 @@ pub(crate) enum Input {
 
 /// What an operator wants of the core thread.
 pub(crate) enum Order {
-    Report(Responder<NodeReport>),
+    Report(Responder<ProcessReport>),
     Configuration(Responder<Option<Configuration>>),
     Testify(Responder<Testimony>),
-    SetFaults(Faults, Responder<()>),
+    SetFaults(Box<Faults>, Responder<()>),
     /// It is answered with the reason, if the node refuses.
     Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),

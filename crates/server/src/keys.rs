@@ -34,9 +34,9 @@ use crate::inbox::{Inbox, Input};
 use crate::{NodeError, threads};
 
 /// A peer that takes longer is frozen or cut off, and a fresh try will find it sooner when it is back.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// Longer than the longest slot, in each of which a peer sends something.
+/// Longer than the longest slot, within which a peer replies.
 const SILENCE: Duration = Duration::from_millis(250);
 const KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
@@ -45,6 +45,8 @@ const KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
 pub(crate) struct KeySignals {
     /// A datagram has come since the last look.
     pub(crate) is_heard: AtomicBool,
+    /// One has been sent since then. A router and a replica with nothing to say to each other may be silent for long.
+    pub(crate) is_addressed: AtomicBool,
     /// The key that the core encrypts under has had its share of bytes.
     pub(crate) is_worn: AtomicBool,
 }
@@ -67,7 +69,7 @@ impl Renewer {
     fn run(self) {
         let mut last_complaint = None;
         loop {
-            while !self.directory.grid().nodes().contains(self.peer) {
+            while !self.directory.grid().processes().contains(self.peer) {
                 thread::sleep(SILENCE);
             }
             let (serial, address) =
@@ -94,11 +96,11 @@ impl Renewer {
     fn exchange(&self, address: &Address) -> Result<(), Box<dyn Error>> {
         const STUCK: &str = "this node's core thread does not answer";
         let address = address.resolve().map_err(NetError::Io)?;
-        let terms = Terms { timeout: PATIENCE, ..PEER_TERMS };
+        let terms = Terms { timeout: TIMEOUT, ..PEER_TERMS };
         let mut connection = Connection::dial(address, &self.identity, terms, &self.credentials)?;
         let FrameKeys { encryptor, decryptor } =
             connection.session().take_frame_keys().expect("the session is new");
-        self.inbox.ask(PATIENCE, |done| Input::Decryptor(self.peer, decryptor.into(), done)).ok_or(STUCK)?;
+        self.inbox.ask(TIMEOUT, |done| Input::Decryptor(self.peer, decryptor.into(), done)).ok_or(STUCK)?;
         connection.call::<PeerReply>(&PeerCall::FrameKeys)?;
         self.inbox.post(Input::Encryptor(self.peer, encryptor.into()));
         Ok(())
@@ -109,8 +111,10 @@ impl Renewer {
         let (exchanged, mut silence) = (Instant::now(), Duration::ZERO);
         while silence < SILENCE && exchanged.elapsed() < KEY_LIFETIME {
             thread::sleep(LOOK_EVERY);
+            let unanswered =
+                if self.signs.is_addressed.swap(false, Relaxed) { LOOK_EVERY } else { Duration::ZERO };
             silence =
-                if self.signs.is_heard.swap(false, Relaxed) { Duration::ZERO } else { silence + LOOK_EVERY };
+                if self.signs.is_heard.swap(false, Relaxed) { Duration::ZERO } else { silence + unanswered };
             if self.signs.is_worn.load(Relaxed) || self.credentials.certificate().serial != *exchanged_under {
                 break;
             }
@@ -121,7 +125,7 @@ impl Renewer {
 /// The callee's half. `None` if the session has given keys before, or the core thread does not answer.
 pub(crate) fn accept(caller: NodeId, session: &mut Session, inbox: &Inbox) -> Option<()> {
     let FrameKeys { encryptor, decryptor } = session.take_frame_keys()?;
-    inbox.ask(PATIENCE, |done| Input::Decryptor(caller, decryptor.into(), done))?;
+    inbox.ask(TIMEOUT, |done| Input::Decryptor(caller, decryptor.into(), done))?;
     inbox.post(Input::Encryptor(caller, encryptor.into()));
     Some(())
 }

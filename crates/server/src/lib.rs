@@ -1,11 +1,11 @@
 //! The process around the protocol: threads, sockets, disks and metrics.
 //!
-//! One thread, the core, owns the [`protocol::Node`] and the UDP socket. Everything that can block has other
+//! One thread, the core, owns the [`router::Process`] and the UDP socket. Everything that can block has other
 //! threads, which take work from bounded queues and put the results in the core's inbox:
 //!
 //! ```text
-//!   gateways <-> I/O threads <-----+           +--> disk-log, disk-bulk <-> data folder
-//!                                v           v
+//!   gateways <-> I/O threads <--+           +--> disk-log, disk-bulk <-> data folder
+//!                               v           v
 //!   peers' frames <-- UDP --> core thread (driver) <--> transfer <-> the shard's other replicas, backups
 //!                                ^    |      ^
 //!   admin, feed, cluster-file, --+    |      +--> arbiter-call <-> arbiter

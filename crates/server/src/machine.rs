@@ -1,6 +1,6 @@
 //! What this machine has, and how much of it a node takes.
 
-use types::{Grid, Settings};
+use types::{Grid, NodeId, Settings};
 
 use crate::NodeError;
 
@@ -27,9 +27,16 @@ impl Machine {
     }
 
     /// Gateways spread over all nodes, so a larger grid needs fewer on each.
-    pub(crate) fn router_threads(self, grid: Grid) -> usize {
+    pub(crate) fn router_threads(self, grid: Grid, me: NodeId) -> usize {
         const ENOUGH_FOR_A_CLUSTER: usize = 8;
         const ENOUGH_FOR_A_NODE: usize = 4;
+        if me.is_router() {
+            // Its machine is its own, but for one core for the core thread and some for the kernel's work on packets.
+            return (self.cores / 2).clamp(1, ENOUGH_FOR_A_NODE);
+        }
+        if grid.routers > 0 {
+            return 1;
+        }
         let share = ENOUGH_FOR_A_CLUSTER.div_ceil(grid.shards.into()).min(ENOUGH_FOR_A_NODE);
         (self.cores / 4).clamp(1, share)
     }

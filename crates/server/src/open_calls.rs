@@ -48,7 +48,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn backups_cannot_leave_a_joiner_without_room() {
+    fn backups_cannot_leave_a_joiner_without_space() {
         let mut calls = OpenCalls::default();
         let backup_reads: Vec<_> = iter::from_fn(|| calls.open_for_backup(Responder::new().0)).collect();
         let peers = iter::from_fn(|| calls.open_for_peer(Responder::new().0)).count();

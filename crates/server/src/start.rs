@@ -1,4 +1,4 @@
-//! Putting a node together.
+//! Putting a node or a router together.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use config::Cluster;
 use ledger::Memory;
 use net::host::Priority;
-use router::{RouterConfig, SendWindows};
+use router::{Process, RouterConfig, SendWindows};
 use storage::{FileDisk, Identity, Store};
 use tls::Credentials;
 use types::NodeId;
@@ -17,7 +17,7 @@ use crate::calls::{self, Callers};
 use crate::datagrams::Datagrams;
 use crate::directory::{Directory, DirectoryUpdater};
 use crate::disk::DiskThreads;
-use crate::driver::{Driver, DriverIo};
+use crate::driver::{Driver, DriverIo, ReplicaIo};
 use crate::gateways::{self, RouterHandle};
 use crate::inbox::Inbox;
 use crate::machine::Machine;
@@ -29,7 +29,7 @@ const BACKLOG_MEBIBYTES: usize = 128;
 /// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
 const BUSY_ID_MEMORY: u64 = 1 << 30;
 
-/// Runs node `me` of the cluster, with the calling thread as its core thread, until it has drained. It begins to
+/// Runs the node or router `me` of the cluster, with the calling thread as its core thread, until it has drained. It begins to
 /// drain when an operator's call or `is_terminated` says so.
 ///
 /// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
@@ -40,16 +40,19 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     threads::stop_process_on_panic();
     net::host::raise_descriptor_limit();
     let machine = Machine::inspect();
-    machine.check_memory(&cluster.settings)?;
+    if !me.is_router() {
+        machine.check_memory(&cluster.settings)?;
+    }
     if cluster.settings.id_memory >= BUSY_ID_MEMORY {
         net::host::touch_heap(BACKLOG_MEBIBYTES);
     }
     let node = cluster.node(me);
     let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
-    let disk = FileDisk::open(&node.data_dir)?.reserving_space(cluster.reserve_disk);
+    let disk = (!me.is_router()).then(|| FileDisk::open(&node.data_dir)).transpose()?;
+    let disk = disk.map(|disk| disk.reserving_space(cluster.reserve_disk));
     let ports = Ports::open(node)?;
-    let disk_faults = disk.faults();
-    let store = Arc::new(open_store(disk, cluster, me, machine)?);
+    let disk_faults = disk.as_ref().map(FileDisk::faults);
+    let store = disk.map(|disk| open_store(disk, cluster, me, machine).map(Arc::new)).transpose()?;
 
     let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
     let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
@@ -60,14 +63,18 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         ports.admin,
         cluster,
         credentials.clone(),
-        disk_faults.clone(),
-        Arc::clone(&store),
+        disk_faults.clone().zip(store.clone()),
         inbox.clone(),
     )?;
     let report_reader =
         monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
-    let disk = DiskThreads::start(store, &inbox)?;
-    let callers = Callers::start(cluster, &credentials, &inbox)?;
+    let replica = match store {
+        Some(store) => {
+            let disk = DiskThreads::start(store, &inbox)?;
+            Some(ReplicaIo { disk, callers: Callers::start(cluster, &credentials, &inbox)? })
+        }
+        None => None,
+    };
     let signs = datagrams.signs();
     DirectoryUpdater { me, directory, credentials: credentials.clone(), signs, inbox: inbox.clone() }
         .start(cluster)?;
@@ -78,13 +85,17 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
         node.gateways
     );
 
-    // Threads inherit a priority and their cores, so the routers start after this and the others before.
+    // Threads inherit a priority and their cores, so the router's threads start after this and the others before.
     Priority::Urgent.adopt();
     net::host::avoid_disk_interrupts();
     let router = open_router(ports.gateways, cluster, me, credentials, machine, &inbox)?;
-    let outside =
-        DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, router, disk, callers, report_reader };
-    let mut driver = Driver::new(config, cluster.fault_seed.wrapping_add(me.0.into()), outside);
+    let outside = DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, router, replica, report_reader };
+    let mut driver = Driver::new(
+        |now| Process::new(config, now),
+        cluster.settings.slot(),
+        cluster.fault_seed.wrapping_add(me.0.into()),
+        outside,
+    );
     driver.set_faults(node.faults.clone());
     driver.run(is_terminated)
 }
@@ -116,8 +127,6 @@ fn protocol_config(
         me,
         settings: cluster.settings,
         tuning: cluster.tuning,
-        // Nothing is sent to a peer until its route is found, and that brings the real size.
-        datagram_bytes: vec![protocol::Config::MIN_DATAGRAM_BYTES; cluster.grid.size()],
         receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
         seed: rand::random(),
     })
@@ -135,7 +144,7 @@ fn open_router(
         cluster: cluster.id,
         grid: cluster.grid,
         me,
-        threads: cluster.router_threads.unwrap_or(machine.router_threads(cluster.grid)),
+        threads: cluster.router_threads.unwrap_or(machine.router_threads(cluster.grid, me)),
         in_flight_limit: protocol::admission_limit(&cluster.settings, &cluster.tuning),
         send_windows: SendWindows {
             budget_per_s: cluster.send_window_budget_per_s,

@@ -40,7 +40,7 @@ fn health_fails_while_the_core_thread_is_stuck_and_not_while_the_node_only_waits
     static TURNSTILE: Mutex<()> = Mutex::new(());
 
     let folder = tempfile::tempdir().unwrap();
-    let layout = Layout::small(Grid { replicas: 1, shards: 1 });
+    let layout = Layout::small(Grid::new(1, 1));
     let local = LocalCluster::create(Path::new("never-started"), folder.path(), &layout).unwrap();
     let (cluster, metrics) = (local.cluster().clone(), &local.cluster().node(NODE).metrics);
     thread::spawn(move || clockwork_server::run(&cluster, NODE, || TURNSTILE.lock().is_err()).unwrap());

@@ -20,7 +20,7 @@ impl Buffer {
         buffer
     }
 
-    /// Makes it the fewest pages that hold `bytes`. What they contain is arbitrary.
+    /// Makes it the fewest pages that fit `bytes`. What they contain is arbitrary.
     pub fn resize(&mut self, bytes: usize) {
         self.length = bytes.next_multiple_of(PAGE);
         if self.start + self.length > self.memory.len() {
@@ -29,7 +29,7 @@ impl Buffer {
         }
     }
 
-    /// Makes it hold `bytes`, and then zeros to the end of the page.
+    /// Makes it contain `bytes`, and then zeros to the end of the page.
     pub fn fill_from(&mut self, bytes: &[u8]) {
         self.resize(bytes.len());
         let (contents, padding) = self.split_at_mut(bytes.len());

@@ -1,4 +1,4 @@
-//! A checkpoint: the ledger's image, and the files that hold its parts.
+//! A checkpoint: the ledger's image, and the files that contain its parts.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,7 +25,7 @@ impl PartId {
         self.bytes
     }
 
-    /// The part that a file of this name holds.
+    /// The part that a file of this name contains.
     pub(crate) fn from_name(name: &str) -> Option<Self> {
         let (hash, bytes) = name.split_once('-')?;
         Some(Self { hash: u128::from_str_radix(hash, 16).ok()?.to_be_bytes(), bytes: bytes.parse().ok()? })
@@ -49,7 +49,7 @@ impl fmt::Debug for PartId {
 pub struct Checkpoint {
     /// Everything small, and the keys of the parts.
     pub image: Image,
-    /// `parts[i]` holds `image.parts[i]`.
+    /// `parts[i]` contains `image.parts[i]`.
     pub parts: Vec<PartId>,
 }
 

@@ -19,7 +19,7 @@ pub enum StoreError {
     Foreign { folder: String, found: Identity, expected: Identity },
     #[error(
         "the data folder {folder} has format {found}, but this program knows only format {FORMAT}; run the \
-         version that wrote it"
+         version that wrote it, or take a backup with that version and restore it with this one"
     )]
     UnknownFormat { folder: String, found: u32 },
     #[error(

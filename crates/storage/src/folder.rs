@@ -12,7 +12,7 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PARTS: &str = "parts";
 pub(crate) const FEED: &str = "feed";
-/// Holds files whose contents count for nothing.
+/// Contains files whose contents count for nothing.
 pub(crate) const SCRATCH: &str = "scratch";
 
 /// Bulk reads and writes go in requests of this size, so that a sync of the log never queues behind much.
@@ -49,7 +49,7 @@ impl<D: Disk> Folder<D> {
         self.disk.list(directory).map_err(self.failed("list", directory))
     }
 
-    /// Whether the folder itself holds this name.
+    /// Whether the folder itself contains this name.
     pub fn has(&self, name: &str) -> Result<bool, StoreError> {
         Ok(self.list(ROOT)?.iter().any(|found| found == name))
     }

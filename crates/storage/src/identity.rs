@@ -18,7 +18,7 @@ pub struct Identity {
     pub cluster: ClusterId,
     /// Its place in the grid.
     pub node: NodeId,
-    /// The shard that it holds.
+    /// The shard that it contains.
     pub shard: ShardId,
 }
 

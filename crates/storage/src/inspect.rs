@@ -1,6 +1,6 @@
 //! Reads a data folder offline. It changes nothing, takes no lock and needs no cluster file.
 //!
-//! The log is judged by the very code that recovers it. A folder whose node is running can be read too, but
+//! The log is checked by the very code that recovers it. A folder whose node is running can be read too, but
 //! may then seem damaged when it is not.
 
 use std::path::Path;
@@ -17,7 +17,7 @@ use crate::parts::Parts;
 use crate::recovery::LedgerTerms;
 use crate::{Disk, FileDisk, Identity, LogPosition, StoreError, recovery};
 
-/// What a data folder holds.
+/// What a data folder contains.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// Whose it is. `None` if nothing in it says so.

@@ -44,7 +44,7 @@ pub enum Job {
     Publish {
         /// The checkpoint. Its parts are all present.
         checkpoint: Arc<Checkpoint>,
-        /// Where the log holds every live entry after it.
+        /// Where the log contains every live entry after it.
         replay_from: LogPosition,
         /// The newest configuration.
         configuration: Configuration,
@@ -67,7 +67,7 @@ pub enum Job {
         /// Which.
         read: LogRead,
     },
-    /// Check a stretch of the log for corruption.
+    /// Check a range of the log for corruption.
     ScrubLog(LogScrub),
     /// Check the manifest for corruption.
     ScrubManifest,
@@ -168,7 +168,7 @@ pub enum Done {
     },
     /// Of `ScrubLog`.
     LogScrubbed {
-        /// Whether recovery could read that stretch.
+        /// Whether recovery could read that range.
         intact: bool,
     },
     /// Of `ScrubManifest`.

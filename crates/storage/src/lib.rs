@@ -1,6 +1,6 @@
 //! A replica's log and checkpoints, over a disk that the simulator can fail.
 //!
-//! The crate has two halves. [`Log`] does no I/O and lives in the protocol core: it gathers batches and
+//! The crate has two halves. [`Log`] does no I/O and lives in the protocol core: it builds batches and
 //! knows where things are. [`Store`] runs each [`Job`] on a [`Disk`], blocking, and returns a [`Done`].
 //!
 //! What goes wrong falls in two classes (Rule 11). A write or a sync that fails is a [`StoreError`], and
@@ -37,4 +37,4 @@ pub use recovery::{Recovered, Recovery};
 pub use store::Store;
 
 /// The version of the on-disk formats that this program reads and writes.
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;

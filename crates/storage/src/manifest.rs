@@ -1,4 +1,4 @@
-//! The one file that says what a data folder holds. Replacing it is the only way that this ever changes.
+//! The one file that says what a data folder contains. Replacing it is the only way that this ever changes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub(crate) struct Published {
 }
 
 impl Published {
-    /// All that the log can hold while this checkpoint is the published one.
+    /// All that the log can contain while this checkpoint is the published one.
     pub fn lap(&self) -> Range<LogPosition> {
         self.replay_from..self.replay_from + self.ring.bytes()
     }

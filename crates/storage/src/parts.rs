@@ -120,7 +120,7 @@ impl Parts {
     /// Removes a part, if it is there. Its file may stay as a spare.
     pub fn remove<D: Disk>(&self, folder: &Folder<D>, id: PartId) -> Result<(), StoreError> {
         let mut spares = self.spares.lock().unwrap();
-        if !spares.has_room_for(file_bytes(id)) {
+        if !spares.has_space_for(file_bytes(id)) {
             return folder.remove(&file_name(id));
         }
         let spare = spares.fresh(file_bytes(id));

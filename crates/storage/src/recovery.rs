@@ -1,4 +1,4 @@
-//! Finds out what a data folder holds: loads its checkpoint, and replays its log.
+//! Finds out what a data folder contains: loads its checkpoint, and replays its log.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -16,12 +16,12 @@ use crate::parts::Parts;
 use crate::read_ahead::read_ahead;
 use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition};
 
-/// What a data folder turned out to hold.
+/// What a data folder turned out to contain.
 #[derive(Debug)]
 pub enum Recovery {
     /// Nothing: it is new, or was cleared.
     Blank,
-    /// Less than it once held. It must be cleared, and copied from another node.
+    /// Less than it once had. It must be cleared, and copied from another node.
     Damaged {
         /// What is wrong, for the operator.
         reason: String,
@@ -42,7 +42,7 @@ pub struct Recovered {
     pub log: Log,
     /// The published checkpoint.
     pub checkpoint: Arc<Checkpoint>,
-    /// Where the log holds every live entry after the checkpoint.
+    /// Where the log contains every live entry after the checkpoint.
     pub replay_from: LogPosition,
     /// The newest in the manifest or the log.
     pub configuration: Configuration,
@@ -127,7 +127,7 @@ pub(crate) fn replay<F: DiskFile>(
     Ok(Replayed { log, tail, torn })
 }
 
-/// Makes `newest` the batch's record, if that is newer.
+/// Makes `newest` the batch's configuration, if that is newer.
 pub(crate) fn note_configuration(newest: &mut Configuration, batch: &Stored) {
     if let Some(configuration) =
         batch.contents.notes.configuration.as_ref().filter(|configuration| configuration.epoch > newest.epoch)

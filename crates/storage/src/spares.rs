@@ -39,7 +39,7 @@ impl Spares {
         Scratch { bytes, number: self.last_number }
     }
 
-    pub fn has_room_for(&self, bytes: u64) -> bool {
+    pub fn has_space_for(&self, bytes: u64) -> bool {
         self.bytes + bytes <= self.most_bytes
     }
 

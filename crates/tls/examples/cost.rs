@@ -11,7 +11,7 @@ use clockwork_tls::Keyring;
 use clockwork_tls::fixture::{Fixture, pair};
 use types::NodeId;
 
-/// As many as a node has gateways, so that each session's state has left the nearest caches by its next turn.
+/// As many as a node has gateways, so that each session's state has left the nearest caches by its next iteration.
 const SESSIONS: usize = 2_000;
 const RUNS: usize = 9;
 
@@ -24,30 +24,34 @@ fn main() {
     let mut line = Vec::new();
     for (bytes, count) in [(240, 1), (240, SESSIONS), (1 << 20, 1)] {
         let message = vec![1; bytes];
-        report(&format!("{bytes} bytes sent and received, on {count} sessions"), (8 << 20) / bytes, |turn| {
-            let [sender, receiver] = &mut sessions[turn % count];
-            line.clear();
-            sender.send(&message, &mut line).unwrap();
-            receiver.receive(&line, |plain| _ = black_box(plain)).unwrap();
-        });
+        report(
+            &format!("{bytes} bytes sent and received, on {count} sessions"),
+            (8 << 20) / bytes,
+            |iteration| {
+                let [sender, receiver] = &mut sessions[iteration % count];
+                line.clear();
+                sender.send(&message, &mut line).unwrap();
+                receiver.receive(&line, |plain| _ = black_box(plain)).unwrap();
+            },
+        );
     }
 
     let ([mut sender, receiver], mut keyring) = (fixture.frame_keys(), Keyring::default());
     keyring.add(NodeId(0), receiver.decryptor);
     for bytes in [100, 1_440, 60_000] {
         let datagram = vec![1; bytes];
-        report(&format!("a datagram of {bytes} bytes sealed and opened"), (8 << 20) / bytes, |_| {
+        report(&format!("a datagram of {bytes} bytes encrypted and decrypted"), (8 << 20) / bytes, |_| {
             line.clear();
             assert!(sender.encryptor.encrypt(&datagram, &mut line) && keyring.decrypt(&mut line).is_ok());
         });
     }
 }
 
-fn report(what: &str, turns: usize, mut work: impl FnMut(usize)) {
+fn report(what: &str, iterations: usize, mut work: impl FnMut(usize)) {
     let mut times: [Duration; RUNS] = std::array::from_fn(|_| {
         let start = Instant::now();
-        (0..turns).for_each(&mut work);
-        start.elapsed() / turns as u32
+        (0..iterations).for_each(&mut work);
+        start.elapsed() / iterations as u32
     });
     times.sort();
     println!("{what}: best {:?}, median {:?}, worst {:?}", times[0], times[RUNS / 2], times[RUNS - 1]);

@@ -17,7 +17,7 @@ pub enum TrustError {
     /// A file could not be written.
     #[error("cannot write {0}: {1}")]
     Write(PathBuf, io::Error),
-    /// A file does not hold what it should.
+    /// A file does not contain what it should.
     #[error("cannot use {0}: {1}; replace it with a good copy (SECURITY.md says what it must hold)")]
     Unusable(PathBuf, String),
     /// The certificate is for another cluster.

@@ -14,7 +14,7 @@ use crate::{Authority, Credentials, Folder, FrameKeys, Identity, Session, Sessio
 /// The cluster of every fixture. Each has an authority of its own, so two fixtures are impostors to each other.
 pub const CLUSTER: ClusterId = ClusterId(7);
 /// Its grid.
-pub const GRID: Grid = Grid { replicas: 2, shards: 1 };
+pub const GRID: Grid = Grid::new(2, 1);
 
 /// What `clockwork init` makes. The folder is removed when this is dropped.
 #[derive(Debug)]
@@ -94,7 +94,7 @@ pub fn secure_server(socket: TcpStream, server: &Credentials) -> Secured<ServerC
     StreamOwned::new(ServerConnection::new(server.policy().server.clone()).unwrap(), socket)
 }
 
-/// A socket that never has to wait for room, as one end sees it.
+/// A socket that never has to wait for space, as one end sees it.
 #[derive(Default)]
 struct Line {
     incoming: VecDeque<u8>,

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use types::{ClusterId, Grid, Kind, NodeId};
+use types::{ClusterId, Grid, Kind, NodeId, ShardId};
 
 use crate::TrustError;
 
@@ -23,28 +23,36 @@ pub enum Role {
     /// Does what a gateway does, and also opens accounts, credits them, lists their holds, and keeps their
     /// profiles and controls.
     Issuer,
-    /// Reads status, injects faults, accepts losses and creates the configuration.
+    /// Reads status, injects faults, accepts losses and creates missing configurations.
     Operator,
     /// Reads the feed of changes, and nothing else.
     Settlement,
-    /// Sends frames, copies state and swaps the configuration.
+    /// Sends frames, copies state and swaps its own shard's configuration.
     Node,
-    /// Keeps the configuration.
+    /// Serves gateways, and forwards their requests to replicas. It copies no state and swaps nothing.
+    Router,
+    /// Keeps the configurations.
     Arbiter,
     /// Copies every shard, and reads balances.
     Backup,
 }
 
 impl Role {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Gateway,
         Self::Issuer,
         Self::Operator,
         Self::Node,
+        Self::Router,
         Self::Arbiter,
         Self::Backup,
         Self::Settlement,
     ];
+
+    /// The role of a node, or of a router that runs on its own.
+    pub fn of(process: NodeId) -> Self {
+        if process.is_router() { Self::Router } else { Self::Node }
+    }
 
     /// As certificates and commands spell it.
     pub fn name(self) -> &'static str {
@@ -54,6 +62,7 @@ impl Role {
             Self::Operator => "operator",
             Self::Settlement => "settlement",
             Self::Node => "node",
+            Self::Router => "router",
             Self::Arbiter => "arbiter",
             Self::Backup => "backup",
         }
@@ -79,7 +88,7 @@ impl Role {
             ),
             Self::Issuer => true,
             Self::Backup => kind == Kind::READ,
-            Self::Operator | Self::Settlement | Self::Node | Self::Arbiter => false,
+            Self::Operator | Self::Settlement | Self::Node | Self::Router | Self::Arbiter => false,
         }
     }
 }
@@ -119,9 +128,9 @@ impl Identity {
         }
     }
 
-    /// One node of a cluster.
+    /// One node of a cluster, or one of its routers.
     pub fn node(cluster: ClusterId, grid: Grid, node: NodeId) -> Self {
-        Self { cluster, role: Role::Node, name: grid.name(node) }
+        Self { cluster, role: Role::of(node), name: grid.name(node) }
     }
 
     /// The holder who is named after the role: the arbiter, or whom a command speaks as by default.
@@ -144,9 +153,15 @@ impl Identity {
         &self.name
     }
 
-    /// Which node of `grid` it is, if any.
+    /// Which node or router of `grid` it is, if any.
     pub fn as_node(&self, grid: Grid) -> Option<NodeId> {
-        grid.find(&self.name).filter(|_| self.role == Role::Node)
+        grid.find(&self.name).filter(|&process| self.role == Role::of(process))
+    }
+
+    /// Whether it is a replica of `shard`, which may be one that was added since the grid was read.
+    pub fn is_replica_of(&self, shard: ShardId) -> bool {
+        let is_named = |replica| self.name == format!("r{replica}s{}", shard.0);
+        self.role == Role::Node && (0..Grid::MAX_REPLICAS).any(is_named)
     }
 
     /// As its certificate spells it.
@@ -191,9 +206,16 @@ mod tests {
     }
 
     #[test]
-    fn a_name_alone_does_not_make_a_node() {
-        let grid = Grid { replicas: 2, shards: 1 };
-        let named = |role| Identity::new(ClusterId(1), role, "r1s0").unwrap().as_node(grid);
-        assert_eq!((named(Role::Node), named(Role::Gateway)), (Some(NodeId(1)), None));
+    fn a_name_alone_makes_neither_a_node_nor_a_router() {
+        let grid = Grid { replicas: 2, shards: 1, routers: 1 };
+        for (name, process) in [("r1s0", NodeId(1)), ("router0", NodeId::router(0))] {
+            for role in Role::ALL {
+                let identity = Identity::new(ClusterId(1), role, name).unwrap();
+                let is_genuine = identity == Identity::node(ClusterId(1), grid, process);
+                assert_eq!(identity.as_node(grid), is_genuine.then_some(process), "{identity}");
+                assert_eq!(identity.is_replica_of(ShardId(0)), is_genuine && role == Role::Node);
+                assert!(!identity.is_replica_of(ShardId(10)));
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! Authority --writes--> certificate folder --read and watched by--> Credentials
 //!                                                                       |
-//!                            Encryptor, Opener <--exports keys-- Session (mutual TLS 1.3) --proves--> Peer
+//!                         Encryptor, Decryptor <--exports keys-- Session (mutual TLS 1.3) --proves--> Peer
 //! ```
 //!
 //! A certificate names an [`Identity`]: a cluster, a [`Role`] and a name. Nothing here owns a socket. All the

@@ -101,6 +101,6 @@ impl PeerRegistry {
     }
 
     fn entries(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Weak<Standing>>> {
-        self.0.lock().expect("nothing panics while it holds the roll")
+        self.0.lock().expect("nothing panics while it holds the registry")
     }
 }

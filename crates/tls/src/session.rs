@@ -11,7 +11,7 @@ use rustls::{ClientConnection, Connection, ServerConnection, Side};
 
 use crate::{Certificate, Credentials, FrameKeys, GatewayKeys, Identity, Peer, SessionError};
 
-/// Room for a chain of several large RSA certificates. Ours take about 1 KiB.
+/// Space for a chain of several large RSA certificates. Ours take about 1 KiB.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
 
 /// The most that is encrypted ahead of the socket.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::codec::named_codes;
-use crate::{Malformed, NodeId, Reader, ShardId, Slot};
+use crate::{Malformed, Reader, ReplicaId, ShardId, Slot};
 
 /// What an outcome says about the request's effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +60,7 @@ named_codes! {
     BALANCE_BELOW_LIMIT = 17, "balance_below_limit";
     /// The node is not ready or not a member, or the shard has too few replicas.
     UNAVAILABLE = 64, "unavailable";
-    /// There is no room for the request just now.
+    /// The request cannot be admitted just now.
     OVERLOADED = 65, "overloaded";
     /// The ID is behind the horizon. An earlier attempt may have been applied.
     TOO_OLD = 66, "too_old";
@@ -104,7 +104,7 @@ impl fmt::Debug for Outcome {
 pub struct Position {
     /// The slot in which the command was framed.
     pub slot: Slot,
-    /// `sequencer << 32 | shard << 24 | index`, where the index counts the commands of one frame.
+    /// `shard << 32 | sequencer << 24 | index`, where the index counts the commands of one frame.
     pub place: u64,
 }
 
@@ -114,11 +114,11 @@ impl Position {
 
     /// The position of a frame's command number `index`.
     #[inline]
-    pub fn new(slot: Slot, sequencer: NodeId, shard: ShardId, index: u32) -> Self {
+    pub fn new(slot: Slot, shard: ShardId, sequencer: ReplicaId, index: u32) -> Self {
         debug_assert!(index < 1 << Self::INDEX_BITS, "a frame is bounded by `Settings::frame_bytes`");
         Self {
             slot,
-            place: u64::from(sequencer.0) << 32 | u64::from(shard.0) << Self::INDEX_BITS | u64::from(index),
+            place: u64::from(shard.0) << 32 | u64::from(sequencer.0) << Self::INDEX_BITS | u64::from(index),
         }
     }
 }

@@ -1,20 +1,21 @@
-//! The one configuration that the arbiter keeps, and how a node asks for it.
+//! The configuration that the arbiter keeps for each shard, and how a node asks for it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Settings, ShardId, ShardMap, Slot,
-    UnixTime,
+    ClusterId, Epoch, Grid, HashKey, Incarnation, Point, ReplicaId, ReplicaSet, Schedule, Settings, ShardId,
+    ShardMap, Slot, UnixTime,
 };
 
-/// Who the members are, and where each earlier epoch ended. An epoch has exactly one configuration.
+/// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Configuration {
     /// The cluster that it belongs to.
     pub cluster: ClusterId,
+    /// The shard that it is of.
+    pub shard: ShardId,
     /// The current epoch.
     pub epoch: Epoch,
     /// What all nodes must share.
@@ -22,11 +23,11 @@ pub struct Configuration {
     /// The cluster's secret. It is here because gateways read the cluster file, and cannot read the configuration.
     pub hash_key: HashKey,
     /// The members, each in one incarnation.
-    pub members: BTreeMap<NodeId, Incarnation>,
-    /// The epoch's first slot.
+    pub members: BTreeMap<ReplicaId, Incarnation>,
+    /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
-    /// The ledger time of that slot.
-    pub first_time: UnixTime,
+    /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
+    pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
@@ -38,37 +39,38 @@ pub struct Configuration {
 pub struct Ended {
     /// The epoch.
     pub epoch: Epoch,
-    /// For each shard, the last entry that counts.
-    pub cuts: Vec<Point>,
+    /// Its last entry that counts.
+    pub cut: Point,
 }
 
 impl Configuration {
-    /// How many ended epochs a configuration lists. A node that was away for longer cannot judge the last few
+    /// How many ended epochs a configuration lists. A node that was away for longer cannot check the last few
     /// entries of its log, and fetches them again.
     pub const ENDED_KEPT: usize = 32;
 
     /// The configuration that `init` creates: epoch 0, which has no members.
-    pub fn genesis(cluster: ClusterId, settings: Settings, hash_key: HashKey) -> Self {
+    pub fn genesis(cluster: ClusterId, shard: ShardId, settings: Settings, hash_key: HashKey) -> Self {
         Self {
             cluster,
+            shard,
             epoch: Epoch(0),
             settings,
             hash_key,
             members: BTreeMap::new(),
             first_slot: Slot(0),
-            first_time: UnixTime(0),
+            slot_offset: 0,
             ended: Vec::new(),
             reason: String::new(),
         }
     }
 
-    /// Whether its slots come after its cuts, its counters have room to go on, and it has a key.
+    /// Whether its slots come after its cuts, its counters are far from overflowing, and it has a key.
     pub fn is_plausible(&self) -> bool {
-        let mut cuts = self.ended.iter().flat_map(|ended| &ended.cuts);
-        cuts.all(|cut| cut.slot < self.first_slot)
+        self.ended.iter().all(|ended| ended.cut.slot < self.first_slot)
+            && self.members.keys().all(|member| member.index() < Grid::MAX_REPLICAS)
             && (self.members.is_empty() || self.first_slot > Slot(0))
             && self.hash_key != HashKey::NONE
-            && self.epoch.0.max(self.first_slot.0) < Slot::NEVER.0
+            && self.epoch.0.max(self.first_slot.0).max(self.slot_offset) < Slot::NEVER.0
     }
 
     /// Which shard has each account.
@@ -78,46 +80,49 @@ impl Configuration {
     }
 
     /// The members.
-    pub fn member_set(&self) -> NodeSet {
+    pub fn member_set(&self) -> ReplicaSet {
         self.members.keys().copied().collect()
     }
 
-    /// Whether this very incarnation of `node` is a member.
-    pub fn names(&self, node: NodeId, incarnation: Incarnation) -> bool {
-        self.members.get(&node) == Some(&incarnation)
+    /// Whether this very incarnation of `replica` is a member.
+    pub fn names(&self, replica: ReplicaId, incarnation: Incarnation) -> bool {
+        self.members.get(&replica) == Some(&incarnation)
     }
 
-    /// Where `shard`'s log stood when this epoch began.
-    pub fn last_cut(&self, shard: ShardId) -> Point {
-        self.ended.last().map_or_else(Point::default, |ended| ended.cuts[shard.index()])
+    /// Where the shard's log stood when this epoch began.
+    pub fn last_cut(&self) -> Point {
+        self.ended.last().map_or_else(Point::default, |ended| ended.cut)
     }
 
-    /// The ledger time at which `slot` of this epoch begins.
-    pub fn time_of(&self, slot: Slot) -> UnixTime {
-        let slots = slot.0.saturating_sub(self.first_slot.0);
-        self.first_time + Duration::from_micros(slots.saturating_mul(self.settings.slot_micros.into()))
-    }
-
-    /// The slot of this epoch that is open at `time`.
-    pub fn slot_at(&self, time: UnixTime) -> Slot {
-        let micros = (time - self.first_time).as_micros() as u64;
-        Slot(self.first_slot.0 + micros / u64::from(self.settings.slot_micros))
+    /// The cluster's mapping from slots to ledger time.
+    pub fn schedule(&self) -> Schedule {
+        Schedule::new(self.settings.slot(), self.slot_offset)
     }
 }
 
 /// All that a node ever asks of the arbiter.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArbiterRequest {
-    /// Return the configuration.
-    Read,
-    /// Store this configuration if the stored one is of the epoch just before it. Either way, return what is stored.
+    /// Return this shard's configuration.
+    Read(ShardId),
+    /// Store this configuration if its shard's stored one is of the epoch just before it. Either way, return what is stored.
     Swap(Configuration),
+}
+
+impl ArbiterRequest {
+    /// The shard whose configuration it is about.
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Self::Read(shard) => *shard,
+            Self::Swap(configuration) => configuration.shard,
+        }
+    }
 }
 
 /// How a request to the arbiter ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArbiterReply {
-    /// What the arbiter durably held at some instant during the call.
+    /// What the arbiter had durably stored at some instant during the call.
     Current {
         /// The configuration.
         configuration: Configuration,

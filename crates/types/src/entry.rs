@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, NodeId, Reader, Slot, UnixTime};
+use crate::{Epoch, Reader, ReplicaId, Slot, UnixTime};
 
-/// A fingerprint by which copies compare what they have. It guards against faults, not against forgery.
+/// A fingerprint by which replicas compare what they have. It guards against faults, not against forgery.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub u64);
 
@@ -36,13 +36,15 @@ impl fmt::Debug for Digest {
 /// The end of a log: its last entry's slot, and the running digest there. The default is the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Point {
-    /// The last slot that had commands for the shard.
+    /// The slot of the last entry.
     pub slot: Slot,
     /// Covers every entry up to and including that slot.
     pub digest: Digest,
 }
 
-/// Every sequencer's commands for one shard in one slot. A slot with no commands has no entry.
+/// Every sequencer's commands for one shard in one slot.
+///
+/// A slot with no commands has no entry, unless a reader waits for one (Rule 15). That entry's frames are empty.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// The epoch in which the slot was closed.
@@ -77,15 +79,15 @@ impl Entry {
     }
 
     /// Appends one sequencer's commands to a body that is being built.
-    pub fn push_frame(body: &mut Vec<u8>, sequencer: NodeId, commands: &[u8]) {
+    pub fn push_frame(body: &mut Vec<u8>, sequencer: ReplicaId, commands: &[u8]) {
         body.push(sequencer.0);
         body.extend_from_slice(&(commands.len() as u32).to_le_bytes());
         body.extend_from_slice(commands);
     }
 
     /// Each sequencer's encoded commands, in order.
-    pub fn frames(&self) -> impl Iterator<Item = (NodeId, &[u8])> {
+    pub fn frames(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {
         let mut reader = Reader::new(&self.body);
-        std::iter::from_fn(move || Some((NodeId(reader.u8().ok()?), reader.sized().ok()?)))
+        std::iter::from_fn(move || Some((ReplicaId(reader.u8().ok()?), reader.sized().ok()?)))
     }
 }

@@ -9,13 +9,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-/// A cluster's secret. It is drawn with the first configuration, and never changes. Nodes, operators and backups know
+/// A cluster's secret. It is drawn with the first configurations, and never changes. Nodes, operators and backups know
 /// it. It must never reach a gateway, the cluster file, a log or a metric.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HashKey([u8; 16]);
 
 /// What a hash is used for. Each use has a function of its own: if the accounts' index shared one with the
-/// buckets, all the accounts of a shard would crowd into one stretch of it.
+/// buckets, all the accounts of a shard would crowd into one range of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HashUse {
     /// Gives an account its bucket, and so its shard.

@@ -57,7 +57,7 @@ impl Histogram {
         self.total += after.total - before.total;
     }
 
-    /// How many durations it holds.
+    /// How many durations it contains.
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }
@@ -117,7 +117,7 @@ impl SharedHistogram {
         self.total_micros.fetch_add(span.as_micros() as u64 * count, Relaxed);
     }
 
-    /// What it holds now.
+    /// What it contains now.
     pub fn snapshot(&self) -> Histogram {
         Histogram {
             counts: self.counts.iter().map(|count| count.load(Relaxed)).collect(),

@@ -38,7 +38,7 @@ pub enum Bug {
     RestartKeepsMembership,
     /// Rule 9: a joiner does not trim its log by the cuts.
     NoTrimming,
-    /// Rule 9: what was applied ahead of a cut is not undone.
+    /// Rule 9: what was applied speculatively past a cut is not undone.
     NoUndo,
     /// Rule 10: a cold start does not wait for every replica of the last epoch.
     ColdStartFromAnyDisk,
@@ -56,10 +56,26 @@ pub enum Bug {
     TruncateCorruption,
     /// Rule 12: IDs are forgotten without moving the horizon.
     ForgetWithoutHorizon,
-    /// The feed takes what was applied ahead of its commit.
+    /// Rule 13: a router reports a refusal although an earlier attempt went unanswered.
+    RefuseAfterLostAttempt,
+    /// Rule 13: a replica takes requests under a session that it has given up.
+    TakeAnySession,
+    /// Rule 14: a sequencer places a command in a slot that had ended before the command arrived.
+    PlaceBeforeArrival,
+    /// Rule 14: a replica answers without waiting for its clock to pass the slot's end by the skew bound.
+    ReleaseEarly,
+    /// The datagram transport delivers a batch that has come before.
+    DeliverPayloadTwice,
+    /// The datagram transport does not send a lost batch again.
+    NeverRetransmitPayload,
+    /// A router gives a closed connection's index to another while answers for the first are still to come.
+    ReuseConnectionIndex,
+    /// A router does not free the in-flight cost of an answer whose connection has closed.
+    LeakCostOfClosedConnection,
+    /// The feed takes what was applied speculatively, before its commit.
     FeedAhead,
-    /// The feed's reader takes slots that one epoch closed empty to be empty in the next.
-    IdleAcrossEpochs,
+    /// The feed's reader takes a shard that has nothing new to be level with the others (Rule 15).
+    IdleShardIsLevel,
     /// A checkpoint is published although the feed behind it is not durable.
     FeedNotSynced,
     /// The feed's files are read only when somebody asks for them.
@@ -87,12 +103,10 @@ pub enum Bug {
     AdmitWhileEvicting,
     /// A proposer applies its own back-off to a joiner that another member has sealed for.
     BackOffInEveryPlan,
-    /// The failure timeout does not grow while epochs keep being short.
-    FixedSilenceLimit,
     /// A process that has drained counts as alive for the whole failure timeout.
     DrainedStaysAlive,
-    /// Joiners that catch up moments apart each get an epoch of their own.
-    EpochForEachJoiner,
+    /// A member goes on keeping its log for a joiner that has drained, or has been admitted.
+    PinOutlivesJoiner,
     /// The wait for a joiner's last sync does not grow when it is missed.
     FixedWaitForJoiner,
     /// A joiner discards at each new epoch whatever it has fetched or asked for.
@@ -129,11 +143,32 @@ pub enum Bug {
     QueueIsSkew,
     /// A node that hardly ever runs counts as a witness of another's skew.
     TrustStarvedNode,
-    /// A member begins an epoch at the configuration's time and goes on from there, however long the configuration
-    /// took to come.
-    BeginAtRecordsTime,
     /// A member closes slots although its own wall clock says that its slot clock is far behind.
     CloseSlotsInDoubt,
+    /// A request waits for the slot in which it arrived, even if the clock that showed that slot has been set back.
+    WaitForTimeOfArrival,
+    /// A member that no router hears counts as no worse than any other.
+    ProposeUnheardByRouters,
+    /// A member that ends one epoch after another stays in, as long as it is back in time for each next one.
+    PardonEveryTime,
+    /// A router that has long asked in vain goes on asking once a slot, and gets one reply for each question.
+    NeverInsist,
+    /// A router takes any datagram of a replica's as a sign of life, even if that replica no longer hears it.
+    AnyDatagramIsAReply,
+    /// A node's router pings the other replicas of its own shard, on the path that their frames take.
+    PingPeers,
+    /// A new process offers to be a member before it has heard the other shards' clocks.
+    JoinBeforeClockIsSet,
+    /// Each shard is pulled hard toward its own wall clocks, however near they are.
+    PullHardTowardWalls,
+    /// A shard steps its clocks back when half of the clocks that it hears are behind.
+    StepBackInATie,
+    /// A replica keeps the session of a router that has died, and asks it in every slot whether it has its replies.
+    KeepHungSessions,
+    /// A router with no serving replica asks for a heartbeat no more often than an idle one.
+    WaitForNews,
+    /// Other shards ignore the slot clock of a member that does not serve.
+    OnlyServingMembersVote,
     /// An entry is applied to its end, however long that takes.
     ApplyWholeEntries,
 }

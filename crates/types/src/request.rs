@@ -78,7 +78,7 @@ named_codes! {
 }
 
 impl Kind {
-    /// Whether it only reads, so that it is not remembered and its ID is ignored.
+    /// Whether it only reads, so that it has no stored response and its ID is ignored.
     #[inline]
     pub fn is_read(self) -> bool {
         matches!(self, Self::READ | Self::READ_SUMMARY | Self::READ_PROFILE | Self::READ_STATEMENT)
@@ -249,4 +249,7 @@ pub struct Ticket(pub u64);
 impl Ticket {
     /// Tickets from this one on are for requests that a node makes itself. No gateway's request gets one.
     pub const FIRST_INTERNAL: Self = Self((u32::MAX as u64) << 32);
+
+    /// A ticket names the I/O thread that issued it, so a router can have no more threads than this.
+    pub const MAX_IO_THREADS: usize = 16;
 }

@@ -1,36 +1,37 @@
-//! Sets of nodes and of shards. A grid has at most 64 of either, so a set is one word.
+//! Sets of replicas, of processes and of shards, with one bit for each.
 
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId};
+use crate::{Grid, NodeId, ReplicaId, ShardId};
 
 // A generic type would do the same, but would need every derive written out by hand.
 macro_rules! set {
-    ($(#[$about:meta])* $set:ident of $member:ident) => {
+    ($(#[$about:meta])* $set:ident of $member:ident below $limit:expr) => {
         $(#[$about])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-        pub struct $set(pub u64);
+        pub struct $set([u64; $limit.div_ceil(64)]);
 
         impl $set {
             /// No member.
-            pub const EMPTY: Self = Self(0);
+            pub const EMPTY: Self = Self([0; _]);
 
             /// Just `member`.
             pub fn only(member: $member) -> Self {
-                Self(1 << member.0)
+                Self::EMPTY.with(member)
             }
 
             /// Whether `member` is in the set.
-            pub fn contains(self, member: $member) -> bool {
-                self.0 & Self::only(member).0 != 0
+            pub fn contains(&self, member: $member) -> bool {
+                self.0.get(member.index() / 64).is_some_and(|word| word >> (member.index() % 64) & 1 != 0)
             }
 
             /// The set and `member`.
-            pub fn with(self, member: $member) -> Self {
-                self | Self::only(member)
+            pub fn with(mut self, member: $member) -> Self {
+                self.0[member.index() / 64] |= 1 << (member.index() % 64);
+                self
             }
 
             /// The set but for `member`.
@@ -40,27 +41,32 @@ macro_rules! set {
 
             /// How many members it has.
             pub fn len(self) -> usize {
-                self.0.count_ones() as usize
+                self.0.iter().map(|word| word.count_ones() as usize).sum()
             }
 
             /// Whether it has none.
             pub fn is_empty(self) -> bool {
-                self.0 == 0
+                self == Self::EMPTY
             }
 
             /// The members, lowest first.
             pub fn iter(self) -> impl Iterator<Item = $member> + Clone {
-                let mut left = self.0;
+                let (mut words, mut at) = (self.0, 0);
                 std::iter::from_fn(move || {
-                    let lowest = (left != 0).then(|| $member(left.trailing_zeros() as u8));
-                    left &= left.wrapping_sub(1);
-                    lowest
+                    at += words[at..].iter().position(|&word| word != 0)?;
+                    let lowest = at * 64 + words[at].trailing_zeros() as usize;
+                    words[at] &= words[at] - 1;
+                    Some($member(lowest as _))
                 })
             }
 
             /// The members for which `keep` holds.
             pub fn filter(self, mut keep: impl FnMut($member) -> bool) -> Self {
                 self.iter().filter(|&member| keep(member)).collect()
+            }
+
+            fn combine(self, other: Self, words: impl Fn(u64, u64) -> u64) -> Self {
+                Self(std::array::from_fn(|at| words(self.0[at], other.0[at])))
             }
         }
 
@@ -74,7 +80,7 @@ macro_rules! set {
             type Output = Self;
 
             fn bitand(self, other: Self) -> Self {
-                Self(self.0 & other.0)
+                self.combine(other, |ours, theirs| ours & theirs)
             }
         }
 
@@ -82,7 +88,7 @@ macro_rules! set {
             type Output = Self;
 
             fn bitor(self, other: Self) -> Self {
-                Self(self.0 | other.0)
+                self.combine(other, |ours, theirs| ours | theirs)
             }
         }
 
@@ -90,7 +96,7 @@ macro_rules! set {
             type Output = Self;
 
             fn sub(self, other: Self) -> Self {
-                Self(self.0 & !other.0)
+                self.combine(other, |ours, theirs| ours & !theirs)
             }
         }
 
@@ -103,11 +109,39 @@ macro_rules! set {
 }
 
 set! {
-    /// A set of nodes, one bit each.
-    NodeSet of NodeId
+    /// Some of one shard's replicas.
+    ReplicaSet of ReplicaId below Grid::MAX_REPLICAS
 }
 
 set! {
-    /// A set of shards, one bit each.
-    ShardSet of ShardId
+    /// Some of the cluster's processes. It takes 192 bytes, so code on the path of a request does without it.
+    NodeSet of NodeId below NodeId::LIMIT
+}
+
+set! {
+    /// Some of the cluster's shards.
+    ShardSet of ShardId below Grid::MAX_SHARDS
+}
+
+/// For `#[serde(with)]`: writes a [`NodeSet`] as a list of node numbers, which a person can read.
+pub mod node_list {
+    use crate::{NodeId, NodeSet};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Writes the list.
+    pub fn serialize<S: Serializer>(nodes: &NodeSet, serializer: S) -> Result<S::Ok, S::Error> {
+        nodes.iter().collect::<Vec<_>>().serialize(serializer)
+    }
+
+    /// Reads the list, and refuses a number that no process can have.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeSet, D::Error> {
+        let nodes = Vec::<NodeId>::deserialize(deserializer)?;
+        if nodes.iter().any(|node| node.index() >= NodeId::LIMIT) {
+            return Err(D::Error::custom(
+                "a node's number is replica * shards + shard, and a router's is 1024 more than its own",
+            ));
+        }
+        Ok(nodes.into_iter().collect())
+    }
 }

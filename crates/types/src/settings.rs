@@ -6,23 +6,23 @@ use serde::{Deserialize, Serialize};
 
 const MIB: u64 = 1 << 20;
 
-/// What every node must agree on, because answers or the schedule depend on it. The arbiter's configuration holds
+/// What every node must agree on, because answers or the schedule depend on it. Each shard's configuration has
 /// it, and a node whose cluster file differs does not start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
     /// How many shards the accounts are hashed to.
-    pub shards: u8,
+    pub shards: u16,
     /// The length of a slot.
     pub slot_micros: u32,
     /// A shard with fewer replicas refuses requests.
     pub min_copies: u8,
-    /// An ID is remembered at least this long from the time in it.
+    /// An ID stays in the idempotency table at least this long from the time in it.
     pub retry_window_millis: u64,
-    /// Bytes for one shard's idempotency table entries.
+    /// Bytes for one shard's idempotency table.
     pub id_memory: u64,
     /// Bytes for one shard's accounts and profiles.
     pub account_memory: u64,
-    /// The most that a sequencer sends one shard in one slot, counting each command by its
+    /// The most that a sequencer puts in one slot, counting each command by its
     /// [cost](crate::Request::cost). A single command always fits.
     pub frame_bytes: u32,
     /// The most bytes of commands between two checkpoints. A small ledger takes them more often.
@@ -35,7 +35,7 @@ impl Settings {
         Duration::from_micros(self.slot_micros.into())
     }
 
-    /// How long an ID is remembered, at least.
+    /// How long an ID stays in the idempotency table, at least.
     pub fn retry_window(&self) -> Duration {
         Duration::from_millis(self.retry_window_millis)
     }
@@ -61,7 +61,7 @@ impl Default for Settings {
 pub struct Tuning {
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
     pub loss_bound: u32,
-    /// A member applies an entry on arrival, ahead of its commit, unless its slot has commands at more than this
+    /// A member applies an entry speculatively, before its commit, unless its slot has commands at more than this
     /// rate. That saves a hop, but takes a quarter more of the ledger's time, which a busy shard needs for bursts.
     pub speculation_bytes_per_s: u64,
     /// This many missed frames mark their sender as crashed.
@@ -72,7 +72,7 @@ pub struct Tuning {
     pub redial_millis: u32,
     /// How far two slot clocks may differ.
     pub skew_bound_micros: u32,
-    /// The most bytes of requests that a sequencer keeps unanswered, over all shards, counted by cost.
+    /// The most bytes of requests that a sequencer keeps unanswered, counted by cost.
     pub sequencer_bytes: u64,
     /// The size of the log, which is a ring.
     pub log_bytes: u64,
@@ -82,14 +82,16 @@ pub struct Tuning {
     pub checkpoint_bytes_per_s: u64,
     /// How fast a joiner copies a checkpoint.
     pub copy_bytes_per_s: u64,
-    /// How many parts, or stretches of the log, a joiner asks for at once.
+    /// How many parts, or ranges of the log, a joiner asks for at once.
     pub copy_streams: u8,
     /// How fast the files are read again in search of corruption.
     pub scrub_bytes_per_s: u64,
-    /// The room for the feed's files. With none, the node keeps no feed.
+    /// The space for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
     /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
+    /// Whether only a shard's first member sequences, while its last returns the answers. All processes must agree.
+    pub chain: bool,
 }
 
 impl Tuning {
@@ -107,7 +109,7 @@ impl Default for Tuning {
             crash_after: 50,
             hung_after: 1_000,
             redial_millis: 1_500,
-            skew_bound_micros: 2_000,
+            skew_bound_micros: 500,
             sequencer_bytes: 64 * MIB,
             log_bytes: 256 * MIB,
             part_bytes: 2 * MIB as u32,
@@ -117,6 +119,7 @@ impl Default for Tuning {
             scrub_bytes_per_s: 8 * MIB,
             feed_bytes: 0,
             enforce_retry_window: false,
+            chain: false,
         }
     }
 }

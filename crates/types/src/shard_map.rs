@@ -1,5 +1,7 @@
 //! Which shard has an account: a keyed hash gives the account a bucket, and each shard has a range of buckets.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{AccountId, HashKey, HashUse, ShardId, ShardSet};
 
 /// One of a fixed number of parts of the accounts. An account never changes its bucket.
@@ -12,16 +14,21 @@ impl BucketId {
 }
 
 /// The one function from accounts to shards. It is part of the on-disk format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
     key: HashKey,
-    shards: u8,
+    shards: u16,
 }
 
 impl ShardMap {
     /// Divides the buckets evenly among so many shards.
-    pub fn new(key: HashKey, shards: u8) -> Self {
+    pub fn new(key: HashKey, shards: u16) -> Self {
         Self { key, shards }
+    }
+
+    /// How many shards it divides the accounts among.
+    pub fn shards(&self) -> u16 {
+        self.shards
     }
 
     /// The bucket that has `account`.
@@ -33,7 +40,7 @@ impl ShardMap {
     /// The shard that has `bucket`.
     #[inline]
     pub fn shard_of(&self, bucket: BucketId) -> ShardId {
-        ShardId((usize::from(bucket.0) * usize::from(self.shards) / BucketId::COUNT) as u8)
+        ShardId((usize::from(bucket.0) * usize::from(self.shards) / BucketId::COUNT) as u16)
     }
 
     /// The shard that has `account`.
@@ -64,7 +71,7 @@ impl ShardMap {
 mod tests {
     use super::*;
 
-    fn map(key: &[u8], shards: u8) -> ShardMap {
+    fn map(key: &[u8], shards: u16) -> ShardMap {
         ShardMap::new(HashKey::derived_from(key), shards)
     }
 

@@ -61,7 +61,7 @@ counter! {
     Slot
 }
 counter! {
-    /// A stretch of slots with fixed members. Epoch 0 is a new cluster's, and has none.
+    /// A range of one shard's slots with fixed members. Epoch 0 is a new shard's, and has none.
     Epoch
 }
 nanoseconds! {
@@ -82,10 +82,45 @@ impl Slot {
     /// Its positions must differ from those of the old cluster, which may have gone on, so it skips 2^40 slots: 34
     /// years at 1 ms. They must also differ from those of other clusters restored from the same backup, so it skips up
     /// to 2^50 more, chosen by its random ID. That keeps slots exact in a JSON parser's 53 bits for seven restores.
+    ///
+    /// It is also beyond 2^48, which no count of slots since 1970 reaches. So a [`Schedule`] with an offset can give it
+    /// any time, whatever slots the old cluster had.
     #[must_use]
     pub fn first_after_restore(self, cluster: ClusterId) -> Self {
         // An ID may have been written by hand, and the digest spreads similar ones.
-        Self(self.0 + (1 << 40) + (Digest::default().then(&cluster.0.to_le_bytes()).0 >> 14))
+        Self(self.0.max(1 << 48) + (1 << 40) + (Digest::default().then(&cluster.0.to_le_bytes()).0 >> 14))
+    }
+}
+
+/// The mapping from slots to ledger time, which all shards of a cluster share and no epoch changes.
+///
+/// Slots count from 1970, so at the default length a slot's number is its Unix millisecond. Only a restored cluster adds
+/// an offset, so that its slots come after all that the old cluster may have used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    slot_nanos: u64,
+    offset: u64,
+}
+
+impl Schedule {
+    /// Slots of this `length`, of which number `offset` begins in 1970.
+    pub fn new(length: Duration, offset: u64) -> Self {
+        Self { slot_nanos: (length.as_nanos() as u64).max(1), offset }
+    }
+
+    /// The slot that is open at `time`.
+    pub fn slot_at(self, time: UnixTime) -> Slot {
+        Slot((time.0 / self.slot_nanos).saturating_add(self.offset))
+    }
+
+    /// The ledger time of `slot`, which is when it begins.
+    pub fn time_of(self, slot: Slot) -> UnixTime {
+        UnixTime(slot.0.saturating_sub(self.offset).saturating_mul(self.slot_nanos))
+    }
+
+    /// When `slot` ends.
+    pub fn end_of(self, slot: Slot) -> UnixTime {
+        self.time_of(Slot(slot.0.saturating_add(1)))
     }
 }
 

@@ -6,7 +6,7 @@ use clockwork_types::gateway::{
     Inbox, MAX_MESSAGE_BYTES, Outbox, Reason, STREAM_ONLY_VERSION, Tag, ToGateway, ToNode,
 };
 use clockwork_types::{
-    AccountId, Answer, ClusterId, Kind, Malformed, NodeId, Outcome, Position, Request, RequestId, Slot,
+    AccountId, Answer, ClusterId, Kind, Malformed, Outcome, Position, Request, RequestId, Slot,
 };
 
 fn authorization(payload: &[u8]) -> Request<'_> {
@@ -42,7 +42,7 @@ fn the_documented_example_is_what_each_end_writes() {
     assert_eq!(gateway.unsent(), documented("> "));
 
     let mut node = Outbox::default();
-    ToGateway::Welcome(NodeId(1)).encode(&mut node);
+    ToGateway::Welcome(1).encode(&mut node);
     ToGateway::Serving(true).encode(&mut node);
     let position = Position { slot: Slot(1_000), place: 1 << 32 };
     node.push(Tag(7), &Answer { outcome: Outcome::OK, position, balance: 8_750, payload: &[] });

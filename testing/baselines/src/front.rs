@@ -12,11 +12,11 @@ use bytes::Bytes;
 use config::Cluster;
 use crossbeam_channel::Receiver;
 use router::{RouterConfig, SendWindows};
-use server::gateways::{self, RouterHandle};
 use serde::{Deserialize, Serialize};
+use server::gateways::{self, RouterHandle};
 use tls::Credentials;
 use tokio::sync::mpsc::UnboundedSender;
-use types::{Answer, NodeId, Outcome, Position, Results, ShardId, Slot, Ticket};
+use types::{Answer, NodeId, Outcome, Position, ReplicaId, Results, ShardId, Slot, Ticket};
 
 /// Both as in a Clockwork node.
 const IN_FLIGHT_LIMIT: usize = 1 << 19;
@@ -33,7 +33,7 @@ pub struct Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decided {
     pub slot: Slot,
-    pub sequencer: NodeId,
+    pub sequencer: ReplicaId,
     pub results: Bytes,
 }
 
@@ -93,7 +93,7 @@ impl Front {
         let count = self.partitions.len();
         let mut batches: Vec<_> = iter::repeat_with(Batch::default).take(count).collect();
         let send = |partition: usize, batch| self.partitions[partition].send(batch).expect("no worker ends");
-        router.take_requests(|ticket, request| {
+        router.take_requests(|_, ticket, request| {
             let partition = (request.account.0 % count as u64) as usize;
             let batch = &mut batches[partition];
             batch.tickets.push(ticket);
@@ -116,7 +116,7 @@ fn answer(router: &mut RouterHandle, Finished { tickets, decided }: Finished) {
             .into_iter()
             .for_each(|ticket| router.answer(ticket, Answer::undecided(Outcome::UNKNOWN)));
     };
-    let mut results = Results::new(Position::new(slot, sequencer, ShardId(0), 0), &results);
+    let mut results = Results::new(Position::new(slot, ShardId(0), sequencer, 0), &results);
     for ticket in tickets {
         router.answer(ticket, results.take().expect("each command has a result"));
     }

@@ -1,7 +1,7 @@
 //! Measures what Kestrel could run instead of Clockwork. `README.md` says how each peer is set up.
 //!
 //! Every peer stands behind Clockwork's own router and gives each answer a position. So one load tool drives them
-//! all, one checker judges them all, and only what is behind the router differs.
+//! all, one checker checks them all, and only what is behind the router differs.
 //!
 //! ```text
 //!   compare --starts--> node --> front --batches--> raft      (five such processes)

@@ -62,7 +62,7 @@ impl<'a> Fate<'a> {
     }
 }
 
-/// Judges the attempts of one account, which come sorted by ID, and returns its requests.
+/// Checks the attempts of one account, which come sorted by ID, and returns its requests.
 pub(crate) fn gather<'a>(
     number: u64,
     records: &[Filed<'a>],

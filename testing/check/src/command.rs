@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{HistoryFile, Report, SecondOpinion, Terms};
+use crate::{ClockFault, HistoryFile, Report, SecondOpinion, Terms};
 
 /// Checks histories against the promises, and exits with 1 if one was broken.
 #[derive(Clone, Debug, clap::Args)]
@@ -32,6 +32,10 @@ pub struct Args {
     /// How far apart the clocks were, if the histories come from several machines.
     #[arg(long, default_value_t = 0)]
     pub clock_error_us: u32,
+    /// Only for a run that injected clock faults: from when until when (Unix milliseconds) slot clocks were beyond their
+    /// skew bound, and how many milliseconds apart. Requests on different shards may then be that far out of order.
+    #[arg(long, value_name = "FROM,UNTIL,SKEW")]
+    pub clock_fault: Vec<ClockFault>,
     /// Also search each small account for a legal order, without trusting positions.
     #[arg(long)]
     pub second_opinion: bool,
@@ -60,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
     eprintln!("checking {} records", histories.iter().map(|history| history.len()).sum::<usize>());
 
-    let report = crate::check_all(&histories, &terms)?;
+    let report = crate::check_despite(&histories, &terms, &args.clock_fault)?;
     println!("{report}");
     let second_opinion = args.second_opinion.then(|| crate::second_opinion(&histories, &terms));
     if let Some(opinion) = &second_opinion {

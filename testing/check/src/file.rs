@@ -1,4 +1,4 @@
-//! History files, and what makes a history unhealthy to be judged.
+//! History files, and what makes a history impossible to check.
 #![allow(unsafe_code)]
 
 use std::fs::File;

@@ -1,14 +1,15 @@
-//! Judges a history, the record of what gateways sent and got back, against Clockwork's promises.
+//! Checks a history, the record of what gateways sent and got back, against Clockwork's promises.
 //!
 //! Linearizability is hard to check in general because the order has to be guessed. Clockwork names its order:
 //! every decided answer has a position. So the check takes that claim and tests it three ways:
 //!
-//! 1. `attempts`: all attempts with one account and ID tell one scenario, and each refusal has a reason.
+//! 1. `attempts`: all attempts with one account and ID agree with each other, and each refusal has a reason.
 //! 2. `replay`: an account's answers, in the order of their positions, are what one ledger would say.
 //!    `cards` does this for an account that uses holds, partial approvals or controls.
-//! 3. `order`: positions are unique, and agree with real time across all accounts.
+//! 3. `order`: positions are unique, and agree with real time across all accounts. Only a run that has put clocks
+//!    out of bounds may ask for less, and only between shards: see [`ClockFault`].
 //!
-//! A history too large for one machine is judged a bucket of accounts at a time, with [`check_bucket`]. The buckets'
+//! A history too large for one machine is checked a bucket of accounts at a time, with [`check_bucket`]. The buckets'
 //! [`Outline`]s then stand in for them in the third test. A single account that is too large
 //! is kept [`Packed`].
 //!
@@ -18,6 +19,7 @@
 
 mod attempts;
 mod cards;
+mod clock_fault;
 pub mod command;
 mod file;
 mod order;
@@ -33,6 +35,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
+pub use clock_fault::ClockFault;
 pub use file::{HistoryError, HistoryFile};
 pub use outline::Outline;
 pub use packed::Packed;
@@ -93,7 +96,16 @@ pub fn check(history: &[Record], terms: &Terms) -> Result<Report, HistoryError> 
 
 /// Checks histories that together hold every request since the opening, for each account that they name.
 pub fn check_all(histories: &[&[Record]], terms: &Terms) -> Result<Report, HistoryError> {
-    Ok(evaluate(histories, |_| true, terms)?.0)
+    check_despite(histories, terms, &[])
+}
+
+/// As [`check_all`], for a run that injected these faults.
+pub fn check_despite(
+    histories: &[&[Record]],
+    terms: &Terms,
+    faults: &[ClockFault],
+) -> Result<Report, HistoryError> {
+    Ok(evaluate(histories, |_| true, terms, faults)?.0)
 }
 
 /// Checks the records, from all histories, of some of the accounts, and adds them to `outline`. The check is
@@ -106,7 +118,7 @@ pub fn check_bucket(
     if records.is_empty() {
         return Ok(Report::default());
     }
-    let (report, placed) = evaluate(&[records], |_| true, terms)?;
+    let (report, placed) = evaluate(&[records], |_| true, terms, &[])?;
     placed.iter().flatten().for_each(|placed| outline.note(placed));
     Ok(report)
 }
@@ -114,16 +126,17 @@ pub fn check_bucket(
 /// Checks a history from which one account's plain requests were `packed` away.
 pub fn check_with_packed(history: &[Record], packed: &Packed, terms: &Terms) -> Result<Report, HistoryError> {
     let mut outline = Outline::default();
-    let (others, placed) = evaluate(&[history], |account| account != packed.account(), terms)?;
+    let (others, placed) = evaluate(&[history], |account| account != packed.account(), terms, &[])?;
     placed.into_iter().flatten().for_each(|placed| outline.note(&placed));
     Ok(others.merge(packed.check(history, terms, &mut outline)).merge(outline.check(terms)))
 }
 
-/// Judges the accounts that are `wanted`, and returns their decided requests too.
+/// Checks the accounts that are `wanted`, and returns their decided requests too.
 fn evaluate<'a>(
     histories: &[&'a [Record]],
     wanted: impl Fn(u64) -> bool + Sync,
     terms: &Terms,
+    faults: &[ClockFault],
 ) -> Result<(Report, Vec<Option<Placed<'a>>>), HistoryError> {
     file::validate(histories)?;
     let buckets = partition::by_account(histories, wanted);
@@ -131,26 +144,26 @@ fn evaluate<'a>(
     placed.par_extend(rayon::iter::repeat_n(None, buckets.iter().map(partition::Bucket::len).sum()));
 
     let mut rest = placed.as_mut_slice();
-    let rooms: Vec<_> =
+    let outputs: Vec<_> =
         buckets.iter().map(|bucket| rest.split_off_mut(..bucket.len()).expect("counted above")).collect();
-    let mut report = (buckets.into_par_iter().zip(rooms).with_max_len(1))
-        .map(|(bucket, room)| check_accounts(&bucket.sorted(), room, terms))
+    let mut report = (buckets.into_par_iter().zip(outputs).with_max_len(1))
+        .map(|(bucket, output)| check_accounts(&bucket.sorted(), output, terms))
         .reduce(Report::default, Report::merge);
 
     placed.par_sort_unstable_by_key(|placed| placed.map(|placed| placed.position));
-    order::check(placed.iter().flatten(), terms, &mut report);
+    order::check(placed.iter().flatten(), terms, faults, &mut report);
     Ok((report, placed))
 }
 
-/// Judges each account of one bucket, and leaves its decided requests in `room` for the check of the order.
-fn check_accounts<'a>(filed: &[Filed<'a>], room: &mut [Option<Placed<'a>>], terms: &Terms) -> Report {
+/// Checks each account of one bucket, and leaves its decided requests in `output` for the check of the order.
+fn check_accounts<'a>(filed: &[Filed<'a>], output: &mut [Option<Placed<'a>>], terms: &Terms) -> Report {
     let mut report = Report::default();
-    let mut room = room.iter_mut();
+    let mut output = output.iter_mut();
     for records in filed.chunk_by(|a, b| a.account == b.account) {
         let mut account = attempts::gather(records[0].account, records, terms, &mut report);
         account.steps.par_sort_unstable_by_key(|step| step.placed.position);
         replay::check(&account, terms, &mut report);
-        for (step, place) in account.steps.iter().zip(&mut room) {
+        for (step, place) in account.steps.iter().zip(&mut output) {
             *place = Some(step.placed);
         }
     }

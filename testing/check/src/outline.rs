@@ -1,6 +1,6 @@
-//! The order across accounts that are judged apart.
+//! The order across accounts that are checked apart.
 //!
-//! A history that is too large for one machine is judged in buckets of whole accounts. That leaves one question
+//! A history that is too large for one machine is checked in buckets of whole accounts. That leaves one question
 //! open: whether the positions of different buckets make one order that agrees with real time. An outline keeps
 //! just enough to answer it. For each millisecond it has the last position that was answered and the first that
 //! was sent, because if any request overtook another, then these did. Outlines merge, and grow with the length of
@@ -74,7 +74,7 @@ impl Outline {
         self.sample.extend(&other.sample);
     }
 
-    /// Judges the outline of all buckets. It finds every request that overtook one which had been answered more
+    /// Checks the outline of all buckets. It finds every request that overtook one which had been answered more
     /// than the clocks' error and two milliseconds before it was sent.
     pub fn check(mut self, terms: &Terms) -> Report {
         let mut report = Report::default();

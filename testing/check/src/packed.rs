@@ -102,7 +102,7 @@ impl Packed {
         }
     }
 
-    /// Judges the account, of which `history` has all that is not packed, and adds it to `outline`.
+    /// Checks the account, of which `history` has all that is not packed, and adds it to `outline`.
     pub(crate) fn check(&self, history: &[Record], terms: &Terms, outline: &mut Outline) -> Report {
         let mut report = Report::default();
         let buckets = partition::by_account(&[history], |account| account == self.account);
@@ -128,7 +128,7 @@ impl Packed {
             records.iter().for_each(|record| report.count(record));
             steps.iter().for_each(|step| replay.take(step, &mut report));
             let placed = steps.iter().map(|step| &step.placed);
-            order::check(placed.clone(), terms, &mut report);
+            order::check(placed.clone(), terms, &[], &mut report);
             placed.for_each(|placed| outline.note(placed));
         }
         report

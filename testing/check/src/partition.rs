@@ -1,10 +1,10 @@
-//! Splits histories into buckets of whole accounts, which can be judged side by side.
+//! Splits histories into buckets of whole accounts, which can be checked side by side.
 
 use rayon::prelude::*;
 
 use crate::Record;
 
-/// An ordinary bucket is about this long, so that it is sorted and judged within a core's cache.
+/// An ordinary bucket is about this long, so that it is sorted and checked within a core's cache.
 const BUCKET_RECORDS: usize = 1 << 15;
 const MOST_BUCKETS: usize = 1 << 12;
 
@@ -45,17 +45,17 @@ pub(crate) fn by_account<'a>(
 ) -> Vec<Bucket<'a>> {
     let records: usize = histories.iter().map(|history| history.len()).sum();
     let count = (records / BUCKET_RECORDS).clamp(1, MOST_BUCKETS);
-    let stretch = records.div_ceil(rayon::current_num_threads()).max(BUCKET_RECORDS);
-    let scatter = |stretch: &'a [Record]| {
+    let chunk = records.div_ceil(rayon::current_num_threads()).max(BUCKET_RECORDS);
+    let scatter = |chunk: &'a [Record]| {
         let mut pieces = vec![Vec::new(); count];
-        for record in stretch.iter().filter(|record| wanted(record.account)) {
+        for record in chunk.iter().filter(|record| wanted(record.account)) {
             let hash = record.account.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
             pieces[hash as usize % count].push(record);
         }
         pieces
     };
     let scattered: Vec<_> =
-        histories.par_iter().flat_map(|history| history.par_chunks(stretch)).map(scatter).collect();
+        histories.par_iter().flat_map(|history| history.par_chunks(chunk)).map(scatter).collect();
 
     let mut buckets: Vec<_> = (0..count).map(|_| Bucket(Vec::new())).collect();
     for pieces in scattered {

@@ -2,7 +2,7 @@
 //!
 //! An answer gives the balance after it, and so the balance that it must have found. Two things are asked of
 //! it: that this is the balance which the answer before it left, and that the outcome is the right one for that
-//! balance. Each answer is judged from its neighbour alone, so one fault makes one breach, not a cascade.
+//! balance. Each answer is checked from its neighbour alone, so one fault makes one breach, not a cascade.
 
 use crate::attempts::{Account, Fate, Step, Unsettled};
 use crate::cards::Cards;
@@ -38,7 +38,7 @@ impl<'a> Replay<'a> {
         Self { account, terms, previous: None, unsettled: account.unsettled, cards }
     }
 
-    /// Judges the account's next request.
+    /// Checks the account's next request.
     pub fn take(&mut self, step: &Step, report: &mut Report) {
         let record = step.placed.record;
         if !self.terms.has_account(record.account) {

@@ -45,7 +45,7 @@ impl fmt::Display for Promise {
             Self::AtMostOnce => "a retried ID is applied at most once",
             Self::RightOutcome => "every outcome follows the ledger's rules",
             Self::RefusalsHaveNoEffect => "a refusal has no effect",
-            Self::HonestRefusals => "a request is refused as unhealthy exactly when it is",
+            Self::HonestRefusals => "a request is refused as invalid exactly when it is",
         })
     }
 }
@@ -83,6 +83,8 @@ pub struct Report {
     pub accounts_partly_judged: u64,
     /// Accounts with no final read. What became of them after their last answer is not known.
     pub accounts_without_final_read: u64,
+    /// Requests that one on another shard overtook, as a declared [`ClockFault`](crate::ClockFault) allows.
+    pub excused: u64,
     /// How often each promise was broken.
     pub broken: BTreeMap<Promise, u64>,
     /// A few breaches of each.
@@ -111,7 +113,7 @@ impl Report {
         records: impl IntoIterator<Item = &'a Record>,
     ) {
         *self.broken.entry(promise).or_default() += 1;
-        if self.has_room_for(promise) {
+        if self.has_space_for(promise) {
             let mut records: Vec<_> = records.into_iter().copied().collect();
             records.dedup();
             self.breaches.push(Breach { promise, what: what.to_string(), records });
@@ -130,18 +132,19 @@ impl Report {
         self.unsettled_requests += other.unsettled_requests;
         self.accounts_partly_judged += other.accounts_partly_judged;
         self.accounts_without_final_read += other.accounts_without_final_read;
+        self.excused += other.excused;
         for (promise, count) in other.broken {
             *self.broken.entry(promise).or_default() += count;
         }
         for breach in other.breaches {
-            if self.has_room_for(breach.promise) {
+            if self.has_space_for(breach.promise) {
                 self.breaches.push(breach);
             }
         }
         self
     }
 
-    fn has_room_for(&self, promise: Promise) -> bool {
+    fn has_space_for(&self, promise: Promise) -> bool {
         self.breaches.iter().filter(|breach| breach.promise == promise).count() < SHOWN
     }
 }
@@ -172,6 +175,13 @@ impl fmt::Display for Report {
         }
         if self.accounts_without_final_read > 0 {
             writeln!(f, "{} accounts have no final read.", self.accounts_without_final_read)?;
+        }
+        if self.excused > 0 {
+            writeln!(
+                f,
+                "{} requests were overtaken on other shards while clocks were out of bounds.",
+                self.excused
+            )?;
         }
         f.write_str(match (self.is_clean(), decided) {
             (false, _) => "Promises were broken.",

@@ -14,7 +14,7 @@ use crate::{Class, Kind, Outcome, Record, Terms};
 
 /// The search takes exponential time at worst, so it leaves out the accounts that pass either limit.
 const MOST_RECORDS: usize = 2_000;
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What the search found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -94,7 +94,7 @@ fn search(records: &[Filed], terms: &Terms) -> CheckResult {
             });
         }
     }
-    porcupine_rs::check_operations_timeout(&operations, PATIENCE)
+    porcupine_rs::check_operations_timeout(&operations, TIMEOUT)
 }
 
 #[derive(Clone, Debug)]

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use clockwork_check::{HistoryError, HistoryFile, Kind, Outcome, Promise, Record, Terms};
-use clockwork_check::{check, check_all, second_opinion};
+use clockwork_check::{ClockFault, HistoryError, HistoryFile, Kind, Outcome, Promise, Record, Terms};
+use clockwork_check::{check, check_all, check_despite, second_opinion};
 use zerocopy::IntoBytes;
 
 const START_MILLIS: u64 = 1_800_000_000_000;
@@ -289,14 +289,14 @@ fn one_wrong_balance_among_many_records_is_found_and_shown() {
 fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("history");
-    let judge = |bytes: &[u8]| {
+    let check_bytes = |bytes: &[u8]| {
         std::fs::write(&path, bytes).unwrap();
         check(HistoryFile::open(&path)?.records(), &terms())
     };
     let good = authorize(1, 10).ok(1, 90);
-    assert_eq!(judge(good.as_bytes()).unwrap().decided, 1);
-    assert!(matches!(judge(&[]), Err(HistoryError::Empty { .. })));
-    assert!(matches!(judge(&good.as_bytes()[..48]), Err(HistoryError::Ragged { .. })));
+    assert_eq!(check_bytes(good.as_bytes()).unwrap().decided, 1);
+    assert!(matches!(check_bytes(&[]), Err(HistoryError::Empty { .. })));
+    assert!(matches!(check_bytes(&good.as_bytes()[..48]), Err(HistoryError::Ragged { .. })));
     for bad in [
         Record::default(),
         Record { moved: 1, ..good },
@@ -304,7 +304,10 @@ fn a_file_is_read_back_and_a_malformed_or_empty_one_is_an_error() {
         Record { phase: 4, ..good },
         good.during(2, 1),
     ] {
-        assert!(matches!(judge([good, bad].as_bytes()), Err(HistoryError::Malformed { record: 2, .. })));
+        assert!(matches!(
+            check_bytes([good, bad].as_bytes()),
+            Err(HistoryError::Malformed { record: 2, .. })
+        ));
     }
     assert!(matches!(HistoryFile::open(&folder.path().join("absent")), Err(HistoryError::Unreadable { .. })));
 }
@@ -352,4 +355,47 @@ fn an_unsettled_request_does_not_excuse_an_overdraft_on_an_account_with_holds() 
     let overdrawn = authorize(2, 940).ok(4, -900);
     breaks(Promise::Limit, &[hold(), doubt, overdrawn]);
     accepts(&[hold(), doubt, lower.undecided(3, Outcome::UNKNOWN), overdrawn]);
+}
+
+/// From millisecond 100 to 200, two clocks were 20 ms apart.
+fn clock_fault() -> ClockFault {
+    format!("{},{},20", START_MILLIS + 100, START_MILLIS + 200).parse().unwrap()
+}
+
+/// A read that is sent and answered in millisecond `at`.
+fn read_at(at: u64, account: u64, shard: u64, slot: u64) -> Record {
+    Record { place: shard << 32, ..read().on(account).ok(slot, 100).during(at, at) }
+}
+
+#[track_caller]
+fn no_clock_fault_excuses(history: &[Record]) {
+    let report = check_despite(&[history], &terms(), &[clock_fault()]).unwrap();
+    assert_eq!(report.broken.keys().collect::<Vec<_>>(), [&Promise::RealTime], "{report}");
+}
+
+#[test]
+fn overtaking_on_another_shard_is_excused_only_if_a_clock_fault_is_declared() {
+    let history = [read_at(110, 1, 0, 9), read_at(120, 2, 1, 8)];
+    breaks(Promise::RealTime, &history);
+    let report = check_despite(&[&history], &terms(), &[clock_fault()]).unwrap();
+    assert_eq!((report.is_clean(), report.excused), (true, 1), "{report}");
+}
+
+#[test]
+fn a_clock_fault_excuses_nothing_outside_its_time_or_beyond_its_skew() {
+    for (answered, sent) in [(80, 90), (95, 105), (195, 205), (210, 220), (110, 131)] {
+        no_clock_fault_excuses(&[read_at(answered, 1, 0, 9), read_at(sent, 2, 1, 8)]);
+    }
+}
+
+#[test]
+fn a_clock_fault_excuses_nothing_within_a_shard_or_an_account() {
+    for (account, shard) in [(2, 0), (1, 0), (1, 1)] {
+        let (first, second) = (read_at(110, 1, 0, 9), read_at(120, account, shard, 8));
+        no_clock_fault_excuses(&[first, second]);
+        // Nor does it hide behind a later request that is excused.
+        for slot in [6, 8] {
+            no_clock_fault_excuses(&[first, Record { slot: 7, ..second }, read_at(125, 3, 2, slot)]);
+        }
+    }
 }

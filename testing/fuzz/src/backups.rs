@@ -5,7 +5,7 @@ use std::path::Path;
 use admin::backup::{Manifest, ShardFiles, decode_segment};
 use arbitrary::Arbitrary;
 use config::Cluster;
-use ledger::{Loader, Memory};
+use ledger::{Loader, Memory, Places};
 use storage::{Checkpoint, PartId};
 use types::{ClusterId, Digest, Entry, Epoch, Point, Settings, ShardId, Slot};
 
@@ -36,6 +36,7 @@ pub fn read(file: File) {
                 time: START,
                 shards,
                 hash_key: crate::cluster::HASH_KEY,
+                places: Places::ShardFirst,
             };
             let file = edited_message(&honest, &inner).map(|manifest| edited(&manifest.encode(), &outer));
             if let Some(Ok(manifest)) = file.map(|file| Manifest::decode(&file)) {
@@ -55,7 +56,11 @@ fn believe(manifest: &Manifest) {
     manifest.bytes();
     let cluster = Cluster::parse(CLUSTER_FILE, Path::new("/ledger/cluster.toml")).expect("it is valid");
     assert!(
-        manifest.configuration_for(&cluster).ok().is_none_or(|configuration| configuration.is_plausible())
+        manifest
+            .configurations_for(&cluster)
+            .iter()
+            .flatten()
+            .all(|configuration| configuration.is_plausible())
     );
     let image = &manifest.shards[0].checkpoint.image;
     _ = Loader::new(ShardId(0), &manifest.settings, manifest.hash_key, &Memory::default(), image)

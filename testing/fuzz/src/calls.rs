@@ -2,9 +2,9 @@
 
 use arbitrary::Arbitrary;
 use net::{Service, greeting};
-use server::admin::NodeReport;
+use server::admin::ProcessReport;
 use types::fault_injection::Faults;
-use types::{ArbiterRequest, Configuration};
+use types::{ArbiterRequest, Configuration, ShardId};
 
 use crate::cluster::{Channel, HASH_KEY, ID, settings};
 use crate::edit::{Edit, edited};
@@ -30,15 +30,15 @@ pub fn receive(call: Call<'_>) {
             }
         }
         Call::ToArbiter(bytes) => {
-            let stored = Configuration::genesis(ID, settings(1), HASH_KEY);
+            let stored = Configuration::genesis(ID, ShardId(0), settings(1), HASH_KEY);
             if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
                 && let Some(next) = arbiter::decide(&stored, &request)
             {
-                assert_eq!((next.cluster, next.epoch), (ID, stored.epoch.next()));
+                assert_eq!((next.cluster, next.shard, next.epoch), (ID, stored.shard, stored.epoch.next()));
             }
         }
         Call::FromArbiter(script) => script::play(script, Channel::Arbiter),
         Call::Faults(bytes) => _ = postcard::from_bytes::<Faults>(bytes).map(|faults| faults.validate()),
-        Call::Status(bytes) => _ = postcard::from_bytes::<NodeReport>(bytes),
+        Call::Status(bytes) => _ = postcard::from_bytes::<ProcessReport>(bytes),
     }
 }

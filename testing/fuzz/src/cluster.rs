@@ -17,7 +17,7 @@ pub const ID: ClusterId = ClusterId(7);
 pub const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
 
 /// Stands for the caller in the name of a backup's call. No node has this number.
-const BACKUP: NodeId = NodeId(u8::MAX);
+const BACKUP: NodeId = NodeId(u8::MAX as u16);
 
 /// Where the edits land.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +45,7 @@ pub struct Ambush {
 /// Budgets so small that a few dozen slots fill them.
 pub const HASH_KEY: HashKey = HashKey::new([1; 16]);
 
-pub fn settings(shards: u8) -> Settings {
+pub fn settings(shards: u16) -> Settings {
     Settings {
         shards,
         retry_window_millis: 20,
@@ -63,14 +63,15 @@ pub fn tuning() -> Tuning {
 }
 
 struct Process {
-    node: Node,
+    core: router::Process,
     store: Store<MemoryDisk>,
 }
 
 pub struct Cluster {
     grid: Grid,
     tuning: Tuning,
-    configuration: Configuration,
+    /// By shard.
+    configurations: Vec<Configuration>,
     disks: Vec<MemoryDisk>,
     processes: Vec<Option<Process>>,
     now: Now,
@@ -85,7 +86,10 @@ impl Cluster {
         let mut cluster = Self {
             grid,
             tuning,
-            configuration: Configuration::genesis(ID, settings(grid.shards), HASH_KEY),
+            configurations: grid
+                .shard_ids()
+                .map(|shard| Configuration::genesis(ID, shard, settings(grid.shards), HASH_KEY))
+                .collect(),
             disks: (0..grid.size() as u64).map(MemoryDisk::new).collect(),
             processes: (0..grid.size()).map(|_| None).collect(),
             now: Now { monotonic: Moment(0), wall: START, slot_clock_error: 0 },
@@ -95,7 +99,7 @@ impl Cluster {
         grid.nodes().iter().for_each(|node| cluster.restart(node));
         let began = (0..100).any(|_| {
             cluster.run_slot();
-            cluster.processes.iter().all(|it| it.as_ref().is_some_and(|it| it.node.is_serving()))
+            cluster.processes.iter().all(|it| it.as_ref().is_some_and(|it| it.core.is_serving()))
         });
         assert!(began, "an honest cluster starts");
         cluster
@@ -103,7 +107,7 @@ impl Cluster {
 
     /// The node that `number` stands for, in this grid.
     pub fn pick(&self, number: u8) -> NodeId {
-        NodeId(number % self.grid.size() as u8)
+        NodeId(u16::from(number) % self.grid.size() as u16)
     }
 
     /// Ends a node's process, and returns its disk.
@@ -121,16 +125,16 @@ impl Cluster {
             me,
             settings,
             tuning: self.tuning,
-            datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; grid.size()],
             receive_buffer_bytes: 64 << 10,
             seed: self.next_serial(),
         };
         let identity = Identity { cluster: ID, node: me, shard: grid.shard_of(me) };
         let store = Store::open(disk, identity, settings, self.tuning, Memory::default()).ok();
-        self.processes[me.index()] = store.map(|store| Process { node: Node::new(config, self.now), store });
+        self.processes[me.index()] =
+            store.map(|store| Process { core: router::Process::new(config, self.now), store });
     }
 
-    /// Gives a sequencer a few requests, which between them fill every kind of checkpoint part.
+    /// Gives a node's router a few requests, which between them fill every kind of checkpoint part.
     pub fn submit(&mut self, sequencer: NodeId, count: u8) {
         for _ in 0..count {
             let serial = self.next_serial();
@@ -141,16 +145,17 @@ impl Cluster {
             };
             let (id, account) =
                 (RequestId::new(self.now.wall.millis(), serial.into()), AccountId(serial % 16));
-            if let Some(node) = self.node(sequencer) {
-                node.handle_request(Ticket(serial), Request { kind, id, account, amount: 9, payload });
+            let shard = self.configurations[0].shard_map().shard_for(account);
+            if let Some(core) = self.core(sequencer) {
+                core.handle_request(shard, Ticket(serial), Request { kind, id, account, amount: 9, payload });
             }
         }
     }
 
     pub fn run_slot(&mut self) {
-        let slot = self.configuration.settings.slot();
+        let slot = self.configurations[0].settings.slot();
         self.now = Now { monotonic: self.now.monotonic + slot, wall: self.now.wall + slot, ..self.now };
-        // The second turn does what a node puts off until its frames have left.
+        // The second iteration does what a node puts off until its frames have left.
         for _ in 0..2 {
             self.grid.nodes().iter().for_each(|node| self.iteration(node));
         }
@@ -158,7 +163,10 @@ impl Cluster {
 
     /// Has every node describe itself, as an operator might.
     pub fn survey(&self) {
-        self.processes.iter().flatten().for_each(|process| _ = process.node.status(self.now));
+        self.processes
+            .iter()
+            .flatten()
+            .for_each(|process| _ = process.core.replica().map(|node| node.status(self.now)));
     }
 
     /// Calls a node as a backup would. Nobody reads the reply.
@@ -171,21 +179,21 @@ impl Cluster {
 
     /// Calls a node as a reader of the feed would. `None` if it is down, or cannot read its files.
     pub fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
-        let Process { node, store } = self.processes[node.index()].as_ref()?;
-        store.answer_reader(call, node.frontier()).ok()
+        let Process { core, store } = self.processes[node.index()].as_ref()?;
+        store.answer_reader(call, core.replica()?.frontier()).ok()
     }
 
     fn iteration(&mut self, me: NodeId) {
         let (now, mut datagram) = (self.now, Vec::new());
-        let Some(node) = self.node(me) else { return };
-        node.advance(now, || true);
-        node.poll_answers(|_, _| {});
-        while let Some(to) = self.node(me).and_then(|node| node.poll_datagram(now, &mut datagram)) {
+        let Some(core) = self.core(me) else { return };
+        core.advance(now, || true);
+        core.poll_answers(|_, _| {});
+        while let Some(to) = self.core(me).and_then(|core| core.poll_datagram(now, &mut datagram)) {
             if let Some(edits) = self.edits_for(Channel::Frames) {
                 datagram = edited(&datagram[..datagram.len() - size_of::<Digest>()], &edits);
                 datagram.extend(Digest::default().then(&datagram).0.to_le_bytes());
             }
-            if let Some(receiver) = self.node(to) {
+            if let Some(receiver) = self.core(to) {
                 _ = receiver.handle_datagram(now, me, &datagram);
             }
         }
@@ -200,7 +208,7 @@ impl Cluster {
             Action::Disk(job) => {
                 let process = self.processes[me.index()].as_mut().expect("only a running node acts");
                 match process.store.run(job) {
-                    Ok(done) => process.node.handle_disk(now, done),
+                    Ok(done) => process.core.replica_mut().expect("it is a node").handle_disk(now, done),
                     Err(_) => _ = self.kill(me),
                 }
             }
@@ -217,10 +225,13 @@ impl Cluster {
     }
 
     fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
-        if let Some(next) = arbiter::decide(&self.configuration, request) {
-            self.configuration = next.clone();
+        let Some(stored) = self.configurations.get_mut(request.shard().index()) else {
+            return ArbiterReply::Missing { clock: self.now.wall };
+        };
+        if let Some(next) = arbiter::decide(stored, request) {
+            *stored = next.clone();
         }
-        let reply = ArbiterReply::Current { configuration: self.configuration.clone(), clock: self.now.wall };
+        let reply = ArbiterReply::Current { configuration: stored.clone(), clock: self.now.wall };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),
             None => reply,
@@ -245,7 +256,8 @@ impl Cluster {
             Some(edits) => edited_message(&reply, &edits).map(|forged| with_digests(forged, &reply)),
             None => Some(reply),
         };
-        let (now, to, call) = (self.now, NodeId(routed.0 as u8), CallId(u64::from(routed.0 as u32 >> 8)));
+        let (now, to, call) =
+            (self.now, NodeId((routed.0 as u8).into()), CallId(u64::from(routed.0 as u32 >> 8)));
         if let Some(joiner) = self.node(to) {
             joiner.handle_reply(now, call, reply);
         }
@@ -266,7 +278,11 @@ impl Cluster {
     }
 
     fn node(&mut self, node: NodeId) -> Option<&mut Node> {
-        self.processes.get_mut(node.index())?.as_mut().map(|process| &mut process.node)
+        self.core(node)?.replica_mut()
+    }
+
+    fn core(&mut self, node: NodeId) -> Option<&mut router::Process> {
+        self.processes.get_mut(node.index())?.as_mut().map(|process| &mut process.core)
     }
 
     fn next_serial(&mut self) -> u64 {
@@ -275,18 +291,18 @@ impl Cluster {
     }
 }
 
-/// Puts right the digests of a forged stretch's entries after the first, and of the end that it claims.
+/// Puts right the digests of a forged range's entries after the first, and of the end that it claims.
 fn with_digests(mut forged: TransferReply, honest: &TransferReply) -> TransferReply {
-    if let (TransferReply::Entries(stretch), TransferReply::Entries(honest)) = (&mut forged, honest)
-        && let Some((first, later)) = stretch.entries.split_first_mut()
+    if let (TransferReply::Entries(log_range), TransferReply::Entries(honest)) = (&mut forged, honest)
+        && let Some((first, later)) = log_range.entries.split_first_mut()
     {
         let mut end = first.point;
         for entry in later {
             *entry = Entry::new(end.digest, entry.epoch, entry.point.slot, entry.time, entry.body.clone());
             end = entry.point;
         }
-        if stretch.durable == honest.durable && stretch.durable.slot == end.slot {
-            stretch.durable = end;
+        if log_range.durable == honest.durable && log_range.durable.slot == end.slot {
+            log_range.durable = end;
         }
     }
     forged

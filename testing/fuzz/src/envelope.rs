@@ -21,9 +21,9 @@ static NODES: LazyLock<[Credentials; 2]> = LazyLock::new(|| {
 #[derive(Arbitrary, Debug)]
 pub enum Step {
     NewKey,
-    /// Seals a datagram, after this many others that are lost.
+    /// Encrypts a datagram, after this many others that are lost.
     Seal(Vec<u8>, u16),
-    /// Delivers one of the sealed datagrams, edited.
+    /// Delivers one of the encrypted datagrams, edited.
     Deliver(u8, Vec<Edit>),
 }
 

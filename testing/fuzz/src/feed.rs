@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use client::feed::{Change, Cursor, FeedPosition, Merge};
 use ledger::{Ledger, Memory};
-use types::feed::{Page, Stamp};
+use types::feed::Page;
 use types::{Malformed, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,7 +47,7 @@ pub fn read((edits, slots): (Vec<Edit>, Vec<Slot>)) {
 fn changes(blocks: Vec<u8>) -> Result<Vec<Change>, Malformed> {
     let from = FeedPosition::start_of(types::Slot(0));
     let (mut merge, mut changes) = (Merge::new(1, from), Vec::new());
-    let page = Page { blocks: blocks.into(), idle_through: Stamp::default() };
+    let page = Page { blocks: blocks.into() };
     merge.handle(ShardId(0), Cursor::new(from).accept(page)?);
     while merge.poll_slot(&mut changes)? {}
     Ok(changes)

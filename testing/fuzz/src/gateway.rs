@@ -56,7 +56,7 @@ impl Speech {
         let (mut out, micros) = (Outbox::default(), |micros: &u16| Duration::from_micros((*micros).into()));
         match self {
             Self::Welcome => {
-                ToGateway::Welcome(connection.node).encode(&mut out);
+                ToGateway::Welcome(connection.node.0 as u8).encode(&mut out);
                 ToGateway::Serving(true).encode(&mut out);
             }
             Self::Serving(serving) => ToGateway::Serving(*serving).encode(&mut out),
@@ -81,7 +81,7 @@ impl Speech {
 pub fn to_gateway(steps: Vec<Step>) {
     const DEADLINE: Duration = Duration::from_millis(500);
     let options = Options { max_outstanding: 32, ..Options::default() };
-    let mut gateway = Gateway::new(ID, Grid { replicas: 3, shards: 1 }, options, 1);
+    let mut gateway = Gateway::new(ID, Grid::new(3, 1), options, 1);
     let (mut now, mut connections, mut unfinished) = (Moment(0), Vec::new(), BTreeSet::new());
     let mut tokens = 0u32..;
     let drain = (0..3).map(|_| Step::Wait { millis: u8::MAX });

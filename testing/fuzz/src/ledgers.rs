@@ -6,7 +6,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use types::{
-    AccountId, Entry, Epoch, Kind, NodeId, Position, Request, RequestId, Requests, Results, ShardId,
+    AccountId, Entry, Epoch, Kind, Position, ReplicaId, Request, RequestId, Requests, Results, ShardId,
 };
 
 use crate::cluster::{HASH_KEY, START, settings};
@@ -27,7 +27,7 @@ pub struct Slot {
 impl Slot {
     /// Whether a replica could have merged it.
     pub fn is_honest(&self) -> bool {
-        self.edits.is_empty() && usize::from(self.sequencer) < types::Grid::MAX_NODES
+        self.edits.is_empty() && usize::from(self.sequencer) < types::Grid::MAX_REPLICAS
     }
 }
 
@@ -91,7 +91,7 @@ impl Shard {
         self.finish_checkpoint();
     }
 
-    /// Takes a checkpoint while `entry` is applied ahead, and then undoes the entry.
+    /// Takes a checkpoint while `entry` is applied speculatively, and then undoes the entry.
     fn take_checkpoint_before(&mut self, entry: &Entry) {
         self.ledger.begin_snapshot(PART_BYTES);
         self.ledger.apply_speculatively(entry, |_, _| {});
@@ -123,7 +123,7 @@ pub fn log(slots: &[Slot]) -> impl Iterator<Item = Entry> {
         *time = *time + Duration::from_millis(slot.millis_later.into());
         let (mut commands, mut body) = (Vec::new(), Vec::new());
         slot.commands.iter().for_each(|command| command.encode(time.millis(), hold, &mut commands));
-        Entry::push_frame(&mut body, NodeId(slot.sequencer), &commands);
+        Entry::push_frame(&mut body, ReplicaId(slot.sequencer), &commands);
         let entry =
             Entry::new(end.digest, Epoch(1), end.slot.next(), *time, edited(&body, &slot.edits).into());
         *end = entry.point;
@@ -136,7 +136,7 @@ fn apply(ledger: &mut Ledger, entry: &Entry) -> Vec<u8> {
     let (mut frames, mut all) = (entry.frames(), Vec::new());
     ledger.apply(entry, |sequencer, bytes| {
         let (_, commands) = frames.next().expect("results are for a frame");
-        let mut results = Results::new(Position::new(entry.point.slot, sequencer, SHARD, 0), bytes);
+        let mut results = Results::new(Position::new(entry.point.slot, SHARD, sequencer, 0), bytes);
         assert_eq!(std::iter::from_fn(|| results.take().ok()).count(), Requests::new(commands).count());
         all.extend_from_slice(bytes);
     });

@@ -45,7 +45,7 @@ pub enum Step {
 
 pub fn call(steps: Vec<Step>) {
     let tuning = Tuning { feed_bytes: FEED_BYTES, ..tuning() };
-    let mut cluster = Cluster::serving(Grid { replicas: 2, shards: 1 }, tuning);
+    let mut cluster = Cluster::serving(Grid::new(2, 1), tuning);
     let chosen = steps.into_iter().take(MOST_STEPS);
     let last_reads = (0..2).map(Step::Reach);
     [PRELUDE]
@@ -75,7 +75,8 @@ fn take(cluster: &mut Cluster, step: Step) {
             cluster.borrow(cluster.pick(node), BackupReadRequest::Part(PartId::of(&[name])))
         }
         Step::BackupEntries(node, after) => {
-            cluster.borrow(cluster.pick(node), BackupReadRequest::Committed { after: Slot(after.value()) });
+            let after = Slot(after.value());
+            cluster.borrow(cluster.pick(node), BackupReadRequest::Committed { after, needed: after });
         }
         Step::Forge { node, segment, block, edits } => {
             let node = cluster.pick(node);
@@ -93,7 +94,11 @@ fn take(cluster: &mut Cluster, step: Step) {
 
 /// Whatever its files hold, a node serves only whole blocks, each beginning where the one before it ended.
 fn read(cluster: &Cluster, node: u8, after: Slot) {
-    let Some(Reply::Page(mut page)) = cluster.ask_feed(cluster.pick(node), Call::Read(after)) else { return };
+    let Some(Reply::Page(mut page)) =
+        cluster.ask_feed(cluster.pick(node), Call::Read { after, needed: after })
+    else {
+        return;
+    };
     let mut end = None;
     while !page.blocks.is_empty() {
         let Block { head, .. } = Block::take(&mut page.blocks).expect("a page holds whole blocks");

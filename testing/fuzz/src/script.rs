@@ -7,7 +7,7 @@ use crate::cluster::{Ambush, Channel, Cluster, tuning};
 use crate::edit::Edit;
 use crate::folder::{self, File};
 
-const GRIDS: [(u8, u8); 3] = [(2, 1), (3, 1), (2, 2)];
+const GRIDS: [(u8, u16); 3] = [(2, 1), (3, 1), (2, 2)];
 /// With longer scripts the fuzzer spends its time on new schedules, and hardly any on edits.
 const MOST_STEPS: usize = 5;
 /// Leaves a checkpoint with every kind of part, and some entries behind it.
@@ -43,7 +43,7 @@ struct Meddling {
 
 pub fn play(script: Script, channel: Channel) {
     let (replicas, shards) = GRIDS[usize::from(script.grid) % GRIDS.len()];
-    let mut cluster = Cluster::serving(Grid { replicas, shards }, tuning());
+    let mut cluster = Cluster::serving(Grid::new(replicas, shards), tuning());
     let chosen = script.steps.into_iter().take(MOST_STEPS);
     for step in [PRELUDE, Step::Meddle(script.meddling)].into_iter().chain(chosen).chain([AFTERMATH]) {
         match step {

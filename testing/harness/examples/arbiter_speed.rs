@@ -5,6 +5,7 @@
 
 use std::error::Error;
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use clockwork_harness::{ArbiterKind, Layout, LocalCluster};
 use types::{ArbiterRequest, Configuration, Grid, NodeId};
 
 const CALLS: usize = 300;
+const CROWD: u16 = 256;
 const FAULTS: usize = 25;
 /// Lets the members find each other, and the caller's streams grow warm.
 const REST: Duration = Duration::from_millis(1_200);
@@ -21,14 +23,42 @@ const CRASH_AFTER: Duration = Duration::from_millis(50);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let binary: PathBuf = std::env::args_os().nth(1).ok_or("name the clockwork binary")?.into();
-    measure(&binary, ArbiterKind::BuiltIn)?;
-    measure(&binary, ArbiterKind::OwnEtcd)
+    for arbiter_kind in [ArbiterKind::BuiltIn, ArbiterKind::OwnEtcd] {
+        measure_crowd(&binary, arbiter_kind.clone())?;
+        measure(&binary, arbiter_kind)?;
+    }
+    Ok(())
+}
+
+/// Every shard swaps at the same moment, as when a zone is lost.
+fn measure_crowd(binary: &Path, arbiter_kind: ArbiterKind) -> Result<(), Box<dyn Error>> {
+    let (folder, grid) = (tempfile::tempdir()?, Grid::new(1, CROWD));
+    let mut local =
+        LocalCluster::create(binary, folder.path(), &Layout::small(grid).with_arbiter(arbiter_kind.clone()))?;
+    local.arbiters().try_for_each(|process| local.start(process))?;
+    let (cluster, together) = (local.cluster(), &Barrier::new(CROWD.into()));
+    let swaps_of = |node: NodeId| {
+        let credentials = cluster.credentials_of(&cluster.identity_of(node)).expect("it was issued");
+        let caller = &mut *arbiter::connect(cluster, credentials);
+        caller.keep_warm().expect("there are threads to spare");
+        let mut configuration = ask(caller, &ArbiterRequest::Read(grid.shard_of(node)));
+        [(); 10].map(|()| {
+            thread::sleep(REST);
+            together.wait();
+            time(|| swap(caller, &mut configuration))
+        })
+    };
+    thread::scope(|scope| {
+        let shards: Vec<_> = grid.nodes().iter().map(|node| scope.spawn(move || swaps_of(node))).collect();
+        let times = shards.into_iter().flat_map(|shard| shard.join().expect("a swap does not panic"));
+        show(&format!("{arbiter_kind:?}, {CROWD} shards swap at once"), times);
+    });
+    Ok(())
 }
 
 fn measure(binary: &Path, arbiter_kind: ArbiterKind) -> Result<(), Box<dyn Error>> {
     println!("{arbiter_kind:?}");
-    let (folder, layout) =
-        (tempfile::tempdir()?, Layout::small(Grid { replicas: 1, shards: 1 }).with_arbiter(arbiter_kind));
+    let (folder, layout) = (tempfile::tempdir()?, Layout::small(Grid::new(1, 1)).with_arbiter(arbiter_kind));
     let mut local = LocalCluster::create(binary, folder.path(), &layout)?;
     local.arbiters().try_for_each(|process| local.start(process))?;
     let cluster = local.cluster().clone();
@@ -73,7 +103,7 @@ fn ask(caller: &mut dyn Arbiter, request: &ArbiterRequest) -> Configuration {
 }
 
 fn read(caller: &mut dyn Arbiter) -> Configuration {
-    ask(caller, &ArbiterRequest::Read)
+    ask(caller, &ArbiterRequest::Read(types::ShardId(0)))
 }
 
 fn swap(caller: &mut dyn Arbiter, configuration: &mut Configuration) {

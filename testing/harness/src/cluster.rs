@@ -21,7 +21,7 @@ pub enum Process {
     Arbiter,
     /// A member of the cluster's own etcd, by its place in the cluster file.
     Etcd(usize),
-    /// A node.
+    /// A node, or a router.
     Node(NodeId),
     /// The edge, if one has been added.
     Edge,
@@ -152,13 +152,13 @@ impl LocalCluster {
         self.edge = Some(edge);
     }
 
-    /// Those, every node and any edge, running or not.
+    /// Those, every node and router, and any edge, running or not.
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        let nodes = self.cluster.grid.nodes().iter().map(Process::Node);
+        let nodes = self.cluster.grid.processes().iter().map(Process::Node);
         self.arbiters().chain(nodes).chain(self.edge.as_ref().map(|_| Process::Edge))
     }
 
-    /// Such as `arbiter`, `etcd0` or `r0s0`.
+    /// Such as `arbiter`, `etcd0`, `r0s0` or `router0`.
     pub fn name(&self, process: impl Into<Process>) -> &str {
         match process.into() {
             Process::Arbiter => "arbiter",
@@ -173,8 +173,8 @@ impl LocalCluster {
         match process.into() {
             Process::Arbiter => &self.cluster.arbiter.data_dir,
             Process::Etcd(member) => &self.etcd_member(member).data_dir,
-            Process::Node(node) => &self.cluster.node(node).data_dir,
-            Process::Edge => panic!("an edge keeps no files"),
+            Process::Node(node) if !node.is_router() => &self.cluster.node(node).data_dir,
+            Process::Node(_) | Process::Edge => panic!("routers and edges keep no files"),
         }
     }
 
@@ -258,7 +258,7 @@ impl LocalCluster {
         }
     }
 
-    /// Sends SIGTERM, which drains a node.
+    /// Sends SIGTERM, which drains a node or a router.
     pub fn terminate(&mut self, process: impl Into<Process>) {
         self.signal(process.into(), Signal::TERM);
     }
@@ -291,6 +291,7 @@ impl LocalCluster {
         match process {
             Process::Arbiter => command.arg("arbiter"),
             Process::Etcd(member) => command.args(["arbiter", "--member", &member.to_string()]),
+            Process::Node(node) if node.is_router() => command.args(["router", "--name", self.name(process)]),
             Process::Node(_) => command.args(["node", "--name", self.name(process)]),
             Process::Edge => return self.edge.as_ref().expect("an edge was added").command(&self.binary),
         };

@@ -12,7 +12,7 @@ use crate::ports::Ports;
 /// Where an edge listens, and how it is run.
 #[derive(Debug)]
 pub struct LocalEdge {
-    /// Its HTTP router.
+    /// Its HTTP listener.
     pub http: Address,
     /// Its ISO 8583 listener.
     pub iso8583: Address,

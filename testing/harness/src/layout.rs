@@ -35,7 +35,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// For tests: each shard has room for about 3 million idempotency table entries and 800,000 bare accounts.
+    /// For tests: each shard has space for about 3 million idempotency table entries and 800,000 accounts without profiles.
     pub fn small(grid: Grid) -> Self {
         Self::sized(grid, 64 * MIB, 128 * MIB, 32 * MIB)
     }
@@ -62,9 +62,9 @@ impl Layout {
     }
 
     /// The shards that suit a machine of so many `cores`. One shard's thread cannot keep up with the bursts of
-    /// what 32 cores can offer, and each further one costs every node more frames and the disk more syncs.
-    pub fn shards_for(cores: usize) -> u8 {
-        (cores / 16).clamp(1, 4) as u8
+    /// what 32 cores can offer, and each further one costs more threads and the disk more syncs.
+    pub fn shards_for(cores: usize) -> u16 {
+        (cores / 16).clamp(1, 4) as u16
     }
 
     /// Gives the cluster this key in place of a random one, so that a test knows which shard has an account.
@@ -79,7 +79,7 @@ impl Layout {
         Self { arbiter_kind, ..self }
     }
 
-    /// Turns the feed on, with room for about ten million changes of each shard.
+    /// Turns the feed on, with space for about ten million changes of each shard.
     #[must_use]
     pub fn with_feed(self) -> Self {
         self.set("feed_bytes", Size(256 * MIB))
@@ -110,21 +110,23 @@ impl Layout {
         let log = (free_disk / 4 / replicas).min(MOST_LOG);
         let for_a_node = |bytes: u64| (bytes / shards / MIB).max(1) * MIB;
         Self::sized(grid, for_a_node(replica_memory - ids), for_a_node(ids), for_a_node(log).max(LEAST_LOG))
-            // A replica's nodes come back together, and here they share one disk.
+            // A replica set's nodes come back together, and here they share one disk.
             .set("copy_bytes_per_s", Size(for_a_node(Tuning::default().copy_bytes_per_s)))
     }
 
     /// A node by itself would size its router as if it had the machine to itself, and a network with few packets.
     fn sharing_cores(self, cores: usize) -> Self {
-        /// One replica's routers must be able to take all gateways. More threads than that only cost.
+        /// One replica set's routers must be able to take all gateways. More threads than that only cost.
         const CORES_FOR_A_THREAD: usize = 8;
         /// The routers then take about an eighth of the machine.
         const MESSAGES_PER_S_FOR_A_CORE: usize = 21_250;
         const MOST_CORES: usize = 64;
         let (grid, cores) = (self.grid, cores.min(MOST_CORES));
-        self.set("router_threads", cores.div_ceil(CORES_FOR_A_THREAD * usize::from(grid.shards))).set(
+        let entry_points = grid.entry_points().len();
+        let of_a_replica_set = entry_points.div_ceil(grid.replicas.into());
+        self.set("router_threads", cores.div_ceil(CORES_FOR_A_THREAD * of_a_replica_set)).set(
             "send_window_budget_per_s",
-            (cores * MESSAGES_PER_S_FOR_A_CORE / grid.size()).max(MESSAGES_PER_S_FOR_A_CORE),
+            (cores * MESSAGES_PER_S_FOR_A_CORE / entry_points).max(MESSAGES_PER_S_FOR_A_CORE),
         )
     }
 
@@ -151,7 +153,7 @@ mod tests {
     #[test]
     fn every_grid_fits_small_and_large_machines() {
         for (replicas, shards) in [(1, 1), (2, 1), (3, 1), (2, 8), (2, 32)] {
-            let grid = Grid { replicas, shards };
+            let grid = Grid::new(replicas, shards);
             let ports = Ports::reserve(grid).unwrap();
             for (memory, disk) in [(GIB, 2 * GIB), (24 * GIB, 20 * GIB), (128 * GIB, 80 * GIB)] {
                 let draft = ports.draft(grid).with(

@@ -21,7 +21,7 @@ const BLOCK: u16 = NodeConfig::PORTS as u16 + 1;
 /// Well-known services live below it.
 const LOWEST: u16 = 12_000;
 
-/// The arbiter's block, then each node's, and then any of etcd's members.
+/// The arbiter's block, then each node's and router's, and then any of etcd's members.
 #[derive(Debug)]
 pub(crate) struct Ports(Vec<Block>);
 
@@ -34,7 +34,7 @@ struct Block {
 impl Ports {
     /// Finds free blocks for a new cluster.
     pub(crate) fn reserve(grid: Grid) -> Result<Self, LocalError> {
-        Self::reserve_blocks(1 + grid.size())
+        Self::reserve_blocks(1 + grid.processes().len())
     }
 
     /// Adds a block for each member of an etcd, and returns their URLs.
@@ -65,7 +65,7 @@ impl Ports {
 
     /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
     pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
-        let addresses = cluster.nodes.iter().map(|node| &node.frames).chain(cluster.arbiter.built_in());
+        let addresses = cluster.processes().map(|node| &node.frames).chain(cluster.arbiter.built_in());
         let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
         let firsts: BTreeSet<_> = above_lowest
             .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
@@ -76,7 +76,9 @@ impl Ports {
 
     /// A new cluster file with the reserved ports.
     pub(crate) fn draft(&self, grid: Grid) -> Draft {
-        Draft::new(grid, &self.0[0].address(0), |node| std::array::from_fn(|index| self.of(node, index)))
+        Draft::new(grid, &self.0[0].address(0), |node| {
+            std::array::from_fn(|index| self.of(grid, node, index))
+        })
     }
 
     /// What moves `cluster` to the reserved ports. Addresses are in no configuration and on no node's disk.
@@ -84,16 +86,20 @@ impl Ports {
         let arbiter =
             cluster.arbiter.built_in().map(|_| Override::new("arbiter.address", self.0[0].address(0)));
         let mut moves = Vec::from_iter(arbiter);
-        for (id, node) in cluster.grid.nodes().iter().zip(&cluster.nodes) {
+        for (id, node) in cluster.grid.processes().iter().zip(cluster.processes()) {
             for (index, (key, _)) in node.addresses().enumerate() {
-                moves.push(Override::new(&format!("nodes.{}.{key}", node.name), self.of(id, index)));
+                moves.push(Override::new(
+                    &format!("{}.{key}", config::table_of(&node.name)),
+                    self.of(cluster.grid, id, index),
+                ));
             }
         }
         moves
     }
 
-    fn of(&self, node: NodeId, index: usize) -> Address {
-        self.0[1 + node.index()].address(index)
+    fn of(&self, grid: Grid, node: NodeId, index: usize) -> Address {
+        let place = node.router_number().map_or(node.index(), |number| grid.size() + usize::from(number));
+        self.0[1 + place].address(index)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Whether a local cluster serves, and if not, why.
 
+use std::collections::BTreeMap;
 use std::process::ExitStatus;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use crate::{LocalCluster, LocalError, Process};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
 
 impl LocalCluster {
-    /// Whether all of `nodes` serve, in one epoch.
+    /// Whether all of `nodes` serve, those of each shard in one epoch. Routers may be among them.
     pub fn is_serving(&self, nodes: NodeSet) -> bool {
         self.obstacle(nodes).is_none()
     }
@@ -45,14 +46,18 @@ impl LocalCluster {
     }
 
     fn obstacle(&self, nodes: NodeSet) -> Option<String> {
-        let mut first_epoch = None;
+        let mut epochs = BTreeMap::new();
         nodes.iter().find_map(|node| {
-            let report = match admin::status(self.cluster(), node) {
+            let report = match admin::process_status(self.cluster(), node) {
                 Ok(report) => report,
                 Err(error) => return Some(error.to_string()),
             };
-            let (name, status) = (self.name(node), report.status);
-            let is_in_step = *first_epoch.get_or_insert(status.epoch) == status.epoch;
+            let name = self.name(node);
+            let Some(status) = report.status else {
+                return (!report.is_serving).then(|| format!("{name} reaches no shard"));
+            };
+            let shard = self.cluster().grid.shard_of(node);
+            let is_in_step = *epochs.entry(shard).or_insert(status.epoch) == status.epoch;
             (!report.is_serving || !is_in_step).then(|| {
                 let stage = status.progress.map(|it| format!(" ({})", it.stage.name())).unwrap_or_default();
                 let stuck = status.stuck.map(|stuck| format!(", and {stuck}")).unwrap_or_default();

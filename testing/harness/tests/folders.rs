@@ -9,7 +9,7 @@ use config::{Cluster, Override};
 use types::Grid;
 
 fn create(folder: &Path) -> Result<LocalCluster, LocalError> {
-    LocalCluster::create(Path::new("clockwork"), folder, &Layout::small(Grid { replicas: 2, shards: 2 }))
+    LocalCluster::create(Path::new("clockwork"), folder, &Layout::small(Grid::new(2, 2)))
 }
 
 fn resume(folder: &Path, overrides: &[Override]) -> Result<LocalCluster, LocalError> {

@@ -65,7 +65,7 @@ pub(crate) fn was_opened(open: &Exchange) -> anyhow::Result<bool> {
 impl Sweeper<'_> {
     /// The places of this part's accounts that may be missing.
     pub fn left_to_open(&mut self) -> anyhow::Result<Option<Range<u32>>> {
-        let own = self.part.stretch(self.accounts.count);
+        let own = self.part.range(self.accounts.count);
         let last_window = numbered(own.end.saturating_sub(WINDOW as u32).max(own.start)..own.end);
         let missing = match self.first_missing(spread(PROBES, own.clone()))? {
             None => self.first_missing(last_window)?,
@@ -103,7 +103,7 @@ impl Sweeper<'_> {
 
     /// Reads back this part's share of `sample` profiles, and fails at the first that is wrong. Returns how many it read.
     pub fn verify_profiles(&mut self, sample: u32) -> anyhow::Result<u64> {
-        let accounts = spread(sample.div_ceil(self.part.count()), self.part.stretch(self.accounts.count));
+        let accounts = spread(sample.div_ceil(self.part.count()), self.part.range(self.accounts.count));
         let verified = accounts.len() as u64;
         let mut expected = vec![0; self.accounts.profile_bytes.into()];
         self.sweep(Stage::VerifyingProfiles, Question::ReadProfile, accounts, |read, profile| {

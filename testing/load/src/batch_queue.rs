@@ -15,7 +15,7 @@ pub(crate) struct Loader<T> {
 }
 
 impl<T> Loader<T> {
-    /// Sends `batch`, unless it is empty, and leaves an empty one in its place. Waits for room.
+    /// Sends `batch`, unless it is empty, and leaves an empty one in its place. Waits for space.
     pub fn send(&self, batch: &mut Vec<T>) -> Result<(), SendError<Vec<T>>> {
         if batch.is_empty() {
             return Ok(());

@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::traffic::Mix;
 use crate::{Accounts, Counts, Generated, Load, Part, Plan, Progress, Report, Sharing, Source, Stage};
 
-/// Opens accounts, then sends a trace or generated traffic, open loop, and reports the waits
+/// Opens accounts, then sends a trace or generated traffic, open loop, and reports the latency
 #[derive(Debug, clap::Args)]
 #[command(allow_negative_numbers = true, group = clap::ArgGroup::new("source").required(true))]
 pub struct Args {

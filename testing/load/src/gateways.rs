@@ -7,18 +7,18 @@ use anyhow::ensure;
 use client::{Completion, Driver, Endpoints, GatewayIndex, Options};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
-use types::{Moment, Request, UnixTime};
+use types::{Grid, Moment, Request, UnixTime};
 
 use crate::clock::Clock;
 use crate::progress::Control;
 
 /// Raises the limit on open files as far as it may go, and checks that it is enough for `gateways`.
-pub(crate) fn make_room_for(gateways: u32, replicas: u8) -> anyhow::Result<()> {
+pub(crate) fn make_space_for(gateways: u32, grid: Grid) -> anyhow::Result<()> {
     const OTHER_FILES: u64 = 128;
     net::host::raise_descriptor_limit();
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     // Each connection has a socket for its stream and one for its datagrams.
-    let needed = 2 * u64::from(gateways) * u64::from(replicas.max(2)) + OTHER_FILES;
+    let needed = 2 * u64::from(gateways) * client::kept_connections(grid) as u64 + OTHER_FILES;
     ensure!(
         needed <= limit,
         "{gateways} gateways need {needed} open files, but the limit is {limit}; raise it (`ulimit -Hn`) or use \
@@ -44,7 +44,7 @@ pub(crate) struct Gateways<T> {
 }
 
 impl<T> Gateways<T> {
-    /// They start to connect in the first turn, and are afterwards named by their place among `numbers`.
+    /// They start to connect in the first iteration, and are afterwards named by their place among `numbers`.
     pub fn new(
         endpoints: &Endpoints,
         numbers: impl Iterator<Item = u32>,
@@ -62,8 +62,8 @@ impl<T> Gateways<T> {
 
     /// Adds gateways a few at a time, and waits until all are served and their handshakes are over.
     ///
-    /// All at once, thousands of handshakes on one thread would outlast the gateways' patience, and be begun again.
-    /// Those with the standbys would then spill into the first second of the load, and be measured as its waits.
+    /// All at once, thousands of handshakes on one thread would outlast the gateways' timeouts, and be begun again.
+    /// Those with the standbys would then spill into the first second of the load, and be measured as its latency.
     pub fn connect(
         &mut self,
         numbers: impl Iterator<Item = u32>,
@@ -71,12 +71,12 @@ impl<T> Gateways<T> {
         control: &Control,
     ) -> Result<(), client::Error> {
         const AT_A_TIME: usize = 100;
-        const PATIENCE_WITH_STANDBYS: Duration = Duration::from_secs(1);
+        const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
         for few in numbers.collect::<Vec<_>>().chunks(AT_A_TIME) {
             self.add(few.iter().copied());
             self.wait_until_serving(limit, control)?;
         }
-        let until = self.driver.now() + PATIENCE_WITH_STANDBYS;
+        let until = self.driver.now() + STANDBY_TIMEOUT;
         while self.driver.now() < until
             && (0..self.count).any(|index| self.driver.gateway(GatewayIndex(index)).is_connecting())
         {
@@ -113,7 +113,7 @@ impl<T> Gateways<T> {
         }
     }
 
-    /// The request leaves in the next turn, at the earliest. Its deadline counts from `start`.
+    /// The request leaves in the next iteration, at the earliest. Its deadline counts from `start`.
     #[inline]
     pub fn submit(&mut self, start: UnixTime, gateway: usize, request: Request<'_>, token: T) {
         self.in_flight += 1;

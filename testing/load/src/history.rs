@@ -103,7 +103,7 @@ impl Exchange {
         bytes[64..72].copy_from_slice(&self.position.slot.0.to_le_bytes());
         bytes[72..80].copy_from_slice(&self.position.place.to_le_bytes());
         bytes[80..88].copy_from_slice(&self.balance.to_le_bytes());
-        bytes[88..90].copy_from_slice(&u16::from(self.node.0).to_le_bytes());
+        bytes[88..90].copy_from_slice(&self.node.0.to_le_bytes());
         bytes[90] = self.outcome.0;
         bytes[91] = self.phase as u8;
         bytes[92..].copy_from_slice(&self.moved.to_le_bytes());

@@ -44,8 +44,8 @@ impl Part {
         (number % self.count == self.index).then_some(number / self.count)
     }
 
-    /// Its unbroken stretch of the numbers below `total`.
-    pub(crate) fn stretch(self, total: u32) -> Range<u32> {
+    /// Its unbroken range of the numbers below `total`.
+    pub(crate) fn range(self, total: u32) -> Range<u32> {
         let edge = |index: u32| (u64::from(total) * u64::from(index) / u64::from(self.count)) as u32;
         edge(self.index)..edge(self.index + 1)
     }
@@ -79,7 +79,7 @@ mod tests {
     fn the_parts_and_their_threads_have_each_number_once() {
         let parts = || (0..7).map(|index| Part::new(index, 7).unwrap());
         for total in [0, 3, 7, 100] {
-            assert!(parts().flat_map(|part| part.stretch(total)).eq(0..total));
+            assert!(parts().flat_map(|part| part.range(total)).eq(0..total));
             let threads = parts().flat_map(|part| (0..3).map(move |thread| part.split(thread, 3)));
             let mut numbers: Vec<_> = threads.flat_map(|thread| thread.among(total)).collect();
             numbers.sort_unstable();

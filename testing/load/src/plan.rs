@@ -122,7 +122,7 @@ pub struct Plan {
     /// For a history on a disk: up to this many bytes stay in memory until the load is over.
     pub history_memory: u64,
     /// Keeps most of account 1's generated requests out of the history, and in [`Report::packed`](crate::Report),
-    /// where they take a quarter of the room.
+    /// where they take a quarter of the space.
     pub packs_hot_account: bool,
     /// Whether to hold every final balance against a running sum.
     pub audit: bool,
@@ -189,7 +189,7 @@ impl Plan {
     /// A trace's `rate` is not known ahead, so it gets all that the tool may take: a little under half, as the
     /// nodes often share the machine. A part has its machine to itself, and leaves one core for recording.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
-        /// Until turns begin, each request of many gateways is a message of its own, and a thread can send 70,000.
+        /// Until send windows begin, each request of many gateways is a message of its own, and a thread can send 70,000.
         const RATE_PER_SENDER: f64 = 35_000.0;
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;

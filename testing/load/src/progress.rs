@@ -29,7 +29,7 @@ pub enum Stage {
     ReadingLast,
     /// Reading profiles back.
     VerifyingProfiles,
-    /// Judging buckets of all parts' histories.
+    /// Checking buckets of all parts' histories.
     Checking,
 }
 

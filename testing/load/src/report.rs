@@ -11,7 +11,7 @@ use crate::statistics::{Figures, MISSED_MS, Summary};
 /// What a run found. It is the JSON object that `clockwork load --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
-    /// Counts and waits.
+    /// Counts and latencies.
     #[serde(flatten)]
     pub summary: Summary,
     /// The seed, if the traffic was generated.
@@ -43,7 +43,7 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
-/// A wait in milliseconds, for people to read.
+/// A latency in milliseconds, for people to read.
 #[derive(Clone, Copy, Debug)]
 pub struct Latency(pub f64);
 
@@ -80,11 +80,11 @@ impl fmt::Display for Report {
         let [p50, p99, p999, max] =
             [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms].map(Latency);
         let worst = Latency(self.summary.worst_10s_p99_ms);
-        writeln!(f, "waits     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")?;
+        writeln!(f, "latency   p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")?;
         let [p99, max] = [self.summary.late_p99_ms, self.summary.late_max_ms].map(Latency);
         writeln!(
             f,
-            "sent late p99 {p99}, max {max} (the tool's own part of the waits; threads: {})",
+            "sent late p99 {p99}, max {max} (the tool's own part of the latency; threads: {})",
             self.threads
         )?;
         for (step, span) in self.summary.steps.iter().enumerate() {

@@ -25,7 +25,7 @@ const NAP: Duration = Duration::from_millis(10);
 /// How soon it looks again for arrivals when the dispatcher has none at hand.
 const HUNGRY_NAP: Duration = Duration::from_millis(1);
 /// A busy sender starts a round this often, and rests between. If it woke for each request and each answer
-/// instead, waking it would cost the nodes more than their writes do. The rest counts in every wait.
+/// instead, waking it would cost the nodes more than their writes do. The rest counts in every latency.
 const RHYTHM: Duration = Duration::from_micros(200);
 /// An attempt to settle waits this much longer than the first: giving up only puts it in the queue again.
 const SETTLING_GRACE: Duration = Duration::from_secs(2);
@@ -123,17 +123,17 @@ impl Sender {
         }
     }
 
-    fn room(&self) -> usize {
+    fn space(&self) -> usize {
         MOST_PENDING - self.gateways.in_flight() - self.unsettled.waiting()
     }
 
     fn next_send(&mut self, now: UnixTime) -> Option<UnixTime> {
         let next = self.arrivals.peek().map(|arrival| UnixTime(arrival.at_ns));
-        next.or(self.arrivals.queue.as_ref().map(|_| now + HUNGRY_NAP)).filter(|_| self.room() > 0)
+        next.or(self.arrivals.queue.as_ref().map(|_| now + HUNGRY_NAP)).filter(|_| self.space() > 0)
     }
 
     fn send_due(&mut self, now: UnixTime) {
-        for _ in 0..SENDS_PER_ITERATION.min(self.room()) {
+        for _ in 0..SENDS_PER_ITERATION.min(self.space()) {
             let Some(arrival) = self.arrivals.take_due(now) else { return };
             let attempt = Attempt { arrival, sent: now, phase: Phase::Load };
             if arrival.must_not_be_sent() {

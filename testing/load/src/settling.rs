@@ -47,7 +47,7 @@ impl Settling {
     /// The next request to send again.
     pub fn poll_due(&mut self, now: UnixTime) -> Option<Arrival> {
         let rested = self.resting.pop_front_if(|(time, _)| *time <= now).map(|(_, arrival)| arrival);
-        let arrival = rested.or_else(|| self.has_room().then(|| self.backlog.pop_front())?)?;
+        let arrival = rested.or_else(|| self.has_space().then(|| self.backlog.pop_front())?)?;
         self.in_flight += 1;
         Some(arrival)
     }
@@ -57,7 +57,7 @@ impl Settling {
         self.resting.front().map(|&(time, _)| time)
     }
 
-    fn has_room(&self) -> bool {
+    fn has_space(&self) -> bool {
         self.in_flight + self.resting.len() < WINDOW
     }
 }
@@ -71,7 +71,7 @@ mod tests {
     use crate::trace::tests::arrival;
 
     #[test]
-    fn only_a_settled_request_makes_room_for_another() {
+    fn only_a_settled_request_makes_space_for_another() {
         let mut settling = Settling::default();
         (0..3 * WINDOW as u64)
             .for_each(|at| settling.handle_end(&exchange(arrival(at), 0, Outcome::UNKNOWN)));

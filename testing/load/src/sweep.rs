@@ -104,12 +104,12 @@ impl Window {
 pub(crate) struct Sweeper<'a> {
     pub gateways: Gateways<u64>,
     pub accounts: Accounts,
-    /// Parts sweep at the same time, each its own stretch of the accounts.
+    /// Parts sweep at the same time, each its own range of the accounts.
     pub part: Part,
     pub clock: Clock,
     pub control: &'a Control,
     /// It gives up when nothing has been decided for this long.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How long the ledger must remember an ID.
     pub retry_window: Duration,
 }
@@ -128,7 +128,7 @@ impl Sweeper<'_> {
         self.sweep_share(stage, question, WorkerPool::of(1).hand(0), accounts, sink)
     }
 
-    /// The same, for one hand's share of the accounts. It ends early if another hand fails.
+    /// The same, for one worker's share of the accounts. It ends early if another worker fails.
     pub fn sweep_share(
         &mut self,
         stage: Stage,
@@ -175,11 +175,11 @@ impl Sweeper<'_> {
         if failure == Outcome::INVALID {
             bail!("the cluster answered `{failure}` while {doing}; check that this host's clock is right");
         }
-        if now - window.progressed_at > self.patience {
+        if now - window.progressed_at > self.timeout {
             bail!(
                 "the cluster decided nothing for {} s while {doing} (the last answer was `{failure}`); \
                  `clockwork status` shows whether it is serving",
-                self.patience.as_secs()
+                self.timeout.as_secs()
             );
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Shares one sweep among threads.
 //!
-//! Hand `h` of `n` takes every `n`-th account, and runs no further ahead of the slowest hand than its `n`-th of the
+//! Worker `h` of `n` takes every `n`-th account, and runs no further ahead of the slowest worker than its `n`-th of the
 //! window. Together they therefore keep to one window, as a single thread would.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,12 +10,12 @@ const ACCOUNTS_PER_HAND: usize = 100_000;
 const MOST_HANDS: usize = 8;
 
 pub(crate) struct WorkerPool {
-    /// For each hand, how many accounts from the beginning of its share are all decided.
+    /// For each worker, how many accounts from the beginning of its share are all decided.
     decided: Vec<AtomicU64>,
     has_failed: AtomicBool,
 }
 
-/// One thread's place in a crew.
+/// One thread's place in the pool.
 #[derive(Clone, Copy)]
 pub(crate) struct Worker<'a> {
     worker_pool: &'a WorkerPool,
@@ -37,7 +37,7 @@ impl WorkerPool {
         Worker { worker_pool: self, index }
     }
 
-    /// Runs `job` for each hand at once, and returns the first error.
+    /// Runs `job` for each worker at once, and returns the first error.
     pub fn work(&self, job: impl Fn(Worker<'_>) -> anyhow::Result<()> + Sync) -> anyhow::Result<()> {
         let dismiss = || self.has_failed.store(true, Ordering::Relaxed);
         let job = |index| job(self.hand(index)).inspect_err(|_| dismiss());
@@ -65,7 +65,7 @@ impl Worker<'_> {
         self.worker_pool.decided[self.index].store(count, Ordering::Relaxed);
     }
 
-    /// The least that any hand has noted. Shares differ by one account at most, so a hand that has finished
+    /// The least that any worker has noted. Shares differ by one account at most, so a worker that has finished
     /// holds nobody back.
     pub fn slowest(self) -> u64 {
         self.worker_pool.decided.iter().map(|count| count.load(Ordering::Relaxed)).fold(u64::MAX, u64::min)

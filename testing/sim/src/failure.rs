@@ -13,6 +13,8 @@ pub enum Check {
     LedgerTime,
     /// Every request is answered exactly once.
     AnsweredOnce,
+    /// A router's in-flight limits count exactly the requests that it has admitted and not yet answered.
+    Admission,
     /// Only an incarnation that the configuration names decides anything.
     Membership,
     /// An alarm is raised, or a process stops, exactly when there is cause.
@@ -25,6 +27,12 @@ pub enum Check {
     DiskUse,
     /// Faults within the bounds cause no refusal and no change of epoch.
     Calm,
+    /// A replica takes each of a router's attempts at most once.
+    TakenOnce,
+    /// While no fault is beyond its bound, the slot clocks of all shards stay within the skew bound.
+    Skew,
+    /// Faults within one shard cause no change of epoch, refusal or stall in another.
+    Independence,
     /// The cluster serves whenever it can.
     Progress,
     /// Nothing happens that a script forbids.
@@ -68,7 +76,7 @@ impl Halt {
     }
 }
 
-/// The result of anything that moves the world on, or judges it.
+/// The result of anything that moves the world on, or checks it.
 pub type Step<T = ()> = Result<T, Halt>;
 
 /// Fails a check.

@@ -10,7 +10,7 @@ pub enum Fault {
     Kill,
     /// The machine goes silent, and loses some of its unsynced writes.
     PowerCut,
-    /// The power goes for all replicas of a shard, a whole replica, or everything.
+    /// The power goes for all replicas of a shard, a whole replica set, or everything.
     Blackout,
     /// The process stands still.
     Pause,
@@ -33,7 +33,7 @@ pub enum Fault {
     OneWay,
     /// Some of its links are cut, in one direction or both.
     PartialCut,
-    /// Its replica is cut from the others.
+    /// Its replica set is cut from the others.
     Split,
     /// Its links go up and down.
     Flapping,
@@ -76,9 +76,9 @@ pub enum Fault {
     /// Many requests arrive at once.
     Surge,
 
-    /// The node, all replicas of its shard, or its replica are asked to leave. Each restarts once it has.
+    /// The node, all replicas of its shard, or its replica set are asked to leave. Each restarts once it has.
     Drain,
-    /// The cluster files of some or all hosts lose their last replica for a while, whatever that is doing.
+    /// The cluster files of some or all hosts lose their last replica set for a while, whatever that is doing.
     FewerReplicas,
 }
 
@@ -86,6 +86,22 @@ impl Fault {
     /// Whether it destroys data that was synced.
     pub fn destroys_data(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::Corruption | Self::LostFile)
+    }
+
+    /// Whether it can strike a router that runs on its own, which has no disk.
+    pub fn applies_to_routers(self) -> bool {
+        let needs_disk = matches!(
+            self,
+            Self::SlowDisk | Self::HungDisk | Self::CrashInJob | Self::FailedSync | Self::FullDisk
+        );
+        !needs_disk && !self.destroys_data()
+    }
+
+    /// Whether it reaches every shard, whoever its victim is.
+    pub fn is_cluster_wide(self) -> bool {
+        let is_the_arbiters =
+            matches!(self, Self::ArbiterDown | Self::ArbiterSlow | Self::ArbiterLossy | Self::ArbiterLate);
+        is_the_arbiters || matches!(self, Self::Surge | Self::GatewayStall)
     }
 
     /// How often it strikes, compared with the other faults of a run.

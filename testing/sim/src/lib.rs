@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! seed --> parameters --> scenario --> world: hosts, links, disks, arbiter, gateways, nemesis
-//!                                   |
-//!                                   +--> judge: histories, replicas, ledger time, membership
+//!                                       |
+//!                                       +--> checker: histories, replicas, clocks, membership
 //! ```
 //!
-//! A `parameters` is what the seed decides beforehand. A `random_scenarios` says what is done to the cluster and what is
+//! The `parameters` are what the seed decides beforehand. The `random_scenarios` say what is done to the cluster and what is
 //! demanded of it. The `world` stands in for the node's threads, sockets and clocks, and decides nothing that
-//! the node would. The `checker` watches from outside. A `script` takes the place of both set of parameters and scenario, and
+//! the node would. The `checker` watches from outside. A `script` takes the place of both parameters and scenario, and
 //! spells out its faults. `docs/simulator.md` says how to use it.
 
 mod campaign;

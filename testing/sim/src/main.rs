@@ -30,7 +30,7 @@ struct Args {
     /// How much of that trace to print.
     #[arg(long, value_enum, default_value_t = Trace::Events, requires = "seed")]
     trace: Trace,
-    /// Tell this scenario, whichever the seed would draw.
+    /// Run this profile, whichever the seed would draw.
     #[arg(long, value_enum)]
     profile: Option<Profile>,
     /// Leave out the holds, partial approvals and controls of an odd seed, and the feed of every third.

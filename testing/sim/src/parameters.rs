@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use router::SendWindows;
 use strum::VariantArray;
 use types::{Entry, Grid, Request, Settings, Tuning};
 
@@ -17,13 +18,15 @@ use crate::random_source::RandomSource;
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-/// The scenario that a run tells.
+/// The scenario of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
     /// Any faults that leave each shard a good disk; then all are healed.
     Storm,
     /// Only faults within the bounds, which must cause no refusal and no eviction.
     Calm,
+    /// A storm within one shard, which the others must not notice.
+    OneShard,
     /// Up to f replicas of a shard fail and stay failed, and the rest must serve.
     Failover,
     /// Every replica of a shard's last epoch is damaged, and the cluster must refuse rather than guess.
@@ -59,6 +62,7 @@ pub struct Parameters {
     pub tuning: Tuning,
     pub machines: Machines,
     pub traffic: Traffic,
+    pub request_path: RequestPath,
     pub fault_schedule: FaultSchedule,
 }
 
@@ -69,11 +73,11 @@ pub struct Machines {
     pub receive_buffer_bytes: usize,
     /// The longest way from one machine to another.
     pub latency: Duration,
-    /// The longest that a turn of a node's loop takes. What arrives meanwhile waits for the next.
+    /// The longest that an iteration of a node's loop takes. What arrives meanwhile waits for the next.
     pub iteration: Duration,
-    /// What each new request that the ledger decides adds to a turn.
+    /// What each new request that the ledger decides adds to an iteration.
     pub command: Duration,
-    /// A turn runs out of time after anything from no steps of work to so many. With `None` it never does.
+    /// An iteration runs out of time after anything from no steps of work to so many. With `None` it never does.
     pub most_steps: Option<u64>,
     /// The longest that a disk job usually takes.
     pub disk_job: Duration,
@@ -104,6 +108,37 @@ pub struct Traffic {
     pub has_cards: bool,
 }
 
+/// The routers' settings, and the network between them and the gateways.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestPath {
+    pub io_threads: usize,
+    pub in_flight_limit: usize,
+    pub send_windows: SendWindows,
+    /// How long an admitted request takes to reach the core, which may have stopped serving by then.
+    pub handoff: Duration,
+    /// How much a router can write to a stream before it must wait for that to arrive.
+    pub stream_buffer_bytes: usize,
+    /// Whether routers offer datagrams beside the stream.
+    pub has_datagrams: bool,
+    /// The chance that such a datagram is lost, that it is duplicated, and that it is late.
+    pub datagram_trouble: [f64; 3],
+}
+
+impl Default for RequestPath {
+    /// A sound network, and routers that admit everything at once, so that only the core's own limits apply.
+    fn default() -> Self {
+        Self {
+            io_threads: 1,
+            in_flight_limit: 1 << 30,
+            send_windows: SendWindows { longest: Duration::ZERO, ..SendWindows::default() },
+            handoff: Duration::ZERO,
+            stream_buffer_bytes: usize::MAX,
+            has_datagrams: true,
+            datagram_trouble: [0.0; 3],
+        }
+    }
+}
+
 /// When faults strike, and which.
 #[derive(Clone, Debug)]
 pub struct FaultSchedule {
@@ -125,6 +160,7 @@ impl Parameters {
         let drawn = rng.weighted(&[
             (62, Profile::Storm),
             (8, Profile::Calm),
+            (8, Profile::OneShard),
             (10, Profile::Failover),
             (8, Profile::Disaster),
             (6, Profile::AcceptLoss),
@@ -139,12 +175,14 @@ impl Parameters {
         let settings = settings(rng, profile, grid, slot, &traffic, &tuning);
         let machines = machines(rng, profile, slot);
         let fault_schedule = fault_schedule(rng, grid, slot, &tuning);
-        let mut parameters = Self { profile, grid, settings, tuning, machines, traffic, fault_schedule };
-        parameters.make_room_for_race();
+        let request_path = request_path(rng, profile, &settings, &tuning, &machines);
+        let mut parameters =
+            Self { profile, grid, settings, tuning, machines, traffic, request_path, fault_schedule };
+        parameters.make_space_for_race();
         parameters
     }
 
-    /// Gives odd seeds holds and controls, and every third seed a feed. The seed's number decides and the dice do
+    /// Gives odd seeds holds and controls, and every third seed a feed. The seed's number decides and the random source does
     /// not, so that a test can tell which seeds have them.
     pub fn add_cards_and_feed(&mut self, seed: u64, rng: &mut RandomSource) {
         self.traffic.has_cards = seed % 2 == 1;
@@ -154,7 +192,7 @@ impl Parameters {
     }
 
     /// Fixes what the profile's race depends on, so that every seed runs into it.
-    fn make_room_for_race(&mut self) {
+    fn make_space_for_race(&mut self) {
         let Self { settings, tuning, .. } = self;
         match self.profile {
             // The stale peer's log must reach back to the rolled-back disk.
@@ -166,6 +204,7 @@ impl Parameters {
                 (settings.min_copies, settings.checkpoint_every, tuning.crash_after) = (1, KIB, 400)
             }
             Profile::LongOutage | Profile::BadClock | Profile::SecondClock => settings.min_copies = 1,
+            Profile::OneShard => self.fault_schedule.faults.retain(|(_, fault)| !fault.is_cluster_wide()),
             Profile::Starvation => tuning.crash_after = 500_000 / settings.slot_micros,
             _ => {}
         }
@@ -184,10 +223,11 @@ impl FaultSchedule {
 
 impl Profile {
     /// Whether the cluster must be sized for its traffic, because a refusal would spoil the scenario.
-    fn needs_room(self) -> bool {
+    fn needs_space(self) -> bool {
         matches!(
             self,
             Self::Calm
+                | Self::OneShard
                 | Self::Changes
                 | Self::Divergence
                 | Self::Large
@@ -201,58 +241,68 @@ impl Profile {
     }
 }
 
-/// A run costs as the square of its nodes, and most bugs need only a few.
+/// Most bugs need only a few nodes.
 fn grid(rng: &mut RandomSource, profile: Profile) -> Grid {
     match profile {
-        Profile::Large => return Grid { replicas: 2, shards: 32 },
-        Profile::StalePeer | Profile::Starvation => return Grid { replicas: 2, shards: 1 },
-        Profile::LaterCheckpoint | Profile::LongOutage => return Grid { replicas: 3, shards: 1 },
-        Profile::BadClock | Profile::SecondClock => return Grid { replicas: rng.pick(&[2, 3]), shards: 1 },
+        Profile::Large => return Grid::new(2, 32),
+        Profile::StalePeer | Profile::Starvation => return Grid::new(2, 1),
+        Profile::LaterCheckpoint | Profile::LongOutage => return Grid::new(3, 1),
+        Profile::BadClock | Profile::SecondClock => return Grid::new(rng.pick(&[2, 3]), 1),
         _ => {}
     }
     let needs_replicas =
         matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Divergence | Profile::Changes);
     let replicas = rng.weighted(&[(u32::from(!needs_replicas), 1), (11, 2), (8, 3)]);
-    let shards = match rng.weighted(&[(110, 1), (66, 2), (14, 3), (7, 4), (3, 8)]) {
+    let shards = match rng.weighted(&[
+        (if profile == Profile::OneShard { 0 } else { 110 }, 1),
+        (66, 2),
+        (14, 3),
+        (7, 4),
+        (3, 8),
+    ]) {
         8 => rng.pick(&[5, 6, 7, 8, 8]),
         few => few,
     };
-    Grid { replicas, shards }
+    Grid { replicas, shards, routers: rng.weighted(&[(5, 0), (1, 1), (3, 2), (1, 4)]) }
 }
 
 fn traffic(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) -> Traffic {
     let is_large = profile == Profile::Large;
     Traffic {
-        gateways: if is_large { 2_000 } else { rng.random_range(2..=2 * grid.size() as u32 + 2) },
+        gateways: if is_large {
+            2_000
+        } else {
+            rng.random_range(2..=2 * grid.size().max(grid.routers.into()) as u32 + 2)
+        },
         gap: if is_large { slot / 100 } else { rng.span(slot / 4, slot * 4) },
         most_unfinished: if is_large { 20_000 } else { 500 },
-        deadline: rng.span(slot * 20, slot * 1_000).max(slot * 500 * u32::from(profile.needs_room())),
-        patience: slot * if profile.needs_room() { 100 } else { rng.pick(&[8, 60]) },
+        deadline: rng.span(slot * 20, slot * 1_000).max(slot * 500 * u32::from(profile.needs_space())),
+        patience: slot * if profile.needs_space() { 100 } else { rng.pick(&[8, 60]) },
         accounts: if is_large { 5_000 } else { rng.spread(2..=400) },
         opening_balance: rng.pick(&[0, 500, 100_000]),
         limit: rng.pick(&[0, -300]),
         profile_bytes: rng.spread(8..=700) as usize,
         has_cards: false,
-        is_memory_tight: !profile.needs_room() && rng.one_in(3),
+        is_memory_tight: !profile.needs_space() && rng.one_in(3),
     }
 }
 
 fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) -> Tuning {
-    let is_roomy = profile.needs_room();
+    let is_spacious = profile.needs_space();
     let loss_bound = rng.pick(&[1, 3, 3, 3, 5]);
     let crash_after = rng.pick(&[loss_bound + 1, 10, 20, 50]);
     // An entry may take an eighth of the log, and holds at least one command of each sequencer.
-    let least_log = (8 * KIB * grid.size() as u64).max(if is_roomy { 4 * MIB } else { 64 * KIB });
+    let least_log = (8 * KIB * u64::from(grid.replicas)).max(if is_spacious { 4 * MIB } else { 64 * KIB });
     let part_bytes = rng.spread(4 * KIB..=64 * KIB);
-    let rate = |rng: &mut RandomSource| rng.spread(if is_roomy { 32 * MIB } else { MIB / 2 }..=512 * MIB);
+    let rate = |rng: &mut RandomSource| rng.spread(if is_spacious { 32 * MIB } else { MIB / 2 }..=512 * MIB);
     Tuning {
         loss_bound,
         speculation_bytes_per_s: rng.pick(&[0, 100_000, u64::MAX, u64::MAX]),
         crash_after,
-        hung_after: if is_roomy { 1_000 } else { rng.spread(u64::from(crash_after) + 10..=400) as u32 },
+        hung_after: if is_spacious { 1_000 } else { rng.spread(u64::from(crash_after) + 10..=400) as u32 },
         redial_millis: slot.as_micros() as u32 / 50,
         skew_bound_micros: slot.as_micros() as u32 * rng.pick(&[1, 2, 2, 5]),
-        sequencer_bytes: if is_roomy { 64 * MIB } else { rng.spread(64 * KIB..=MIB) },
+        sequencer_bytes: if is_spacious { 64 * MIB } else { rng.spread(64 * KIB..=MIB) },
         log_bytes: rng.spread(least_log..=least_log.max(2 * MIB)).next_multiple_of(4 * KIB),
         part_bytes: part_bytes as u32,
         checkpoint_bytes_per_s: rate(rng),
@@ -261,6 +311,7 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         scrub_bytes_per_s: part_bytes * rng.spread(30..=500),
         feed_bytes: 0,
         enforce_retry_window: false,
+        chain: false,
     }
 }
 
@@ -272,9 +323,9 @@ fn settings(
     traffic: &Traffic,
     tuning: &Tuning,
 ) -> Settings {
-    let most_frame = tuning.log_bytes / 8 / grid.size() as u64 - Entry::FRAME_OVERHEAD as u64;
+    let most_frame = tuning.log_bytes / 8 / u64::from(grid.replicas) - Entry::FRAME_OVERHEAD as u64;
     assert!(most_frame as usize >= Request::HEAD_BYTES + 8 + traffic.profile_bytes);
-    let least_frame = if profile.needs_room() { most_frame.min(8 * KIB) } else { 64 };
+    let least_frame = if profile.needs_space() { most_frame.min(8 * KIB) } else { 64 };
     // These scenarios demand service with one replica gone.
     let lasting_replicas = grid.replicas
         - u8::from(matches!(profile, Profile::Failover | Profile::AcceptLoss | Profile::Changes));
@@ -292,17 +343,44 @@ fn settings(
 }
 
 fn machines(rng: &mut RandomSource, profile: Profile, slot: Duration) -> Machines {
-    let is_roomy = profile.needs_room();
+    let is_spacious = profile.needs_space();
     Machines {
-        datagram_bytes: rng.pick(&[protocol::Config::MIN_DATAGRAM_BYTES, 1_472, 1_472, 60_000]),
-        receive_buffer_bytes: if is_roomy { 8 * MIB } else { rng.spread(32 * KIB..=4 * MIB) } as usize,
-        latency: rng.span(slot / 20, if is_roomy { slot / 4 } else { slot }),
+        datagram_bytes: rng.pick(&[protocol::transport::MIN_DATAGRAM_BYTES, 1_472, 1_472, 60_000]),
+        receive_buffer_bytes: if is_spacious { 8 * MIB } else { rng.spread(32 * KIB..=4 * MIB) } as usize,
+        latency: rng.span(slot / 20, if is_spacious { slot / 4 } else { slot }),
         iteration: rng.span(slot / 16, slot / 4),
         command: Duration::ZERO,
         most_steps: Some(255),
         disk_job: rng.span(slot / 8, slot * 3),
         arbiter_timeout: rng.pick(&[slot * 20, slot * 60, arbiter::CALL_TIMEOUT]),
         arbiter_clock_step: if rng.one_in(4) { Duration::from_secs(1) } else { Duration::from_nanos(1) },
+    }
+}
+
+fn request_path(
+    rng: &mut RandomSource,
+    profile: Profile,
+    settings: &Settings,
+    tuning: &Tuning,
+    machines: &Machines,
+) -> RequestPath {
+    let (is_tight, lenient) = (u32::from(!profile.needs_space()), RequestPath::default());
+    let shipped_limit = protocol::admission_limit(settings, tuning);
+    RequestPath {
+        io_threads: rng.pick(&[1, 1, 2]),
+        in_flight_limit: rng.weighted(&[
+            (3, shipped_limit),
+            (2, lenient.in_flight_limit),
+            (is_tight, 2 * Request::MAX_COST),
+        ]),
+        send_windows: SendWindows {
+            budget_per_s: rng.pick(&[50, 500, lenient.send_windows.budget_per_s]),
+            longest: SendWindows::default().longest.min(4 * settings.slot()),
+        },
+        handoff: rng.pick(&[Duration::ZERO, machines.latency]),
+        stream_buffer_bytes: rng.weighted(&[(3, lenient.stream_buffer_bytes), (is_tight, KIB as usize)]),
+        has_datagrams: !rng.one_in(5),
+        datagram_trouble: [(); 3].map(|()| rng.pick(&[0.0, 0.0, 0.02, 0.3])),
     }
 }
 

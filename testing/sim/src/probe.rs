@@ -43,7 +43,6 @@ pub enum Probe {
     Checkpointed,
     StuckForMissingReplica,
     StuckWithNoGoodDisk,
-    StuckBySplit,
     UnhealthyDisk,
     UnhealthyClock,
     HealthyAgain,
@@ -59,6 +58,17 @@ pub enum Probe {
     LossesBeyondBound,
     CheckpointsCompared,
     Throttled,
+    RouterResent,
+    RouterLostSession,
+    SessionLostLongDatagrams,
+    RouterDrained,
+    ExcusedBySkew,
+
+    RefusedByAdmission,
+    WaitedForSendWindow,
+    GatewayDatagramsRetransmitted,
+    FellBackToStream,
+    GatewayStreamFull,
 
     SwapLost,
     SwapUnacknowledged,
@@ -120,7 +130,7 @@ impl Probe {
             Event::Checkpointed { .. } => Self::Checkpointed,
             Event::Stuck(Stuck::Missing { .. }) => Self::StuckForMissingReplica,
             Event::Stuck(Stuck::NoGoodDisk { .. }) => Self::StuckWithNoGoodDisk,
-            Event::Stuck(Stuck::Split(_)) => Self::StuckBySplit,
+
             Event::Unhealthy(Unhealthy::Disk) => Self::UnhealthyDisk,
             Event::Unhealthy(Unhealthy::Clock) => Self::UnhealthyClock,
             Event::Healthy => Self::HealthyAgain,
@@ -207,6 +217,18 @@ impl Tally {
         self.count(Probe::Retransmissions as usize, counters.retransmissions_sent);
         self.count(Probe::LossesBeyondBound as usize, counters.losses_beyond_bound);
         self.count(Probe::CheckpointsCompared as usize, counters.checkpoints_compared);
+    }
+
+    /// The same for its router.
+    pub(crate) fn add_router_counters(&mut self, counters: &router::ForwarderCounters) {
+        self.count(Probe::RouterResent as usize, counters.resent);
+        self.count(Probe::RouterLostSession as usize, counters.sessions_lost);
+    }
+
+    /// The same for its sessions.
+    pub(crate) fn add_session_counters(&mut self, stats: &router::RouterStats) {
+        self.count(Probe::GatewayDatagramsRetransmitted as usize, stats.retransmissions);
+        self.count(Probe::FellBackToStream as usize, stats.fallbacks);
     }
 
     fn count(&mut self, row: usize, times: u64) {

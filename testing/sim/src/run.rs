@@ -11,6 +11,7 @@ use types::Digest;
 
 use crate::failure::{Halt, Step};
 use crate::parameters::Parameters;
+use crate::probe::Probe;
 use crate::random_source::RandomSource;
 use crate::world::{Death, World};
 use crate::{Check, Failure, Profile, Tally, random_scenarios};
@@ -20,7 +21,7 @@ use crate::{Check, Failure, Profile, Tally, random_scenarios};
 pub enum Trace {
     /// Nothing.
     Off,
-    /// Faults, records, and what the nodes tell their operator.
+    /// Faults, configurations, and what the nodes tell their operator.
     Events,
     /// Disk jobs, calls and checkpoints.
     Jobs,
@@ -90,9 +91,12 @@ impl World {
     pub(crate) fn run_and_check(&mut self, events: impl FnOnce(&mut Self) -> Step) -> Step {
         catch_panic(|| {
             let ending = events(self);
-            self.grid().nodes().iter().for_each(|node| self.stop(node, Death::PowerCut));
+            self.grid().processes().iter().for_each(|node| self.stop(node, Death::PowerCut));
             // A wrong answer is the better clue, and often the cause of whatever else went wrong.
-            self.checker.check_histories().and(ending)
+            if self.checker.check_histories()? {
+                self.tally.reach(Probe::ExcusedBySkew);
+            }
+            ending
         })
     }
 }

@@ -104,7 +104,7 @@ class Decision:
     """The available balance just after the request."""
     position: Position
     node: int = field(compare=False)
-    """The node that answered, counting by replica and then by shard."""
+    """The node that answered, counting by replica and then by shard, or 1,024 more than the number of the router."""
     amount: int | None = None
     """What a partial approval, a request about a hold, or the reversal of either has moved."""
     statement: Statement | None = None

@@ -51,7 +51,7 @@ pub enum BackupError {
     /// Something is missing, or is not what it was.
     #[error("the backup is damaged: {0}; use another")]
     Damaged(String),
-    /// This machine cannot hold one old shard.
+    /// This machine lacks the memory for one old shard.
     #[error("shard {} of the backup takes over {} of memory; use a machine with more", .0.0, .1)]
     TooLittleMemory(ShardId, Size),
     /// The address space for a budget was refused.
@@ -65,7 +65,7 @@ pub enum BackupError {
         "the backup is of this very cluster, {0}; restore into a new one, from `clockwork init --no-configuration`"
     )]
     SameCluster(ClusterId),
-    /// A data folder already holds a shard.
+    /// A data folder already contains a shard.
     #[error("{0} already holds a shard, and was left as it is; restore only into a new cluster")]
     Occupied(PathBuf),
     /// A data folder could not be written.

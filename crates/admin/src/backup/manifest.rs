@@ -1,7 +1,8 @@
-//! The one file that says what a backup holds: `checksum u64 | magic | format u32 | contents (postcard)`.
+//! The one file that says what a backup contains: `checksum u64 | magic | format u32 | contents (postcard)`.
 
 use std::ops::RangeInclusive;
 
+use ledger::Places;
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
 use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, Slot, UnixTime};
@@ -11,20 +12,22 @@ use crate::backup::{BackupError, Place};
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 2;
-/// The format before clusters had a hash key. It differs only in lacking the manifest's last field.
+pub(crate) const FORMAT: u32 = 3;
+/// The format of release 0.1. It differs only in what a position means: see [`Manifest::places`].
+const FORMAT_NODE_FIRST: u32 = 2;
+/// The format before clusters had a hash key. It differs from that only in lacking the manifest's last field.
 const FORMAT_WITHOUT_KEY: u32 = 1;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 
-/// What a backup holds.
+/// What a backup contains.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The cluster that it was taken of.
     pub cluster: ClusterId,
     /// That cluster's settings, on which the effect of its log depends.
     pub settings: Settings,
-    /// It holds every command up to and including this slot, and none after.
+    /// It contains every command up to and including this slot, and none after.
     pub slot: Slot,
     /// That slot's ledger time.
     pub time: UnixTime,
@@ -32,6 +35,9 @@ pub struct Manifest {
     pub shards: Vec<ShardFiles>,
     /// That cluster's secret, on which the effect of its log depends too.
     pub hash_key: HashKey,
+    /// How that cluster numbered the places of a slot. The file's format says so.
+    #[serde(skip)]
+    pub places: Places,
 }
 
 /// One shard of a backup.
@@ -59,9 +65,9 @@ impl Manifest {
         self.shards.iter().flat_map(ShardFiles::ids).fold(0, |sum, id| sum.saturating_add(id.bytes()))
     }
 
-    /// One replica of the old cluster.
+    /// One replica set of the old cluster.
     pub(crate) fn grid(&self) -> Grid {
-        Grid { replicas: 1, shards: self.settings.shards }
+        Grid::new(1, self.settings.shards)
     }
 
     /// Finishes the backup in `place`, whose other files have all been written.
@@ -77,7 +83,8 @@ impl Manifest {
 
     /// The file's contents.
     pub fn encode(&self) -> Vec<u8> {
-        let head = [&MAGIC[..], &FORMAT.to_le_bytes()].concat();
+        let format = if self.places == Places::NodeFirst { FORMAT_NODE_FIRST } else { FORMAT };
+        let head = [&MAGIC[..], &format.to_le_bytes()].concat();
         let rest = postcard::to_extend(self, head).expect("a manifest can be encoded");
         [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
     }
@@ -88,20 +95,23 @@ impl Manifest {
         let mut reader = Reader::new(file);
         let is_intact =
             reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
-        let contents = match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
-            FORMAT => reader.rest().to_vec(),
+        let format = reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)?;
+        let contents = match format {
+            FORMAT | FORMAT_NODE_FIRST => reader.rest().to_vec(),
             FORMAT_WITHOUT_KEY => {
                 postcard::to_extend(&HashKey::NONE, reader.rest().to_vec()).expect("a key can be encoded")
             }
             other => return Err(BackupError::OtherFormat(other)),
         };
-        postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)
+        let places = if format <= FORMAT_NODE_FIRST { Places::NodeFirst } else { Places::ShardFirst };
+        let manifest = postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)?;
+        Ok(Self { places, ..manifest })
     }
 
     fn is_plausible(&self) -> bool {
         let Settings { shards, id_memory, account_memory, .. } = self.settings;
         self.shards.len() == usize::from(shards)
-            && (1..=Grid::MAX_NODES).contains(&self.shards.len())
+            && (1..=Grid::MAX_SHARDS).contains(&self.shards.len())
             && [id_memory, account_memory].iter().all(|budget| BUDGETS.contains(budget))
             && self.slot.0 < Slot::NEVER.0 / 2
             && self.shards.iter().all(|shard| shard.checkpoint.is_consistent() && shard.end.slot <= self.slot)
@@ -128,6 +138,7 @@ mod tests {
             time: UnixTime(11),
             shards: vec![shard],
             hash_key: HashKey::new([5; 16]),
+            places: Places::ShardFirst,
         };
         let file = manifest.encode();
         assert_eq!(Manifest::decode(&file).unwrap(), manifest);

@@ -19,12 +19,12 @@ pub struct Backup {
     pub(crate) memory: Memory,
 }
 
-/// What a shard turned out to hold.
+/// What a shard turned out to contain.
 #[derive(Clone, Debug, Serialize)]
 pub struct Rebuilt {
     /// The shard.
     pub shard: ShardId,
-    /// Its accounts and idempotency table entries.
+    /// Its accounts and idempotency table.
     #[serde(flatten)]
     pub stats: Stats,
 }
@@ -38,7 +38,7 @@ impl Backup {
         Ok(Self { place, manifest, memory })
     }
 
-    /// What it holds.
+    /// What it contains.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }

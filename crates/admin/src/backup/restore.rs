@@ -1,14 +1,14 @@
 //! Making a new cluster out of a backup.
 //!
 //! The protocol knows nothing of restores. The new cluster is made to look like one whose machines all lost power
-//! as epoch 2 began: the configuration names every node and has a cut for each shard, and each folder's log ends at
+//! as epoch 2 began: each shard's configuration names all its replicas and has a cut, and each folder's log ends at
 //! that cut. Rule 10 then does the checking. A shard starts only from a folder that has exactly its cut, so never
 //! empty, and never from another backup. A node whose folder is empty copies from its peer.
 //!
 //! The folders have the configuration of epoch 1. That is newer than an empty cluster's, so they refuse such an
 //! arbiter. And it is older than the real one, so they take the arbiter's word for the cuts, and not their own.
 //!
-//! The configuration and the folders are functions of the backup and the cluster file alone. So each machine can
+//! The configurations and the folders are functions of the backup and the cluster file alone. So each machine can
 //! restore its own node, in any order.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,8 @@ use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
 use types::{
-    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, ShardId, ShardMap,
+    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId,
+    ShardMap,
 };
 
 use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
@@ -26,31 +27,48 @@ use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
 const FOLDERS_EPOCH: Epoch = Epoch(1);
 
 impl Manifest {
-    /// The first configuration for the arbiter of `cluster`, if that is restored from this backup.
-    pub fn configuration_for(&self, cluster: &Cluster) -> Result<Configuration, BackupError> {
-        self.configuration_of(FOLDERS_EPOCH.next(), cluster)
+    /// The first configuration of each shard of `cluster`, if that is restored from this backup.
+    pub fn configurations_for(&self, cluster: &Cluster) -> Result<Vec<Configuration>, BackupError> {
+        cluster
+            .grid
+            .shard_ids()
+            .map(|shard| self.configuration_of(FOLDERS_EPOCH.next(), cluster, shard))
+            .collect()
     }
 
-    fn configuration_of(&self, epoch: Epoch, cluster: &Cluster) -> Result<Configuration, BackupError> {
+    fn configuration_of(
+        &self,
+        epoch: Epoch,
+        cluster: &Cluster,
+        shard: ShardId,
+    ) -> Result<Configuration, BackupError> {
         if cluster.id == self.cluster {
             return Err(BackupError::SameCluster(cluster.id));
         }
         let origin = Digest(cluster.id.0).then(&self.encode());
-        let cut = |shard: ShardId| Point { slot: self.slot, digest: origin.then(&[shard.0]) };
-        let ended = |epoch| Ended { epoch: Epoch(epoch), cuts: cluster.grid.shard_ids().map(cut).collect() };
+        let cut = Point { slot: self.slot, digest: origin.then(&shard.0.to_le_bytes()) };
+        let ended = |epoch| Ended { epoch: Epoch(epoch), cut };
+        // Every shard gets the same mapping, in which the first slot is the first to begin after the backup's time.
+        let first_slot = self.slot.first_after_restore(cluster.id);
+        let without_offset = Schedule::new(cluster.settings.slot(), 0).slot_at(self.time).next();
         Ok(Configuration {
             epoch,
-            members: cluster.grid.nodes().iter().map(|node| (node, Incarnation::default())).collect(),
-            first_slot: self.slot.first_after_restore(cluster.id),
-            first_time: self.time + self.settings.slot(),
+            members: cluster
+                .grid
+                .replica_ids()
+                .iter()
+                .map(|replica| (replica, Incarnation::default()))
+                .collect(),
+            first_slot,
+            slot_offset: first_slot.0 - without_offset.0,
             ended: (0..epoch.0).map(ended).collect(),
             reason: format!("restored from cluster {} at slot {}", self.cluster, self.slot),
-            ..Configuration::genesis(cluster.id, cluster.settings, self.next_hash_key())
+            ..Configuration::genesis(cluster.id, shard, cluster.settings, self.next_hash_key())
         })
     }
 
     /// The new cluster keeps the key, so accounts keep their buckets. If the old one had none, every machine must
-    /// still come to the same, and only those who hold the backup know its manifest.
+    /// still come to the same, and only those who have the backup know its manifest.
     fn next_hash_key(&self) -> HashKey {
         if self.hash_key == HashKey::NONE { HashKey::derived_from(&self.encode()) } else { self.hash_key }
     }
@@ -59,13 +77,13 @@ impl Manifest {
 impl Backup {
     /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time.
     pub fn restore(&self, cluster: &Cluster, nodes: NodeSet) -> Result<Vec<Rebuilt>, BackupError> {
-        let configuration = self.manifest().configuration_of(FOLDERS_EPOCH, cluster)?;
         let mut restored = Vec::new();
         for shard in cluster.grid.shard_ids() {
             let replicas = nodes & cluster.grid.replicas_of(shard);
             if replicas.is_empty() {
                 continue;
             }
+            let configuration = self.manifest().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
             let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
             let ledger = self.reshard(&configuration, shard)?;
@@ -101,8 +119,7 @@ impl Backup {
         configuration: &Configuration,
         shard: ShardId,
     ) -> Result<Ledger, BackupError> {
-        let (map, cut, manifest) =
-            (configuration.shard_map(), configuration.last_cut(shard), self.manifest());
+        let (map, cut, manifest) = (configuration.shard_map(), configuration.last_cut(), self.manifest());
         let mut resharder = Resharder::new(
             shard,
             &configuration.settings,
@@ -113,7 +130,7 @@ impl Backup {
         )?;
         for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
             resharder
-                .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
+                .take_from(self.replay(old)?, manifest.places, |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
         Ok(resharder.finish())

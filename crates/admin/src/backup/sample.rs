@@ -5,22 +5,23 @@
 //! shard changes. Then either undo that change, or raise [`FORMAT`], go on reading the old ones, and run
 //! `cargo test -p clockwork-admin -- --ignored`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
-use config::{Address, Draft, Override};
-use ledger::{Ledger, Memory, SnapshotStep};
+use config::{Address, Cluster, Draft, Override};
+use ledger::{Ledger, Memory, Places, SnapshotStep};
 use storage::Checkpoint;
 use types::{
-    AccountId, ClusterId, Entry, Epoch, Grid, HashKey, Instruction, Kind, NodeId, Point, Position, Request,
-    RequestId, Results, Settings, ShardId, ShardMap, Slot, UnixTime,
+    AccountId, ClusterId, Entry, Epoch, Grid, HashKey, Instruction, Kind, Point, Position, ReplicaId,
+    Request, RequestId, Results, Settings, ShardId, ShardMap, Slot, UnixTime,
 };
 
 use crate::backup::files::Writer;
 use crate::backup::manifest::FORMAT;
 use crate::backup::{Backup, Manifest, Place, ShardFiles};
 
-const GRID: Grid = Grid { replicas: 1, shards: 2 };
+const GRID: Grid = Grid::new(1, 2);
 /// The first half are opened before the checkpoint, and the rest after it.
 const ACCOUNTS: u64 = 12;
 const START: UnixTime = UnixTime(1_800_000_000_000_000_000);
@@ -35,42 +36,71 @@ fn backups_that_earlier_releases_took_still_restore() {
     (1..=FORMAT).for_each(|format| restores(&Backup::open(place(format)).unwrap()));
 }
 
-fn restores(backup: &Backup) {
-    let (folder, address) = (tempfile::tempdir().unwrap(), |port| Address::new("127.0.0.1", port).unwrap());
-    let draft = Draft::new(GRID, &address(1), |node| {
-        [1, 2, 3, 4, 5].map(|port| address(u16::from(node.0) * 10 + 10 + port))
-    });
+fn new_cluster(folder: &Path) -> Cluster {
+    let address = |port| Address::new("127.0.0.1", port).unwrap();
+    let draft =
+        Draft::new(GRID, &address(1), |node| [1, 2, 3, 4, 5].map(|port| address(node.0 * 10 + 10 + port)));
     let sizes = ["account_memory", "id_memory", "log_bytes"].map(|key| Override::new(key, "1MiB"));
-    let cluster = draft.with(&sizes).check(&folder.path().join(config::FILE_NAME)).unwrap();
+    draft.with(&sizes).check(&folder.join(config::FILE_NAME)).unwrap()
+}
 
+fn restores(backup: &Backup) {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = new_cluster(folder.path());
     let shards = backup.restore(&cluster, GRID.nodes()).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
     assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.idempotency_entries > 0));
 
-    let configuration = backup.manifest().configuration_for(&cluster).unwrap();
-    assert!(configuration.is_plausible());
+    let configurations = backup.manifest().configurations_for(&cluster).unwrap();
+    assert!(configurations.iter().all(|configuration| configuration.is_plausible()));
     for account in (1..=ACCOUNTS).map(AccountId) {
-        let mut ledger =
-            backup.reshard(&configuration, configuration.shard_map().shard_for(account)).unwrap();
+        let configuration = &configurations[configurations[0].shard_map().shard_for(account).index()];
+        let mut ledger = backup.reshard(configuration, configuration.shard).unwrap();
         let mut body = Vec::new();
-        Entry::push_frame(&mut body, NodeId(0), &life_of(account, time_of(account.0)));
+        Entry::push_frame(&mut body, ReplicaId(0), &life_of(account, time_of(account.0)));
         let retries = Entry::new(
             ledger.applied().digest,
             configuration.epoch,
             configuration.first_slot,
-            configuration.first_time,
+            configuration.schedule().time_of(configuration.first_slot),
             body.into(),
         );
+        let first = first_position(backup, account);
         ledger.apply(&retries, |_, results| {
-            let mut results = Results::new(Position::default(), results);
+            let (mut results, mut place) = (Results::new(Position::default(), results), first.place);
             while !results.rest().is_empty() {
-                assert_eq!(
-                    results.take().unwrap().position.slot,
-                    Slot(account.0),
-                    "a retry gets its first answer"
-                );
+                let position = results.take().unwrap().position;
+                assert_eq!(position, Position { place, ..first }, "a retry gets its first answer");
+                place += 1;
             }
         });
+    }
+}
+
+/// The position that the old cluster gave the account's first request, which sequencer 1 framed.
+fn first_position(backup: &Backup, account: AccountId) -> Position {
+    let has_it = |&shard: &ShardId| backup.replay(shard).unwrap().list_accounts().any(|it| it.0 == account);
+    let shard = u64::from(GRID.shard_ids().find(has_it).unwrap().0);
+    let place = match backup.manifest().places {
+        Places::NodeFirst => 1 << 32 | shard << 24,
+        Places::ShardFirst => shard << 32 | 1 << 24,
+    };
+    Position { slot: Slot(account.0), place }
+}
+
+#[test]
+fn every_restore_has_one_schedule_that_goes_on_from_the_backup_in_slots_of_its_own() {
+    let (folder, mut offsets) = (tempfile::tempdir().unwrap(), BTreeSet::new());
+    let manifest = Backup::open(place(1)).unwrap().manifest().clone();
+    for (id, slot_micros) in (2..1_000).zip([100, 1_000, 20_000].into_iter().cycle()) {
+        let mut cluster = new_cluster(folder.path());
+        (cluster.id, cluster.settings.slot_micros) = (ClusterId(id), slot_micros);
+        let configurations = manifest.configurations_for(&cluster).unwrap();
+        let (schedule, first) = (configurations[0].schedule(), configurations[0].first_slot);
+        assert!(configurations.iter().all(|it| (it.schedule(), it.first_slot) == (schedule, first)));
+        assert!(first.0 >= manifest.slot.0 + (1 << 40), "the old cluster may have used that slot");
+        assert_eq!(schedule.slot_at(manifest.time).next(), first, "ledger time goes on from the backup's");
+        assert!(offsets.insert(configurations[0].slot_offset));
     }
 }
 
@@ -89,6 +119,7 @@ fn write_the_sample() {
         time: time_of(ACCOUNTS),
         shards,
         hash_key: HASH_KEY,
+        places: Places::ShardFirst,
     };
     manifest.write_to(&place).unwrap();
 }
@@ -127,7 +158,7 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
 
 fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
     let (time, mut body) = (time_of(account), Vec::new());
-    Entry::push_frame(&mut body, NodeId(1), &life_of(AccountId(account), time));
+    Entry::push_frame(&mut body, ReplicaId(1), &life_of(AccountId(account), time));
     let entry = Entry::new(ledger.applied().digest, Epoch(1), Slot(account), time, body.into());
     ledger.apply(&entry, |_, _| {});
     entry

@@ -29,6 +29,8 @@ pub struct Baseline {
     pub tuning: Tuning,
     /// The `mtu` of its file.
     pub mtu: Option<usize>,
+    /// Whether the host is for a router on its own, which syncs nothing.
+    pub is_router: bool,
 }
 
 /// The settings that suit one host.
@@ -40,6 +42,8 @@ pub struct Advice {
     pub crash_after: u64,
     /// For a cluster that keeps the slot that it has.
     pub crash_after_for_present_slot: u64,
+    /// How far slot clocks may differ, which every answer waits out.
+    pub skew_bound_micros: u64,
     /// Why.
     pub reasons: Vec<String>,
     /// What should be put right.
@@ -55,11 +59,13 @@ impl Advice {
         let (slot_micros, why_slot) = choose_slot(findings, baseline);
         let (silence_micros, why_silence) = choose_silence(findings, baseline);
         let slots = |slot| silence_micros.div_ceil(slot).max(u64::from(baseline.tuning.loss_bound) + 1);
+        let (skew_bound_micros, why_skew) = choose_skew_bound(findings);
         let mut advice = Self {
             slot_micros,
             crash_after: slots(slot_micros),
             crash_after_for_present_slot: slots(baseline.present_slot.as_micros() as u64),
-            reasons: vec![why_slot, why_silence],
+            skew_bound_micros,
+            reasons: vec![why_slot, why_silence, why_skew],
             warnings: host_warnings(findings, baseline),
         };
         if advice.crash_after_for_present_slot > baseline.tuning.crash_after.into()
@@ -72,11 +78,12 @@ impl Advice {
                 advice.crash_after_for_present_slot
             ));
         }
+        advice.warnings.extend(skew_warning(skew_bound_micros, baseline));
         advice.warnings.extend(findings.links.iter().flat_map(|link| link_warnings(link, baseline)));
         advice
     }
 
-    /// Patience would keep such a node in the cluster, where every request waits for it. Its other figures mean
+    /// A longer timeout would keep such a node in the cluster, where its shard's requests wait for it. Its other figures mean
     /// nothing, since they include the wait for a core.
     fn for_starved_host(findings: &Findings, baseline: &Baseline) -> Self {
         let slots = |slot: Duration| baseline.crashed_after.as_micros().div_ceil(slot.as_micros()) as u64;
@@ -84,8 +91,9 @@ impl Advice {
             slot_micros: baseline.slot.as_micros() as u64,
             crash_after: slots(baseline.slot),
             crash_after_for_present_slot: slots(baseline.present_slot),
+            skew_bound_micros: Tuning::default().skew_bound_micros.into(),
             reasons: vec![
-                "These are the usual values. With longer ones the cluster would wait for this host instead of going \
+                "These are the usual values. With longer ones its shard would wait for this host instead of going \
                  on without it."
                     .into(),
             ],
@@ -101,10 +109,10 @@ impl Advice {
 /// A slot that is shorter than the usual sync or wake-up gains nothing: entries queue for those instead.
 fn choose_slot(Findings { wake_up, sync, .. }: &Findings, baseline: &Baseline) -> (u64, String) {
     let usual = baseline.slot.as_micros() as u64;
-    let needed = wake_up.p50_micros.max(sync.p50_micros);
+    let needed = wake_up.p50_micros.max(if baseline.is_router { 0 } else { sync.p50_micros });
     let slot = (usual * needed.div_ceil(usual).next_power_of_two()).min(LONGEST_SLOT_MICROS);
     let verdict = if slot == usual {
-        "Both fit the usual slot for this grid, and a longer one would only add to every wait."
+        "Both fit the usual slot, and a longer one would only add to every wait."
     } else {
         "Shorter slots than this would queue behind that, and cost more packets for no shorter waits."
     };
@@ -128,33 +136,64 @@ fn choose_silence(findings: &Findings, baseline: &Baseline) -> (u64, String) {
     let verdict = if silence == usual {
         "That is under half of the usual limit, which also waits out a pause of 40 ms."
     } else {
-        "The limit is twice that, as a short measurement misses the worst. A real crash stalls payments for as long."
+        "The limit is twice that, as a short measurement misses the worst. A real crash stalls its shard for as long."
     };
     (silence, format!("Crashed after {}: {cause} {}. {verdict}", millis(silence), millis(worst)))
+}
+
+/// A clock is read across a link, and nobody can tell how a round trip divides between its two directions. So a slot clock
+/// may be half a round trip from the one that it follows, and two of them a whole one from each other.
+fn choose_skew_bound(findings: &Findings) -> (u64, String) {
+    let usual = u64::from(Tuning::default().skew_bound_micros);
+    let round_trips = findings.links.iter().filter_map(|link| Some(link.traffic?.round_trip.p50_micros));
+    let longest = round_trips.max();
+    let bound = longest.unwrap_or(0).next_multiple_of(100).max(usual);
+    let cause = longest.map_or("no link was measured".into(), |longest| {
+        format!("clocks may differ by a round trip, and the longest usually takes {}", millis(longest))
+    });
+    (
+        bound,
+        format!("A skew bound of {}: {cause}. Every answer waits that long after its slot.", millis(bound)),
+    )
+}
+
+fn skew_warning(advised: u64, baseline: &Baseline) -> Option<String> {
+    let present = u64::from(baseline.tuning.skew_bound_micros);
+    let harm = if present < advised {
+        "positions on different shards may not follow real time"
+    } else if present > MARGIN * advised {
+        "every answer waits longer than these links need"
+    } else {
+        return None;
+    };
+    Some(format!(
+        "With skew_bound_micros = {present}, {harm}. Make it {advised}, or the most that another host needs."
+    ))
 }
 
 fn host_warnings(findings: &Findings, baseline: &Baseline) -> Vec<String> {
     let Findings { wake_up, sync, may_raise_priority, socket_buffer_bytes, .. } = *findings;
     let slots_for_a_sync = (MARGIN * sync.max_micros).div_ceil(baseline.present_slot.as_micros() as u64);
+    let has_disk = !baseline.is_router;
     let warnings = [
         (wake_up.p99_micros > SLOW_MICROS).then(|| {
             format!(
-                "One slot in a hundred is over {} late, and every request waits for the slowest node. No setting \
-                 cures that: give the node cores of its own, without a CPU quota.",
+                "One slot in a hundred is over {} late, and every request that needs this host waits for it. No \
+                 setting cures that: give it cores of its own, without a CPU quota.",
                 millis(wake_up.p99_micros)
             )
         }),
-        (sync.p99_micros > SLOW_MICROS).then(|| {
+        (has_disk && sync.p99_micros > SLOW_MICROS).then(|| {
             format!(
-                "One sync in a hundred takes over {}, and every answer waits for one. Give the node a faster disk, \
+                "One sync in a hundred takes over {}, and its shard's answers wait for one. Give the node a faster disk, \
                  or one of its own.",
                 millis(sync.p99_micros)
             )
         }),
-        (slots_for_a_sync > baseline.tuning.hung_after.into()).then(|| {
+        (has_disk && slots_for_a_sync > baseline.tuning.hung_after.into()).then(|| {
             format!("One sync took {}. Make hung_after at least {slots_for_a_sync}.", millis(sync.max_micros))
         }),
-        (sync.p50_micros < IMPLAUSIBLE_SYNC_MICROS).then(|| {
+        (has_disk && sync.p50_micros < IMPLAUSIBLE_SYNC_MICROS).then(|| {
             "Syncs are too fast to be real. If this folder is in memory, a power cut loses all of it.".into()
         }),
         (socket_buffer_bytes < net::host::WANTED_BUFFER_BYTES).then(|| {
@@ -217,6 +256,10 @@ mod tests {
     use crate::doctor::{Spread, Traffic};
 
     fn advise(change: impl FnOnce(&mut Findings, &mut Traffic)) -> Advice {
+        advise_with(|_| {}, change)
+    }
+
+    fn advise_with(set: fn(&mut Baseline), change: impl FnOnce(&mut Findings, &mut Traffic)) -> Advice {
         let quick = Spread { p50_micros: 200, p99_micros: 900, max_micros: 4_000 };
         let socket_buffer_bytes = net::host::WANTED_BUFFER_BYTES;
         let mut findings = Findings {
@@ -231,8 +274,15 @@ mod tests {
         let (name, traffic) = ("r1s0".into(), Some(traffic));
         findings.links.push(LinkFindings { name, route_mtu: Some(9_000), traffic, is_heard: true });
         let (slot, crashed_after) = (Duration::from_millis(1), Duration::from_millis(50));
-        let baseline =
-            Baseline { slot, crashed_after, present_slot: slot, tuning: Tuning::default(), mtu: None };
+        let mut baseline = Baseline {
+            slot,
+            crashed_after,
+            present_slot: slot,
+            tuning: Tuning::default(),
+            mtu: None,
+            is_router: false,
+        };
+        set(&mut baseline);
         Advice::new(&findings, &baseline)
     }
 
@@ -256,6 +306,22 @@ mod tests {
         let advice = advise(|_, traffic| traffic.longest_silence_micros = 83_000);
         assert_eq!((advice.slot_micros, advice.crash_after), (1_000, 170));
         assert!(advice.reasons[1].contains("r1s0 was once silent for 83 ms"), "{advice:?}");
+    }
+
+    #[test]
+    fn the_skew_bound_covers_a_round_trip_and_no_more() {
+        let far = advise(|_, traffic| traffic.round_trip.p50_micros = 1_240);
+        assert_eq!(far.skew_bound_micros, 1_300);
+        assert!(matches!(&far.warnings[..], [only] if only.contains("may not follow real time")), "{far:?}");
+        let wide = advise_with(|baseline| baseline.tuning.skew_bound_micros = 2_000, |_, _| {});
+        assert!(matches!(&wide.warnings[..], [only] if only.contains("Make it 500")), "{wide:?}");
+    }
+
+    #[test]
+    fn a_routers_disk_does_not_matter() {
+        let slow = Spread { p50_micros: 7_000, p99_micros: 90_000, max_micros: 900_000 };
+        let advice = advise_with(|baseline| baseline.is_router = true, |findings, _| findings.sync = slow);
+        assert_eq!((advice.slot_micros, advice.warnings), (1_000, vec![]));
     }
 
     #[test]

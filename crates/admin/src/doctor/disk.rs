@@ -40,8 +40,8 @@ impl TrialLog {
 
     pub fn sync_until(&self, is_over: &AtomicBool) -> anyhow::Result<Spread> {
         Priority::Urgent.adopt();
-        let room = vec![0x5a; LOG_BYTES + PAGE];
-        let whole = &room[room.as_ptr().align_offset(PAGE)..][..LOG_BYTES];
+        let buffer = vec![0x5a; LOG_BYTES + PAGE];
+        let whole = &buffer[buffer.as_ptr().align_offset(PAGE)..][..LOG_BYTES];
         let write = |offset: usize, bytes| {
             self.0.write_at(offset as u64, bytes).and_then(|()| self.0.sync()).context("the disk failed")
         };

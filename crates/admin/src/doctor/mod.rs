@@ -32,7 +32,7 @@ pub struct Examination<'a> {
     /// The other doctors, with the names of their nodes.
     pub peers: Vec<(String, SocketAddr)>,
     /// How long to wait for them.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How long to measure once they have come.
     pub length: Duration,
 }

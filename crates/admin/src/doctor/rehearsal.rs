@@ -22,7 +22,7 @@ pub struct Rehearsal<'a> {
     examination: &'a Examination<'a>,
     socket: UdpSocket,
     peers: Vec<Peer>,
-    room: Vec<u8>,
+    buffer: Vec<u8>,
     start: Instant,
 }
 
@@ -50,16 +50,16 @@ impl<'a> Rehearsal<'a> {
                 route_mtu(address).unwrap_or(0).saturating_sub(net::host::header_bytes(address));
             Peer { address, longest_datagram, link: Link::default() }
         });
-        let room = vec![0; LARGEST_PACKET];
-        Ok(Self { examination, socket, peers: peers.collect(), room, start: Instant::now() })
+        let buffer = vec![0; LARGEST_PACKET];
+        Ok(Self { examination, socket, peers: peers.collect(), buffer, start: Instant::now() })
     }
 
     /// Everything but the syncs.
     pub fn run(mut self) -> anyhow::Result<Findings> {
         let usual_niceness = getpriority_process(None)?;
         Priority::Urgent.adopt();
-        let Examination { patience, length, .. } = *self.examination;
-        let (mut lateness, mut due, mut end) = (Samples::new(), self.start.elapsed(), patience + length);
+        let Examination { timeout, length, .. } = *self.examination;
+        let (mut lateness, mut due, mut end) = (Samples::new(), self.start.elapsed(), timeout + length);
         for beat in 0u64.. {
             let woke = self.listen_until(due, true);
             lateness.add(woke - due);
@@ -96,12 +96,12 @@ impl<'a> Rehearsal<'a> {
     /// Takes probes as they arrive, asleep or spinning, and returns the time.
     fn listen_until(&mut self, until: Duration, may_sleep: bool) -> Duration {
         loop {
-            let arrival = self.socket.recv_from(&mut self.room);
+            let arrival = self.socket.recv_from(&mut self.buffer);
             let now = self.start.elapsed();
             if let Ok((bytes, from)) = arrival
                 && let Some(peer) = self.peers.iter_mut().find(|peer| peer.address == from)
             {
-                peer.link.receive(now, &self.room[..bytes]);
+                peer.link.receive(now, &self.buffer[..bytes]);
             }
             let Some(left) = until.checked_sub(now) else { return now };
             if may_sleep && arrival.is_err() {

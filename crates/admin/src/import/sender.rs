@@ -10,7 +10,7 @@ use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
 
 use crate::import::Row;
 
-/// Replies that are this late hold back new requests, so a cluster that slows down is not pressed further.
+/// Replies that are this late delay new requests, so a cluster that slows down is not pressed further.
 const LONGEST_LEAD: Duration = Duration::from_millis(20);
 const MOST_IN_FLIGHT: usize = 16_384;
 /// Time that was lost is made up only this far, since making it up is a burst.
@@ -19,7 +19,7 @@ const LONGEST_BURST: Duration = Duration::from_millis(1);
 const BYTES_FOR_A_REQUEST: usize = 128;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -67,7 +67,7 @@ impl Sender {
     /// Settles the request that `send` makes for each row. Every attempt has an ID of its own, so the request must
     /// be one that can be repeated.
     ///
-    /// Such IDs need not be remembered, and would take the room of payments' IDs for a whole retry window. So they
+    /// Such IDs need not be remembered, and would take the space of payments' IDs for a whole retry window. So they
     /// are dated back, and can be forgotten in seconds. A later attempt's is not, in case this clock is slow.
     pub(crate) fn settle<'a>(
         &mut self,
@@ -136,8 +136,8 @@ fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {
         Outcome::FORBIDDEN => bail!("only an issuer may open accounts; give its certificate with --identity"),
         Outcome::INVALID => bail!("the cluster finds the requests' IDs too new; set this machine's clock"),
         _ => ensure!(
-            waited < PATIENCE,
-            "requests have ended as `{outcome}` for {PATIENCE:?}; see `clockwork status`, and run this again"
+            waited < TIMEOUT,
+            "requests have ended as `{outcome}` for {TIMEOUT:?}; see `clockwork status`, and run this again"
         ),
     }
     Ok(())

@@ -3,12 +3,12 @@
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
 use tls::{Identity, Role};
-use types::{ArbiterRequest, Configuration, UnixTime};
+use types::{ArbiterRequest, Configuration, ShardId, UnixTime};
 
 use crate::CALL_TIMEOUT;
 
-/// The configuration of the largest grid takes under 64 KiB.
-const MESSAGE_BYTES: usize = 256 * 1024;
+/// A configuration takes a few KiB at most.
+const MESSAGE_BYTES: usize = 64 * 1024;
 
 pub(crate) const TERMS: Terms =
     Terms { service: Service::Arbiter, message_bytes: MESSAGE_BYTES, timeout: CALL_TIMEOUT };
@@ -21,12 +21,20 @@ pub(crate) enum Call {
 }
 
 impl Call {
-    /// Only the nodes decide who is a member, and only a person can say that a configuration is truly lost.
+    pub(crate) fn shard(&self) -> ShardId {
+        match self {
+            Self::Ask(request) => request.shard(),
+            Self::Create(configuration) => configuration.shard,
+        }
+    }
+
+    /// Only a shard's replicas decide who its members are, and only a person can say that a configuration is
+    /// truly lost.
     pub(crate) fn is_allowed_for(&self, caller: &Identity) -> bool {
         let (is_node, is_operator) = (caller.role() == Role::Node, caller.role() == Role::Operator);
         match self {
-            Self::Ask(ArbiterRequest::Read) => is_node || is_operator,
-            Self::Ask(ArbiterRequest::Swap(_)) => is_node,
+            Self::Ask(ArbiterRequest::Read(_)) => is_node || is_operator,
+            Self::Ask(ArbiterRequest::Swap(next)) => caller.is_replica_of(next.shard),
             Self::Create(_) => is_operator,
         }
     }

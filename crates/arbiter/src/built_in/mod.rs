@@ -1,4 +1,4 @@
-//! The built-in arbiter: one process, with the configuration in one file.
+//! The built-in arbiter: one process, with each shard's configuration in a file.
 
 mod client;
 mod folder;
@@ -6,16 +6,5 @@ mod message;
 mod server;
 
 pub(crate) use client::BuiltIn;
-use config::Cluster;
+pub(crate) use folder::Folder;
 pub use server::serve;
-use types::Configuration;
-
-use crate::ArbiterError;
-
-pub(crate) fn initialize(cluster: &Cluster, configuration: Configuration) -> Result<(), ArbiterError> {
-    let mut folder = folder::Folder::open(&cluster.arbiter.data_dir, cluster.id)?;
-    match folder.configuration() {
-        None => folder.store(configuration),
-        Some(stored) => Err(ArbiterError::Exists(stored.epoch)),
-    }
-}

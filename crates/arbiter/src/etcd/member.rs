@@ -17,6 +17,8 @@ use crate::CALL_TIMEOUT;
 /// An attempt that is lost with a leader takes its stream along. These last through a short election.
 const KEPT_STREAMS: usize = 3;
 const WARM_EVERY: Duration = Duration::from_millis(500);
+/// A larger cluster tries its streams less often, so that all its nodes together ask a member 125 times a second.
+const WARM_GAP_FOR_A_NODE: Duration = Duration::from_millis(8);
 
 /// A member answers this by itself, with or without a leader.
 const STATUS_PATH: &str = "/v3/maintenance/status";
@@ -82,12 +84,13 @@ impl Member {
 
     /// Starts a thread that keeps streams open and tried, and takes up a new address or certificate, for as long
     /// as the member has another owner.
-    pub fn keep_warm(self: &Arc<Self>) -> io::Result<()> {
+    pub fn keep_warm(self: &Arc<Self>, nodes: usize) -> io::Result<()> {
+        let gap = WARM_EVERY.max(WARM_GAP_FOR_A_NODE * nodes as u32);
         let member = Arc::downgrade(self);
         let warm = move || {
             // Failures are for the next call to report, and for `clockwork status`.
             while member.upgrade().map(|member| member.warm()).is_some() {
-                thread::sleep(WARM_EVERY);
+                thread::sleep(gap);
             }
         };
         thread::Builder::new().name("etcd-warm".into()).spawn(warm).map(drop)

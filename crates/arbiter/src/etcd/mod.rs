@@ -1,13 +1,13 @@
-//! The configuration in etcd, through its JSON gateway.
+//! The configurations in etcd, through its JSON gateway.
 //!
 //! Every call is one transaction that ends by reading the configuration, and any member may be asked. A call is not
-//! made until something has failed, and the same blow may have taken a member of etcd. Waiting does not tell which:
+//! made until something has failed, and the same fault may have taken a member of etcd. Waiting does not tell which:
 //! a member may be dead, silent, or cut off from the others, and a healthy one says nothing for seconds about
 //! what it has passed to a dead leader. So a call is sent again at short gaps, to each member in turn. No
 //! attempt is given up for a later one, and the first reply wins.
 //!
 //! That is safe because a transaction changes the configuration only if it finds the epoch before its own. A second
-//! copy, however late, finds its own configuration or a later one, and only reports it. Nobody asks which replica won:
+//! copy, however late, finds its own configuration or a later one, and only reports it. Nobody asks which copy won:
 //! the configuration says whether the swap did (Rule 7).
 
 mod command;
@@ -27,7 +27,7 @@ pub use member::MemberStatus;
 use net::NetError;
 use tls::TrustError;
 pub use transaction::Key;
-use types::{ArbiterRequest, Configuration, UnixTime};
+use types::{ArbiterRequest, ClusterId, Configuration, UnixTime};
 
 use self::http::Response;
 use self::member::Member;
@@ -87,7 +87,10 @@ fn value_and_clock(response: Response) -> Result<(Option<Vec<u8>>, UnixTime), Me
 
 pub(crate) struct Etcd {
     config: config::Etcd,
-    key: Key,
+    cluster: ClusterId,
+    nodes: usize,
+    /// Whether all members have been seen to be of one etcd.
+    is_surveyed: bool,
     members: Vec<Arc<Member>>,
     /// The member that replied last, which is asked first.
     preferred: usize,
@@ -102,14 +105,16 @@ impl Etcd {
         let members = config.members.iter().map(|member| Member::new(&member.url, &config.files).into());
         Self {
             config: config.clone(),
-            key: Key::of(cluster.id),
+            cluster: cluster.id,
+            nodes: cluster.grid.size(),
+            is_surveyed: false,
             members: members.collect(),
             preferred: 0,
             pace: Pace::new(Instant::now(), cluster.grid.size()),
         }
     }
 
-    fn commit(&mut self, transaction: &Transaction) -> Result<Report, ArbiterError> {
+    fn commit(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
         let (deadline, count) = (Instant::now() + CALL_TIMEOUT, self.members.len());
         let (sender, outcomes) = bounded(count);
         let mut failures: Vec<_> = (0..count).map(|_| MemberError::Net(NetError::TimedOut)).collect();
@@ -123,8 +128,7 @@ impl Etcd {
                 match outcome.and_then(value_and_clock) {
                     Ok((value, clock)) => {
                         self.preferred = index;
-                        let configuration =
-                            value.map(|value| self.key.configuration_in(&value)).transpose()?;
+                        let configuration = value.map(|value| key.configuration_in(&value)).transpose()?;
                         return Ok(Report { configuration, clock, pid: None });
                     }
                     Err(error) => failures[index] = error,
@@ -156,22 +160,28 @@ impl Etcd {
 
 impl Arbiter for Etcd {
     fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
-        self.commit(&match request {
-            ArbiterRequest::Read => self.key.read(),
-            ArbiterRequest::Swap(next) => self.key.swap(next),
-        })
+        let key = Key::of(self.cluster, request.shard());
+        let transaction = match request {
+            ArbiterRequest::Read(_) => key.read(),
+            ArbiterRequest::Swap(next) => key.swap(next),
+        };
+        self.commit(key, &transaction)
     }
 
     /// URLs of separate etcds could each be given the configuration, and would then each let a swap win.
     fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError> {
-        let statuses: Vec<_> = survey(&self.config).into_iter().flatten().collect();
-        if statuses.iter().any(|status| status.etcd != statuses[0].etcd) {
-            return Err(ArbiterError::SeparateEtcds);
+        if !self.is_surveyed {
+            let statuses: Vec<_> = survey(&self.config).into_iter().flatten().collect();
+            if statuses.iter().any(|status| status.etcd != statuses[0].etcd) {
+                return Err(ArbiterError::SeparateEtcds);
+            }
+            self.is_surveyed = statuses.len() == self.members.len();
         }
-        self.commit(&self.key.create(configuration))
+        let key = Key::of(self.cluster, configuration.shard);
+        self.commit(key, &key.create(configuration))
     }
 
     fn keep_warm(&mut self) -> io::Result<()> {
-        self.members.iter().try_for_each(Member::keep_warm)
+        self.members.iter().try_for_each(|member| member.keep_warm(self.nodes))
     }
 }

@@ -4,7 +4,8 @@
 //! would keep an etcd that is merely slow from ever catching up. So a caller runs up a debt with each hedge, which
 //! lengthens the gap to the next, whichever call that belongs to, and which only time pays off.
 //!
-//! All nodes call at the same moment, so in a wide grid a healthy etcd takes longer, and the gaps start longer.
+//! When a whole zone fails, every shard calls at the same moment. So in a wide grid a healthy etcd may take longer,
+//! and the gaps start longer.
 
 use std::time::{Duration, Instant};
 

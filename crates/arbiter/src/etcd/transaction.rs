@@ -1,6 +1,6 @@
 //! What is said to etcd, and what its reply means.
 //!
-//! A cluster has one key. Its value is a line with the epoch, in digits of a fixed width, and then the configuration.
+//! Each shard has one key. Its value is a line with the epoch, in digits of a fixed width, and then the configuration.
 //! etcd compares values as strings, so it can apply [`decide`](crate::decide)'s rule by itself: a swap takes one
 //! round trip, and depends on no revision that a restore from a snapshot could make the client misremember.
 
@@ -9,7 +9,7 @@ use std::fmt;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use types::{ClusterId, Configuration, Epoch};
+use types::{ClusterId, Configuration, Epoch, ShardId};
 
 use super::MemberError;
 use crate::{ArbiterError, stored};
@@ -19,14 +19,14 @@ pub(super) const PATH: &str = "/v3/kv/txn";
 /// It displays as the body of a request.
 pub(super) type Transaction = Value;
 
-/// Where one cluster's configuration is. It displays as the key.
+/// Where one shard's configuration is. It displays as the key.
 #[derive(Clone, Copy, Debug)]
-pub struct Key(ClusterId);
+pub struct Key(ClusterId, ShardId);
 
 impl Key {
-    /// The key of `cluster`.
-    pub fn of(cluster: ClusterId) -> Self {
-        Self(cluster)
+    /// The key of `shard` in `cluster`.
+    pub fn of(cluster: ClusterId, shard: ShardId) -> Self {
+        Self(cluster, shard)
     }
 
     /// etcd makes a read linearizable unless it is told not to.
@@ -58,6 +58,7 @@ impl Key {
             decoded => decoded.and_then(Result::ok),
         };
         let configuration = configuration
+            .filter(|configuration| configuration.shard == self.1)
             .filter(|configuration| value.starts_with(epoch_line(configuration.epoch).as_bytes()));
         configuration.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }
@@ -83,7 +84,7 @@ impl Key {
 
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "/clockwork/{}/record", self.0)
+        write!(f, "/clockwork/{}/record-{}", self.0, self.1.0)
     }
 }
 

@@ -1,12 +1,13 @@
-//! Where a cluster's nodes listen for gateways, and what to show them.
+//! Where a cluster's routers listen for gateways, and what to show them.
 //!
-//! Nodes move, and replicas come and go. A thread keeps up with that, so that a slow file or resolver cannot hold
+//! Routers move, come and go. A thread keeps up with that, so that a slow file or resolver cannot hold
 //! up payments. It looks a name up again only after a gateway has dialled it, so a calm cluster costs no look-ups.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU8;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -28,10 +29,11 @@ pub struct Endpoints {
 
 #[derive(Debug)]
 struct Directory {
-    replicas: AtomicU8,
-    shards: u8,
-    /// By node, for the largest grid so far.
-    places: Mutex<Vec<Place>>,
+    /// `replicas << 16 | routers`. Every iteration of every driver reads it.
+    counts: AtomicU32,
+    shards: u16,
+    /// Every entry point that there has been.
+    places: Mutex<BTreeMap<NodeId, Place>>,
 }
 
 #[derive(Debug)]
@@ -42,7 +44,8 @@ struct Place {
 }
 
 impl Endpoints {
-    /// Looks up each node's `host:port` for gateways, given in the order `r0s0`, `r0s1`, ..., `r1s0`, ...
+    /// Looks up each `host:port` for gateways: those of `router0`, `router1`, ... if the grid has routers, and
+    /// otherwise those of the nodes, in the order `r0s0`, `r0s1`, ..., `r1s0`, ...
     /// The certificate says which cluster they belong to. A node that moves is found if its name moves with it.
     pub fn resolve(
         credentials: Credentials,
@@ -54,15 +57,15 @@ impl Endpoints {
     }
 
     /// The same, but asks `source` for the grid and the addresses now and twice a second from now on. So running
-    /// gateways learn of new addresses, and of replicas that are added or removed.
+    /// gateways learn of new addresses, and of replicas and routers that are added or removed.
     pub fn follow(
         credentials: Credentials,
         mut source: impl FnMut() -> (Grid, Vec<String>) + Send + 'static,
     ) -> Result<Self, Error> {
         let (grid, names) = source();
         let directory =
-            Arc::new(Directory { replicas: 0.into(), shards: grid.shards, places: Mutex::default() });
-        directory.update(grid.replicas, names)?;
+            Arc::new(Directory { counts: 0.into(), shards: grid.shards, places: Mutex::default() });
+        directory.update(grid, names)?;
         let followed = Arc::downgrade(&directory);
         thread::Builder::new().name("endpoints".into()).spawn(move || {
             let mut is_failing = false;
@@ -70,7 +73,7 @@ impl Endpoints {
                 thread::sleep(LOOK_EVERY);
                 let Some(directory) = followed.upgrade() else { return };
                 let (grid, names) = source();
-                let outcome = directory.update(grid.replicas, names);
+                let outcome = directory.update(grid, names);
                 if !is_failing && let Err(error) = &outcome {
                     tracing::warn!("still trying: {error}");
                 }
@@ -85,7 +88,8 @@ impl Endpoints {
     }
 
     pub(super) fn grid(&self) -> Grid {
-        Grid { replicas: self.directory.replicas.load(Acquire), shards: self.directory.shards }
+        let counts = self.directory.counts.load(Acquire);
+        Grid { replicas: (counts >> 16) as u8, shards: self.directory.shards, routers: counts as u16 }
     }
 
     /// A session that only `node` itself can take.
@@ -95,20 +99,22 @@ impl Endpoints {
 
     /// Where to dial `node`.
     pub(super) fn address(&self, node: NodeId) -> SocketAddr {
-        let place = &mut self.directory.places()[node.index()];
+        let mut places = self.directory.places();
+        let place = places.get_mut(&node).expect("a grid counts once it has every address");
         place.was_dialled = true;
         place.address
     }
 }
 
 impl Directory {
-    /// A name that does not resolve keeps its last address, and holds up no other. A new replica counts once all
+    /// A name that does not resolve keeps its last address, and holds up no other. A new grid counts once all
     /// its names have resolved.
-    fn update(&self, replicas: u8, names: Vec<String>) -> Result<(), Error> {
-        let grid = Grid { replicas, shards: self.shards };
-        Error::check_address_count(grid, names.len())?;
+    fn update(&self, grid: Grid, names: Vec<String>) -> Result<(), Error> {
+        let grid = Grid { shards: self.shards, ..grid };
+        let entry_points = if grid.routers == 0 { grid.size() } else { grid.routers.into() };
+        Error::check_address_count(grid, entry_points, names.len())?;
         let mut outcome = Ok(());
-        for (node, name) in grid.nodes().iter().zip(names) {
+        for (node, name) in grid.entry_points().iter().zip(names) {
             let refreshed = self.refresh(node, &name);
             outcome = outcome.and(refreshed.map_err(|cause| Error::Unresolved {
                 node: grid.name(node),
@@ -116,27 +122,22 @@ impl Directory {
                 cause,
             }));
         }
-        if self.places().len() >= grid.size() {
-            self.replicas.store(replicas, Release);
+        if grid.entry_points().iter().all(|node| self.places().contains_key(&node)) {
+            self.counts.store(u32::from(grid.replicas) << 16 | u32::from(grid.routers), Release);
         }
         outcome
     }
 
     fn refresh(&self, node: NodeId, name: &str) -> io::Result<()> {
-        if self.places().get(node.index()).is_some_and(|place| place.name == name && !place.was_dialled) {
+        if self.places().get(&node).is_some_and(|place| place.name == name && !place.was_dialled) {
             return Ok(());
         }
         let place = Place { name: name.to_owned(), address: net::look_up(name)?, was_dialled: false };
-        let mut places = self.places();
-        if node.index() < places.len() {
-            places[node.index()] = place;
-        } else if node.index() == places.len() {
-            places.push(place);
-        }
+        self.places().insert(node, place);
         Ok(())
     }
 
-    fn places(&self) -> MutexGuard<'_, Vec<Place>> {
+    fn places(&self) -> MutexGuard<'_, BTreeMap<NodeId, Place>> {
         self.places.lock().expect("nothing panics while it holds the addresses")
     }
 }

@@ -1,6 +1,6 @@
 //! Sockets and a clock for any number of gateways on one thread.
 //!
-//! A round costs only as much as the gateways that have something to do: those with new requests, with news
+//! A round costs only as much as the gateways that have something to do: those with new requests, with input
 //! from a socket, or at the top of one heap of timers.
 
 mod endpoints;
@@ -8,7 +8,7 @@ mod path;
 mod stream;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::fmt::Write;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -19,12 +19,12 @@ use datagram::Way;
 use mio::{Events, Poll, Registry, Token};
 use net::Wakeup;
 use tls::SessionError;
-use types::{Grid, Moment, NodeId, NodeSet, Request, RequestId, UnixTime};
+use types::{Grid, Moment, NodeId, Request, RequestId, UnixTime};
 
 pub use self::endpoints::Endpoints;
 use self::path::Buffers;
 use self::stream::{End, Stream};
-use crate::{Action, Completion, ConnectionId, Error, Gateway, Options};
+use crate::{Action, Completion, ConnectionId, Error, Gateway, Options, Trouble};
 
 /// One of a driver's gateways. They count from 0, in the order in which they were added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,13 +62,19 @@ pub struct Driver<T> {
 #[derive(Debug)]
 struct GatewayEntry<T> {
     gateway: Gateway<T>,
-    /// By node.
-    streams: Vec<Option<(ConnectionId, Box<Stream>)>>,
-    /// The nodes whose sockets have had news since the last advance.
-    heard_from: NodeSet,
+    /// Those that are open, which are few.
+    connections: Vec<Connection>,
     is_stirred: bool,
     /// The one entry among the timers that counts for this gateway.
     timer: Option<Moment>,
+}
+
+#[derive(Debug)]
+struct Connection {
+    id: ConnectionId,
+    stream: Box<Stream>,
+    /// Whether its sockets have had input or output since they were last flushed.
+    is_busy: bool,
 }
 
 impl<T> Driver<T> {
@@ -95,8 +101,7 @@ impl<T> Driver<T> {
         let index = GatewayIndex(self.entries.len());
         self.entries.push(GatewayEntry {
             gateway: Gateway::new(cluster, grid, options, rand::random()),
-            streams: grid.nodes().iter().map(|_| None).collect(),
-            heard_from: NodeSet::EMPTY,
+            connections: Vec::new(),
             is_stirred: false,
             timer: None,
         });
@@ -149,13 +154,13 @@ impl<T> Driver<T> {
     /// It gives up after `limit`, or as soon as the nodes say that a gateway is set up wrongly.
     pub fn wait_until_serving(&mut self, limit: Duration) -> Result<(), Error> {
         let until = self.now() + limit;
-        let nodes = self.grid.nodes();
         while let Some(GatewayEntry { gateway, .. }) =
             self.entries.iter().find(|entry| entry.gateway.active().is_none())
         {
             // One node alone may be the one that is set up wrongly.
-            let lasting = nodes.filter(|node| gateway.trouble(node).is_some_and(|it| it.is_lasting()));
-            if self.now() >= until || lasting.len() >= nodes.len().min(2) {
+            let lasting =
+                gateway.candidates().filter_map(|node| gateway.trouble(node)).filter(Trouble::is_lasting);
+            if self.now() >= until || lasting.count() >= gateway.candidates().count().min(2) {
                 return Err(Error::NoNodeServes(self.describe_troubles(gateway)));
             }
             self.poll(until, |_, _| panic!("requests are submitted only after the wait"))?;
@@ -192,7 +197,7 @@ impl<T> Driver<T> {
         Ok(())
     }
 
-    /// The poll's own timeout counts whole milliseconds, too coarse for turns, so this waits on the poll.
+    /// The poll's own timeout counts whole milliseconds, too coarse for send windows, so this waits on the poll.
     fn wait_for_events(&mut self, wait: Duration) -> io::Result<()> {
         if !wait.is_zero() {
             self.waker.0.wait(Some(self.poll.registry().as_fd()), wait);
@@ -203,8 +208,10 @@ impl<T> Driver<T> {
     fn read_sockets(&mut self, now: Moment) {
         for event in &self.events {
             let (index, node, way) = owner_of(event.token());
-            let GatewayEntry { gateway, streams, heard_from, is_stirred, .. } = &mut self.entries[index.0];
-            let Some((connection, stream)) = &mut streams[node.index()] else { continue };
+            let GatewayEntry { gateway, connections, is_stirred, .. } = &mut self.entries[index.0];
+            let Some(Connection { id: connection, stream, is_busy }) = leading_to(connections, node) else {
+                continue;
+            };
             let received = &mut |messages: &[u8]| gateway.handle_bytes(now, *connection, messages);
             let read = match way {
                 Way::Datagram => stream.read_datagrams(&mut self.buffers, received),
@@ -215,7 +222,7 @@ impl<T> Driver<T> {
             if let Err(end) = read {
                 report_end(gateway, now, *connection, &end);
             }
-            *heard_from = heard_from.with(node);
+            *is_busy = true;
             if !mem::replace(is_stirred, true) {
                 self.stirred.push(index);
             }
@@ -228,9 +235,7 @@ impl<T> Driver<T> {
             return;
         }
         for index in (0..self.entries.len()).map(GatewayIndex) {
-            let GatewayEntry { gateway, streams, .. } = &mut self.entries[index.0];
-            gateway.set_grid(grid);
-            streams.resize_with(streams.len().max(grid.size()), || None);
+            self.entries[index.0].gateway.set_grid(grid);
             self.stir(index);
         }
     }
@@ -253,7 +258,7 @@ impl<T> Driver<T> {
     fn describe_troubles(&self, gateway: &Gateway<T>) -> String {
         let grid = self.grid;
         let mut text = String::new();
-        for node in grid.nodes().iter() {
+        for node in gateway.candidates().collect::<BTreeSet<_>>() {
             let trouble = gateway.trouble(node).map_or("no reply yet".to_owned(), |it| it.to_string());
             let _ = write!(text, "\n  {} at {}: {trouble}", grid.name(node), self.endpoints.address(node));
         }
@@ -281,12 +286,16 @@ impl<T> GatewayEntry<T> {
                         .session(node)
                         .and_then(|it| Ok(Stream::connect(address, it, registry, tokens)?))
                     {
-                        Ok(stream) => self.streams[node.index()] = Some((connection, Box::new(stream))),
+                        Ok(stream) => self.connections.push(Connection {
+                            id: connection,
+                            stream: stream.into(),
+                            is_busy: false,
+                        }),
                         Err(error) => report_end(&mut self.gateway, now, connection, &error.into()),
                     }
                 }
                 Action::Close(ConnectionId { node, .. }) => {
-                    self.streams[node.index()] = None;
+                    self.connections.retain(|connection| connection.id.node != node);
                     if let Some(trouble) = self.gateway.trouble(node) {
                         tracing::debug!("gave up a connection to {}: {trouble}", endpoints.grid().name(node));
                     }
@@ -298,19 +307,23 @@ impl<T> GatewayEntry<T> {
 
     /// Writes to the sockets that may have something due, and returns when to come back.
     fn send(&mut self, now: Moment, buffers: &mut Buffers) -> Moment {
-        let awaited = self.gateway.awaited();
-        let mut busy = awaited | mem::take(&mut self.heard_from);
-        self.gateway.poll_output(|ConnectionId { node, .. }, messages| {
-            busy = busy.with(node);
-            let (_, stream) = self.streams[node.index()].as_mut().expect("its link is open");
-            stream.send(messages, buffers)
+        let Self { gateway, connections, .. } = self;
+        gateway.poll_output(|ConnectionId { node, .. }, messages| {
+            let connection = leading_to(connections, node).expect("its link is open");
+            connection.is_busy = true;
+            connection.stream.send(messages, buffers)
         });
-        let flush = |node: NodeId| {
-            let (_, stream) = self.streams[node.index()].as_mut()?;
-            stream.flush(now, awaited.contains(node), self.gateway.period(node), buffers)
+        let flush = |Connection { id, stream, is_busy }: &mut Connection| {
+            let is_awaited = gateway.awaits(id.node);
+            (mem::take(is_busy) || is_awaited)
+                .then(|| stream.flush(now, is_awaited, gateway.period(id.node), buffers))?
         };
-        busy.iter().filter_map(flush).fold(self.gateway.next_deadline(), Moment::min)
+        connections.iter_mut().filter_map(flush).fold(gateway.next_deadline(), Moment::min)
     }
+}
+
+fn leading_to(connections: &mut [Connection], node: NodeId) -> Option<&mut Connection> {
+    connections.iter_mut().find(|connection| connection.id.node == node)
 }
 
 fn report_end<T>(gateway: &mut Gateway<T>, now: Moment, connection: ConnectionId, end: &End) {
@@ -324,12 +337,12 @@ fn report_end<T>(gateway: &mut Gateway<T>, now: Moment, connection: ConnectionId
 }
 
 fn token_of(index: GatewayIndex, node: NodeId, way: Way) -> Token {
-    Token((index.0 * Grid::MAX_NODES + node.index()) * 2 + usize::from(way == Way::Stream))
+    Token((index.0 * NodeId::LIMIT + node.index()) * 2 + usize::from(way == Way::Stream))
 }
 
 fn owner_of(Token(token): Token) -> (GatewayIndex, NodeId, Way) {
     let (link, way) = (token / 2, if token % 2 == 1 { Way::Stream } else { Way::Datagram });
-    (GatewayIndex(link / Grid::MAX_NODES), NodeId((link % Grid::MAX_NODES) as u8), way)
+    (GatewayIndex(link / NodeId::LIMIT), NodeId((link % NodeId::LIMIT) as u16), way)
 }
 
 pub(crate) fn wall_clock() -> UnixTime {

@@ -1,17 +1,17 @@
-//! A connection's datagram transport, as the gateway sees it: the path monitor, its keys, and a socket of its own.
+//! The keys and the socket for one connection's datagrams.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use datagram::{PathMonitor, Way};
+use datagram::GatewayEnd;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use net::udp::Arrivals;
 use tls::GatewayKeys;
-use types::gateway::{MAX_MESSAGE_BYTES, Outbox};
-use types::{Malformed, Moment};
+use types::Malformed;
+use types::gateway::MAX_MESSAGE_BYTES;
 
-/// Nearly always one datagram waits. Room for a few shows that in the same call.
+/// Nearly always one datagram waits. Space for a few shows that in the same call.
 const DATAGRAMS_AT_ONCE: usize = 4;
 
 /// The memory that all of a driver's sockets share.
@@ -32,38 +32,30 @@ impl Default for Buffers {
 pub struct Path {
     socket: UdpSocket,
     keys: GatewayKeys,
-    pub path_monitor: PathMonitor,
 }
 
 impl Path {
-    pub fn open(
-        now: Moment,
-        node: SocketAddr,
-        keys: GatewayKeys,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Self> {
+    pub fn open(node: SocketAddr, keys: GatewayKeys, registry: &Registry, token: Token) -> io::Result<Self> {
         let anywhere =
             if node.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let mut socket = UdpSocket::bind(SocketAddr::new(anywhere, 0))?;
         socket.connect(node)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Self { socket, keys, path_monitor: PathMonitor::new(now) })
+        Ok(Self { socket, keys })
     }
 
     /// Passes on the answers in the datagrams that have arrived. Any that are not the node's are dropped.
     pub fn receive(
         &mut self,
+        end: &mut GatewayEnd,
         buffers: &mut Buffers,
         received: &mut impl FnMut(&[u8]),
     ) -> Result<(), Malformed> {
         loop {
             let has_more = buffers.arrivals.receive(&self.socket);
             for (_, datagram) in buffers.arrivals.iter_mut() {
-                if let Ok(opened) = self.keys.decrypt(datagram)
-                    && let Some(payload) = self.path_monitor.handle_note(Way::Datagram, opened.note)?
-                {
-                    received(payload.whole());
+                if let Ok(decrypted) = self.keys.decrypt(datagram) {
+                    end.handle_datagram(decrypted.note, received)?;
                 }
             }
             if !has_more {
@@ -72,14 +64,12 @@ impl Path {
         }
     }
 
-    /// Sends whole `messages`, and whatever else the reliable channel has to say. A failure to send is one more loss.
+    /// Sends one note. A failure to send is one more loss.
     #[inline]
-    pub fn send(&mut self, messages: &[u8], stream: &mut Outbox, buffers: &mut Buffers) {
-        self.path_monitor.channel().send(messages, stream, |pieces| {
-            buffers.encrypted.clear();
-            if self.keys.encrypt(pieces, &mut buffers.encrypted) {
-                _ = self.socket.send(&buffers.encrypted);
-            }
-        });
+    pub fn send(&mut self, pieces: &[&[u8]], buffers: &mut Buffers) {
+        buffers.encrypted.clear();
+        if self.keys.encrypt(pieces, &mut buffers.encrypted) {
+            _ = self.socket.send(&buffers.encrypted);
+        }
     }
 }

@@ -4,12 +4,11 @@ use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use datagram::{Streamed, Way};
+use datagram::GatewayEnd;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use tls::{Session, SessionError};
-use types::gateway::{Framed, Inbox, Outbox};
 use types::{Malformed, Moment};
 
 use super::path::{Buffers, Path};
@@ -27,7 +26,7 @@ pub enum End {
 #[derive(Debug)]
 pub struct Stream {
     path: Option<Path>,
-    outbox: Outbox,
+    end: GatewayEnd,
     is_writable: bool,
     /// Boxed, since it is large and steady traffic does not touch it.
     tls: Box<Tls>,
@@ -37,7 +36,6 @@ pub struct Stream {
 struct Tls {
     socket: TcpStream,
     session: Session,
-    inbox: Inbox,
     node: SocketAddr,
     path_token: Token,
 }
@@ -53,8 +51,8 @@ impl Stream {
         let mut socket = TcpStream::connect(node)?;
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        let tls = Box::new(Tls { socket, session, inbox: Inbox::default(), node, path_token });
-        Ok(Self { path: None, outbox: Outbox::default(), is_writable: false, tls })
+        let tls = Box::new(Tls { socket, session, node, path_token });
+        Ok(Self { path: None, end: GatewayEnd::default(), is_writable: false, tls })
     }
 
     /// Passes on the messages that have come by datagram.
@@ -64,10 +62,10 @@ impl Stream {
         buffers: &mut Buffers,
         received: &mut impl FnMut(&[u8]),
     ) -> Result<(), End> {
-        Ok(self.path.as_mut().map_or(Ok(()), |path| path.receive(buffers, received))?)
+        Ok(self.path.as_mut().map_or(Ok(()), |path| path.receive(&mut self.end, buffers, received))?)
     }
 
-    /// Takes news of the stream's socket, and passes on every whole message that has arrived.
+    /// Takes an event of the stream's socket, and passes on every whole message that has arrived.
     pub fn handle_event(
         &mut self,
         now: Moment,
@@ -108,11 +106,7 @@ impl Stream {
         if !self.is_writable {
             return 0;
         }
-        if let Some(path) = &mut self.path {
-            path.send(messages, &mut self.outbox, buffers);
-        } else {
-            self.outbox.push_framed(messages);
-        }
+        self.end.send(messages, |note| self.path.iter_mut().for_each(|path| path.send(note, buffers)));
         messages.len()
     }
 
@@ -125,41 +119,28 @@ impl Stream {
         period: Duration,
         buffers: &mut Buffers,
     ) -> Option<Moment> {
-        let due = self.path.as_mut().and_then(|path| {
-            let due = path.path_monitor.advance(now, awaits_answers, period);
-            path.send(&[], &mut self.outbox, buffers);
-            due
-        });
+        let send = |note: &[&[u8]]| self.path.iter_mut().for_each(|path| path.send(note, buffers));
+        let due = self.end.advance(now, awaits_answers, period, send);
         self.write();
         due
     }
 
     /// Returns the number in the node's offer, if one is among the messages.
     fn decrypt(&mut self, bytes: &[u8], received: &mut impl FnMut(&[u8])) -> Result<Option<u64>, End> {
-        let (mut offered, mut handled) = (None, Ok(()));
-        let mut handle = |message: Framed<'_>| -> Result<(), Malformed> {
-            match (Streamed::sort(message)?, &mut self.path) {
-                (Streamed::Offer(number), _) => offered = Some(number),
-                (Streamed::Note(note), Some(path)) => {
-                    if let Some(payload) = path.path_monitor.handle_note(Way::Stream, note)? {
-                        received(payload.whole());
-                    }
-                }
-                _ => received(message.whole()),
-            }
-            Ok(())
-        };
-        let Tls { session, inbox, .. } = &mut *self.tls;
-        session.receive(bytes, |plain| {
-            handled = handled.and_then(|()| inbox.receive_framed(plain, &mut handle))
+        let mut offered = Ok(None);
+        self.tls.session.receive(bytes, |plain| {
+            offered = offered.and_then(|earlier| Ok(self.end.handle_bytes(plain, received)?.or(earlier)))
         })?;
-        Ok(handled.map(|()| offered)?)
+        offered.map_err(End::Malformed)
     }
 
     fn accept_offer(&mut self, now: Moment, number: u64, registry: &Registry) {
         let Some(keys) = self.tls.session.take_gateway_keys(number) else { return };
-        match Path::open(now, self.tls.node, keys, registry, self.tls.path_token) {
-            Ok(path) => self.path = Some(path),
+        match Path::open(self.tls.node, keys, registry, self.tls.path_token) {
+            Ok(path) => {
+                self.path = Some(path);
+                self.end.accept_offer(now);
+            }
             Err(error) => tracing::debug!("no datagrams to {}, only the stream: {error}", self.tls.node),
         }
     }
@@ -167,11 +148,11 @@ impl Stream {
     /// A failure is left to the event that comes with it, so that the node's last words are still read.
     #[inline]
     fn write(&mut self) {
-        let unsent = self.outbox.unsent();
+        let unsent = self.end.outbox().unsent();
         if self.is_writable && !unsent.is_empty() {
             let written = self.tls.session.send(unsent, &mut self.tls.socket).unwrap_or(0);
             self.is_writable = written == unsent.len();
-            self.outbox.mark_sent(written);
+            self.end.outbox().mark_sent(written);
         }
     }
 }

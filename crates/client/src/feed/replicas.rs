@@ -65,7 +65,7 @@ impl Replicas {
         self.replicas.iter_mut().map(|copy| copy.ask(call, &open)).collect()
     }
 
-    /// Has the copy of one `replica` answer. Only [`ask`](Self::ask) changes the replicas' order.
+    /// Has one `replica` answer. Only [`ask`](Self::ask) changes the replicas' order.
     pub fn ask_replica<T>(
         &mut self,
         replica: u8,

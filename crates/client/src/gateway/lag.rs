@@ -1,11 +1,11 @@
 //! Telling a node that is slow to reach from a cluster that is slow to decide.
 //!
-//! Late answers alone say nothing: every request waits for every sequencer and for its shard's disks, and moving would
+//! Late answers alone say nothing: every request waits for its shard's replicas and their disks, and moving would
 //! only add to the work. A pong waits for none of that. So a late answer makes the gateway send a ping, and only
-//! the ping's delay is held against the node. While answers are prompt, this costs no packet.
+//! the ping's delay counts against the node. While answers are prompt, this costs no packet.
 //!
 //! One late pong is a pause, which is over by the time that it is seen. A node *lags* if it is heard while its ping
-//! is overdue, and a whole patience later a ping is still, or again, overdue. Even then it is *shunned* only if
+//! is overdue, and a whole timeout later a ping is still, or again, overdue. Even then it is *shunned* only if
 //! another node has meanwhile answered a later ping promptly. If all are slow, or the gateway itself is, it stays.
 //!
 //! A link may be slow only while it is used. So a node is shunned for longer each time, and for a time that is partly
@@ -29,7 +29,7 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 /// The delays of one connection.
 #[derive(Debug)]
 pub struct Lag {
-    patience: Duration,
+    timeout: Duration,
     /// The one request that is being timed, and when it was sent.
     sample: Option<(Tag, Moment)>,
     ping: Ping,
@@ -46,8 +46,8 @@ enum Ping {
 }
 
 impl Lag {
-    pub fn new(patience: Duration) -> Self {
-        Self { patience, sample: None, ping: Ping::Never, since: None }
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, sample: None, ping: Ping::Never, since: None }
     }
 
     pub fn awaits_pong(&self) -> bool {
@@ -59,7 +59,7 @@ impl Lag {
     }
 
     pub fn handle_answer(&mut self, now: Moment, tag: Tag) {
-        self.sample.take_if(|(timed, sent)| *timed == tag && now - *sent < self.patience);
+        self.sample.take_if(|(timed, sent)| *timed == tag && now - *sent < self.timeout);
     }
 
     pub fn handle_ping(&mut self, now: Moment) {
@@ -69,15 +69,15 @@ impl Lag {
     /// Returns whether it was prompt.
     pub fn handle_pong(&mut self, now: Moment) -> bool {
         let Ping::Awaited { sent } = self.ping else { return false };
-        let was_prompt = now - sent <= self.patience / PROMPT_DIVISOR;
+        let was_prompt = now - sent <= self.timeout / PROMPT_DIVISOR;
         self.since = self.overdue_ping(now).map(|_| self.since.unwrap_or(now));
         self.ping = Ping::Answered { sent, was_prompt };
         was_prompt
     }
 
     /// Notes that the node has been heard, and returns whether to ping it.
-    pub fn handle_news(&mut self, now: Moment) -> bool {
-        let is_late = self.sample.take_if(|(_, sent)| now - *sent >= self.patience).is_some();
+    pub fn handle_message(&mut self, now: Moment) -> bool {
+        let is_late = self.sample.take_if(|(_, sent)| now - *sent >= self.timeout).is_some();
         if self.overdue_ping(now).is_some() {
             self.since.get_or_insert(now);
         }
@@ -90,7 +90,7 @@ impl Lag {
 
     /// If the node lags, when its overdue ping was sent.
     pub fn lagging_ping(&self, now: Moment) -> Option<Moment> {
-        self.since.filter(|&since| now - since >= self.patience).and_then(|_| self.overdue_ping(now))
+        self.since.filter(|&since| now - since >= self.timeout).and_then(|_| self.overdue_ping(now))
     }
 
     /// Whether a ping sent after `moment` got a prompt pong. `None` if none has been answered.
@@ -103,7 +103,7 @@ impl Lag {
 
     fn overdue_ping(&self, now: Moment) -> Option<Moment> {
         match self.ping {
-            Ping::Awaited { sent } if now - sent >= self.patience => Some(sent),
+            Ping::Awaited { sent } if now - sent >= self.timeout => Some(sent),
             _ => None,
         }
     }

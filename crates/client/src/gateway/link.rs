@@ -18,7 +18,7 @@ use super::backoff::Backoff;
 use super::lag::{Lag, Shunning};
 use crate::Trouble;
 
-/// This many strikes make up the gateway's patience.
+/// This many strikes make up the gateway's timeout, `patience`.
 const STRIKES: u32 = 4;
 /// With this many a node is in doubt: it has let a ping go unanswered.
 const STRIKES_OF_DOUBT: u32 = STRIKES / 2;
@@ -67,15 +67,15 @@ impl Session {
         Self { serving: false, unanswered: 0, lag, strikes: 0, period, first_send_window }
     }
 
-    fn expects_news(&self) -> bool {
+    fn expects_message(&self) -> bool {
         self.unanswered > 0 || self.lag.awaits_pong()
     }
 }
 
 impl Link {
-    pub fn new(node: NodeId, patience: Duration) -> Self {
+    pub fn new(node: NodeId, serial: u64, patience: Duration) -> Self {
         Self {
-            id: ConnectionId { node, serial: 0 },
+            id: ConnectionId { node, serial },
             strike: patience / STRIKES,
             state: State::Closed,
             due: Moment::default(),
@@ -121,8 +121,8 @@ impl Link {
         self.inbox = inbox;
         if let State::Ready(session) = &mut self.state {
             session.strikes = 0;
-            self.due = now + if session.expects_news() { self.strike } else { IDLE_PING };
-            if session.lag.handle_news(now) && !self.shunning.is_on() {
+            self.due = now + if session.expects_message() { self.strike } else { IDLE_PING };
+            if session.lag.handle_message(now) && !self.shunning.is_on() {
                 self.ping(now);
             }
         }
@@ -139,7 +139,9 @@ impl Link {
             (ToGateway::Goodbye { reason, text }, _) => {
                 return Err(Trouble::Goodbye { reason, text: text.to_owned() });
             }
-            (ToGateway::Welcome(node), _) if node != self.id.node => return Err(Trouble::WrongNode(node)),
+            (ToGateway::Welcome(node), _) if node != self.id.node.0 as u8 => {
+                return Err(Trouble::WrongNode(node));
+            }
             (ToGateway::Welcome(_), State::Greeting) => {
                 self.state = State::Ready(Session::new(self.strike * STRIKES))
             }
@@ -177,7 +179,7 @@ impl Link {
             State::Ready(session) if session.strikes < STRIKES => session,
             _ => return Err(Trouble::Silent),
         };
-        session.strikes += u32::from(session.expects_news());
+        session.strikes += u32::from(session.expects_message());
         self.ping(now);
         Ok(())
     }
@@ -226,7 +228,7 @@ impl Link {
 
     pub fn send(&mut self, now: Moment, tag: Tag, request: &Request<'_>) {
         let State::Ready(session) = &mut self.state else { panic!("requests go only to a usable link") };
-        if !session.expects_news() {
+        if !session.expects_message() {
             self.due = now + self.strike;
         }
         session.unanswered += 1;
@@ -257,6 +259,14 @@ impl Link {
         self.due
     }
 
+    pub fn node(&self) -> NodeId {
+        self.id.node
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.id.serial
+    }
+
     pub fn connection(&self) -> Option<ConnectionId> {
         (!matches!(self.state, State::Closed)).then_some(self.id)
     }
@@ -273,7 +283,7 @@ impl Link {
         self.session().is_some_and(|session| session.strikes >= STRIKES_OF_DOUBT)
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_space(&self) -> bool {
         self.outbox.unsent().len() < MAX_UNSENT_BYTES
     }
 

@@ -4,12 +4,15 @@
 //! be quick to doubt a node: it repeats what is unanswered on its standby, and takes whichever decided answer
 //! comes first. What it must never do is call a request refused while any attempt may have landed.
 //!
-//! The work has three parts: `link` judges one node (with `lag`), `route` chooses the nodes to be connected to, and
-//! `requests` follows each request through its attempts.
+//! The work has three parts: `link` monitors one node (with `lag`), `route` chooses the nodes to be connected to (with
+//! `ranking`), and `requests` follows each request through its attempts. A *node* here is whatever a gateway dials: a
+//! router that runs on its own, or the one that is built into a replica's process.
 
 mod backoff;
 mod lag;
 mod link;
+mod links;
+mod ranking;
 mod requests;
 mod route;
 
@@ -19,9 +22,11 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
+use types::{Answer, ClusterId, Grid, Moment, NodeId, Outcome, Request, RequestId, UnixTime};
 
 use self::link::Link;
+use self::links::{LinkId, LinkSet, Links, MAX_CANDIDATES};
+pub use self::ranking::kept_connections;
 use self::requests::Requests;
 use self::route::Route;
 use crate::{Completion, Trouble};
@@ -34,7 +39,7 @@ const LEISURE: Range<Duration> = Duration::from_millis(150)..Duration::from_mill
 /// What a gateway's owner may choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// Chooses the home node and the standby. Gateways numbered from 0 spread evenly over all nodes.
+    /// Chooses the home router and the standby. Gateways numbered from 0 spread evenly over all routers.
     pub number: u32,
     /// With this many requests unfinished, more are refused as `overloaded`.
     pub max_outstanding: usize,
@@ -48,12 +53,12 @@ impl Default for Options {
     }
 }
 
-/// Names one connection. A gateway has at most one to each node, and ignores news of earlier ones.
+/// Names one connection. A gateway has at most one to each node, and ignores events of earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId {
     /// Where it leads.
     pub node: NodeId,
-    /// Counts the gateway's connections to that node.
+    /// Rises with each of the gateway's connections to that node.
     pub serial: u64,
 }
 
@@ -74,15 +79,14 @@ pub enum Action {
 pub struct Gateway<T> {
     cluster: ClusterId,
     options: Options,
-    /// By node, for the largest grid so far.
-    links: Vec<Link>,
-    /// The nodes whose links are open.
-    open: NodeSet,
-    /// The nodes that requests were last entrusted to.
-    usable: NodeSet,
+    links: Links,
+    /// The links that are open.
+    open: LinkSet,
+    /// The links that requests were last entrusted to.
+    usable: LinkSet,
     route: Route,
     requests: Requests<T>,
-    /// The turn that the queued requests wait for.
+    /// The send window that the queued requests wait for.
     send_at: Option<Moment>,
     /// Until then it dials only if no node serves it.
     at_leisure_until: Moment,
@@ -93,13 +97,14 @@ pub struct Gateway<T> {
 impl<T> Gateway<T> {
     /// A gateway with no connections yet. IDs are drawn from `seed`, so no two gateways may share one.
     pub fn new(cluster: ClusterId, grid: Grid, options: Options, seed: u64) -> Self {
+        let mut links = Links::default();
         Self {
             cluster,
             options,
-            links: grid.nodes().iter().map(|node| Link::new(node, options.patience)).collect(),
-            open: NodeSet::EMPTY,
-            usable: NodeSet::EMPTY,
-            route: Route::new(grid, options.number),
+            route: Route::new(grid, options, &mut links, LinkSet::EMPTY),
+            links,
+            open: LinkSet::EMPTY,
+            usable: LinkSet::EMPTY,
             requests: Requests::new(options.max_outstanding),
             send_at: None,
             at_leisure_until: Moment::default(),
@@ -108,11 +113,9 @@ impl<T> Gateway<T> {
         }
     }
 
-    /// Learns that a replica has been added or removed. It moves to its new home as it would after a failure.
+    /// Learns that a replica or a router has been added or removed. It moves to its new home as it would after a failure.
     pub fn set_grid(&mut self, grid: Grid) {
-        let new = grid.nodes().iter().skip(self.links.len());
-        self.links.extend(new.map(|node| Link::new(node, self.options.patience)));
-        self.route = Route::new(grid, self.options.number);
+        self.route = Route::new(grid, self.options, &mut self.links, self.open);
     }
 
     /// A fresh ID: the time, and 80 random bits.
@@ -134,23 +137,19 @@ impl<T> Gateway<T> {
         Err(Completion::new(token, Answer::undecided(refusal), None))
     }
 
-    /// Whether requests are waiting for the gateway's turn. Another `submit` then needs no `advance` before
-    /// that turn, unless its deadline comes sooner.
+    /// Whether requests are waiting for the gateway's send window. Another `submit` then needs no `advance` before
+    /// that window, unless its deadline comes sooner.
     pub fn awaits_send_window(&self) -> bool {
         self.send_at.is_some()
     }
 
     /// Takes the next bytes that arrived on a connection.
     pub fn handle_bytes(&mut self, now: Moment, connection: ConnectionId, bytes: &[u8]) {
-        let node = connection.node;
-        let link = &mut self.links[node.index()];
-        if link.connection() != Some(connection) {
-            return;
-        }
-        let requests = &mut self.requests;
-        let heard = link.receive(now, bytes, |tag, answer| requests.handle_answer(now, node, tag, answer));
-        if let Err(trouble) = heard {
-            self.close(now, node, Some(trouble));
+        let Some(link) = self.link_of(connection) else { return };
+        let answered =
+            |tag, answer: Answer<'_>| self.requests.handle_answer(now, (link, connection.node), tag, answer);
+        if let Err(trouble) = self.links[link].receive(now, bytes, answered) {
+            self.close(now, link, Some(trouble));
         }
     }
 
@@ -180,8 +179,8 @@ impl<T> Gateway<T> {
 
     /// Offers each connection's unsent bytes to `write`, which returns how many it took.
     pub fn poll_output(&mut self, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
-        for node in self.open.iter() {
-            self.links[node.index()].offer_output(&mut write);
+        for id in self.open.iter() {
+            self.links[id].offer_output(&mut write);
         }
     }
 
@@ -190,12 +189,12 @@ impl<T> Gateway<T> {
         self.requests.poll_completion()
     }
 
-    /// When to call `advance` if nothing happens before. Ask after `poll_output`, which makes room to send.
+    /// When to call `advance` if nothing happens before. Ask after `poll_output`, which makes space to send.
     pub fn next_deadline(&self) -> Moment {
-        let can_send = self.route.active().is_some_and(|node| self.links[node.index()].has_room());
-        let due = |node: NodeId| self.links[node.index()].next_deadline();
+        let can_send = self.route.active().is_some_and(|id| self.links[id].has_space());
+        let due = |id: LinkId| self.links[id].next_deadline();
         (self.open.iter().map(due))
-            .chain((self.route.wanted() - self.open).iter().map(|node| due(node).max(self.dials_from())))
+            .chain((self.route.wanted() - self.open).iter().map(|id| due(id).max(self.dials_from())))
             .chain(self.send_at.filter(|_| can_send))
             .fold(self.requests.next_deadline().min(self.route.next_deadline()), Moment::min)
     }
@@ -207,77 +206,90 @@ impl<T> Gateway<T> {
 
     /// The node that new requests go to, if any is serving.
     pub fn active(&self) -> Option<NodeId> {
-        self.route.active()
+        self.route.active().map(|link| self.links[link].node())
     }
 
     /// The node that would take over from the active one.
     pub fn standby(&self) -> Option<NodeId> {
-        self.route.standby()
+        self.route.standby().map(|link| self.links[link].node())
     }
 
-    /// The nodes that owe it answers.
-    pub fn awaited(&self) -> NodeSet {
-        self.open.filter(|node| self.links[node.index()].unanswered() > 0)
+    /// The nodes that it may dial, best first. In a large cluster they are a few dozen of all.
+    pub fn candidates(&self) -> impl Iterator<Item = NodeId> {
+        self.route.candidates().map(|link| self.links[link].node())
     }
 
-    /// The time between the turns that `node` gives it, which is zero if it may send at once.
+    /// Whether `node` owes it answers.
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.link_to(self.open, node).is_some_and(|link| link.unanswered() > 0)
+    }
+
+    /// The time between the send windows that `node` gives it, which is zero if it may send at once.
     pub fn period(&self, node: NodeId) -> Duration {
-        self.links[node.index()].period()
+        self.link_to(self.open, node).map_or(Duration::ZERO, Link::period)
     }
 
     /// Whether it has dialled a node that has yet to greet it.
     pub fn is_connecting(&self) -> bool {
-        self.links.iter().any(Link::is_greeting)
+        self.open.iter().any(|link| self.links[link].is_greeting())
     }
 
     /// What was wrong with `node` when it was last tried.
     pub fn trouble(&self, node: NodeId) -> Option<Trouble> {
-        self.links[node.index()].trouble()
+        self.link_to(self.links.all(), node)?.trouble()
+    }
+
+    fn link_to(&self, among: LinkSet, node: NodeId) -> Option<&Link> {
+        self.links.find(among, node).map(|link| &self.links[link])
+    }
+
+    fn link_of(&self, connection: ConnectionId) -> Option<LinkId> {
+        self.open.iter().find(|&link| self.links[link].connection() == Some(connection))
     }
 
     fn handle_end(&mut self, now: Moment, connection: ConnectionId, trouble: Trouble) {
-        if self.links[connection.node.index()].connection() == Some(connection) {
-            self.close(now, connection.node, Some(trouble));
+        if let Some(link) = self.link_of(connection) {
+            self.close(now, link, Some(trouble));
         }
     }
 
     fn watch_links(&mut self, now: Moment) {
-        let trusted = self.route.active().filter(|node| !self.links[node.index()].is_in_doubt());
-        for node in self.open.iter() {
-            if let Err(trouble) = self.links[node.index()].watch(now) {
-                self.close(now, node, Some(trouble));
+        let trusted = self.route.active().filter(|&id| !self.links[id].is_in_doubt());
+        for id in self.open.iter() {
+            if let Err(trouble) = self.links[id].watch(now) {
+                self.close(now, id, Some(trouble));
             }
         }
-        if let Some(doubted) = trusted.filter(|node| self.links[node.index()].is_in_doubt()) {
+        if let Some(doubted) = trusted.filter(|&id| self.links[id].is_in_doubt()) {
             self.sound_out(now, self.usable.without(doubted));
         }
         while self.requests.is_clogged() {
-            let worst = self.open.iter().max_by_key(|node| self.links[node.index()].unanswered());
+            let worst = self.open.iter().max_by_key(|&id| self.links[id].unanswered());
             self.close(now, worst.expect("only open links hold attempts"), Some(Trouble::Stuck));
         }
     }
 
-    /// Tests together all the nodes that could take over, or each dead one would cost a whole patience in its turn.
-    fn sound_out(&mut self, now: Moment, spares: NodeSet) {
+    /// Tests together all the nodes that could take over, or each dead one would cost a whole timeout of its own.
+    fn sound_out(&mut self, now: Moment, spares: LinkSet) {
         if spares.len() > 1 {
-            spares.iter().for_each(|node| self.links[node.index()].share_doubt(now));
+            spares.iter().for_each(|id| self.links[id].share_doubt(now));
         }
     }
 
     fn shun_laggards(&mut self, now: Moment) {
-        for node in self.open.iter() {
-            let Some(sent) = self.links[node.index()].lagging_ping(now) else { continue };
-            let mut rivals = self.usable.without(node).iter();
-            if rivals.any(|rival| self.links[rival.index()].overtakes(now, sent)) {
-                self.links[node.index()].shun(now, &mut self.random);
+        for id in self.open.iter() {
+            let Some(sent) = self.links[id].lagging_ping(now) else { continue };
+            let mut rivals = self.usable.without(id).iter();
+            if rivals.any(|rival| self.links[rival].overtakes(now, sent)) {
+                self.links[id].shun(now, &mut self.random);
             }
         }
     }
 
     /// The nodes to entrust requests to. A slow one is better than none.
-    fn usable_now(&self) -> NodeSet {
-        let usable = self.open.filter(|node| self.links[node.index()].is_usable());
-        let prompt = usable.filter(|node| !self.links[node.index()].is_shunned());
+    fn usable_now(&self) -> LinkSet {
+        let usable = self.open.filter(|id| self.links[id].is_usable());
+        let prompt = usable.filter(|id| !self.links[id].is_shunned());
         if prompt.is_empty() { usable } else { prompt }
     }
 
@@ -289,7 +301,7 @@ impl<T> Gateway<T> {
         }
         self.usable = usable;
 
-        let greeting = self.open.filter(|node| self.links[node.index()].is_greeting());
+        let greeting = self.open.filter(|id| self.links[id].is_greeting());
         let was_active = self.route.active();
         self.route.choose(now, usable, greeting, &mut self.random);
         if self.route.active() != was_active {
@@ -298,17 +310,19 @@ impl<T> Gateway<T> {
         }
 
         let wanted = self.route.wanted();
-        for node in (self.open - wanted - greeting).iter() {
-            if self.links[node.index()].unanswered() == 0 {
-                self.close(now, node, None);
+        for id in (self.open - wanted - greeting).iter() {
+            if self.links[id].unanswered() == 0 {
+                self.close(now, id, None);
             }
         }
         if now < self.dials_from() {
             return;
         }
-        for node in (wanted - self.open).iter() {
-            if let Some(connection) = self.links[node.index()].dial(now, self.cluster) {
-                self.open = self.open.with(node);
+        for id in (wanted - self.open).iter() {
+            if self.open.len() < MAX_CANDIDATES
+                && let Some(connection) = self.links[id].dial(now, self.cluster)
+            {
+                self.open = self.open.with(id);
                 self.actions.push_back(Action::Connect(connection));
             }
         }
@@ -325,29 +339,30 @@ impl<T> Gateway<T> {
     }
 
     fn send_in_window(&mut self, now: Moment) {
-        let Some(node) = self.route.active().filter(|_| self.requests.has_queued()) else { return };
-        let link = &mut self.links[node.index()];
-        if now < *self.send_at.get_or_insert_with(|| link.next_send_window(now)) {
+        let Some(active) = self.route.active().filter(|_| self.requests.has_queued()) else { return };
+        if now < *self.send_at.get_or_insert_with(|| self.links[active].next_send_window(now)) {
             return;
         }
-        while link.has_room() {
-            let Some((tag, request)) = self.requests.next_attempt(node) else {
+        let mut standby = self.route.standby().filter(|&id| self.links[id].has_space());
+        while self.links[active].has_space() {
+            let Some((id, tag, request)) = self.requests.next_attempt(active, standby) else {
                 self.send_at = None;
                 return;
             };
-            link.send(now, tag, &request);
+            self.links[id].send(now, tag, &request);
+            standby.take_if(|standby| *standby == id && !self.links[id].has_space());
         }
     }
 
-    fn close(&mut self, now: Moment, node: NodeId, trouble: Option<Trouble>) {
+    fn close(&mut self, now: Moment, id: LinkId, trouble: Option<Trouble>) {
         if trouble.is_some() {
             self.take_leisure(now);
         }
-        let link = &mut self.links[node.index()];
-        self.open = self.open.without(node);
-        self.usable = self.usable.without(node);
+        let link = &mut self.links[id];
+        self.open = self.open.without(id);
+        self.usable = self.usable.without(id);
         if link.unanswered() > 0 {
-            self.requests.lose_attempts_on(node);
+            self.requests.lose_attempts_on(id);
             self.requests.repeat_unless_sent_to(self.usable);
         }
         self.actions.push_back(Action::Close(link.close(now, trouble, &mut self.random)));

@@ -10,25 +10,27 @@ use std::mem;
 use std::time::Duration;
 
 use types::gateway::Tag;
-use types::{
-    AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, NodeSet, Outcome, Request, RequestId,
-};
+use types::{AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, Outcome, Request, RequestId};
 
 use super::NEVER;
+use super::links::{LinkId, LinkSet};
 use crate::Completion;
 
 /// A request that a node could not settle rests this long before its next attempt, then twice as long.
 const FIRST_REST_MILLIS: u8 = 4;
 const LONGEST_REST_MILLIS: u8 = 64;
+/// Once its rests are this long, the active node and the standby get it alternately. A router that cannot settle it may
+/// have lost only its own path to that shard. The gateway's other requests stay where they are.
+const REST_MILLIS_BEFORE_STANDBY: u8 = 32;
 
 #[derive(Debug)]
 pub struct Requests<T> {
     limit: usize,
     places: Vec<Place<T>>,
     free: Vec<Tag>,
-    /// How many places hold a request that has not ended.
+    /// How many places have a request that has not ended.
     live: usize,
-    /// Places to look at in the next turn, each at most once.
+    /// Places to look at in the next send window, each at most once.
     queue: VecDeque<Tag>,
     /// When to look at a place. An entry is not removed when its request ends, but skipped later.
     timers: BinaryHeap<Reverse<(Moment, Tag)>>,
@@ -41,8 +43,8 @@ pub struct Requests<T> {
 #[derive(Debug)]
 struct Place<T> {
     live: Option<Live<T>>,
-    /// The nodes that owe an answer with this tag.
-    sent_to: NodeSet,
+    /// The links that owe an answer with this tag.
+    sent_to: LinkSet,
     is_in_queue: bool,
     /// Outlives its request, to save an allocation for the next.
     payload: Vec<u8>,
@@ -59,6 +61,8 @@ struct Live<T> {
     deadline: Moment,
     stage: Stage,
     last_rest_millis: u8,
+    /// The link that last failed to settle it, once that has happened often.
+    failed_on: Option<LinkId>,
     /// Whether an attempt was answered `unknown`, or lost with its connection.
     in_doubt: bool,
 }
@@ -101,7 +105,7 @@ impl<T> Requests<T> {
         self.outstanding() >= self.limit
     }
 
-    /// Whether too many places are held only for the answers to requests that have ended.
+    /// Whether too many places are kept only for the answers to requests that have ended.
     pub fn is_clogged(&self) -> bool {
         self.places.len() - self.free.len() - self.live > self.limit.saturating_mul(2)
     }
@@ -123,7 +127,7 @@ impl<T> Requests<T> {
             let tag = Tag(self.places.len().try_into().expect("memory runs out long before tags do"));
             self.places.push(Place {
                 live: None,
-                sent_to: NodeSet::EMPTY,
+                sent_to: LinkSet::EMPTY,
                 is_in_queue: false,
                 payload: vec![],
             });
@@ -141,6 +145,7 @@ impl<T> Requests<T> {
             deadline,
             stage: Stage::Queued,
             last_rest_millis: 0,
+            failed_on: None,
             in_doubt: false,
         });
         self.live += 1;
@@ -150,20 +155,25 @@ impl<T> Requests<T> {
         }
     }
 
-    /// The next request to send to `node`. From here on it may land.
-    pub fn next_attempt(&mut self, node: NodeId) -> Option<(Tag, Request<'_>)> {
+    /// The next request to send, and on which of the two links. From here on it may land.
+    pub fn next_attempt(
+        &mut self,
+        active: LinkId,
+        standby: Option<LinkId>,
+    ) -> Option<(LinkId, Tag, Request<'_>)> {
         loop {
             let tag = self.queue.pop_front()?;
             let place = &mut self.places[tag.0 as usize];
             place.is_in_queue = false;
             let Some(live) = place.live.as_mut().filter(|live| live.stage == Stage::Queued) else { continue };
             live.stage = Stage::Sent;
+            let link = standby.filter(|_| live.failed_on == Some(active)).unwrap_or(active);
             // A node that is back from a silence still has the earlier attempt, and will answer that.
-            if !place.sent_to.contains(node) {
-                place.sent_to = place.sent_to.with(node);
+            if !place.sent_to.contains(link) {
+                place.sent_to = place.sent_to.with(link);
                 let Live { kind, id, account, amount, .. } = *live;
                 let payload = &self.places[tag.0 as usize].payload;
-                return Some((tag, Request { kind, id, account, amount, payload }));
+                return Some((link, tag, Request { kind, id, account, amount, payload }));
             }
         }
     }
@@ -171,13 +181,13 @@ impl<T> Requests<T> {
     pub fn handle_answer(
         &mut self,
         now: Moment,
-        node: NodeId,
+        (link, node): (LinkId, NodeId),
         tag: Tag,
         answer: Answer<'_>,
     ) -> Result<(), Malformed> {
-        let place = self.places.get_mut(tag.0 as usize).filter(|place| place.sent_to.contains(node));
+        let place = self.places.get_mut(tag.0 as usize).filter(|place| place.sent_to.contains(link));
         let place = place.ok_or(Malformed("an answer's tag is not that of an unanswered request"))?;
-        place.sent_to = place.sent_to.without(node);
+        place.sent_to = place.sent_to.without(link);
         let Some(live) = &mut place.live else {
             self.release(tag);
             return Ok(());
@@ -194,18 +204,19 @@ impl<T> Requests<T> {
             self.complete(tag, answer, Some(node));
         } else if live.stage == Stage::Sent {
             live.last_rest_millis = (live.last_rest_millis * 2).clamp(FIRST_REST_MILLIS, LONGEST_REST_MILLIS);
+            live.failed_on = (live.last_rest_millis >= REST_MILLIS_BEFORE_STANDBY).then_some(link);
             live.stage = Stage::RestingUntil(now + Duration::from_millis(live.last_rest_millis.into()));
             self.set_timer(tag);
         }
         Ok(())
     }
 
-    /// Notes that the attempts on `node` will never be answered.
-    pub fn lose_attempts_on(&mut self, node: NodeId) {
+    /// Notes that the attempts on `link` will never be answered.
+    pub fn lose_attempts_on(&mut self, link: LinkId) {
         for tag in self.tags() {
             let place = &mut self.places[tag.0 as usize];
-            if place.sent_to.contains(node) {
-                place.sent_to = place.sent_to.without(node);
+            if place.sent_to.contains(link) {
+                place.sent_to = place.sent_to.without(link);
                 match &mut place.live {
                     Some(live) => live.in_doubt = true,
                     None => self.release(tag),
@@ -215,7 +226,7 @@ impl<T> Requests<T> {
     }
 
     /// Queues every request that waits only for nodes that are not `usable`.
-    pub fn repeat_unless_sent_to(&mut self, usable: NodeSet) {
+    pub fn repeat_unless_sent_to(&mut self, usable: LinkSet) {
         self.enqueue_where(|stage, sent_to| stage == Stage::Sent && (sent_to & usable).is_empty());
     }
 
@@ -267,7 +278,7 @@ impl<T> Requests<T> {
         }
     }
 
-    fn enqueue_where(&mut self, is_chosen: impl Fn(Stage, NodeSet) -> bool) {
+    fn enqueue_where(&mut self, is_chosen: impl Fn(Stage, LinkSet) -> bool) {
         for tag in self.tags() {
             let place = &self.places[tag.0 as usize];
             if place.live.as_ref().is_some_and(|live| is_chosen(live.stage, place.sent_to)) {

@@ -1,30 +1,35 @@
 //! Which nodes a gateway wants to be connected to.
 //!
-//! Each gateway ranks all nodes in an order of its own. The best usable one is active, and the best usable
-//! one of another replica is the standby. While it lacks either it scouts the others, but one at a time:
+//! Each gateway ranks some nodes in an order of its own. The best usable one is active, and the best usable
+//! one that would not fail with it is the standby. While it lacks either it scouts the others, but one at a time:
 //! thousands of gateways must not each dial a whole grid.
 //!
-//! It always keeps trying the first of each replica in its order, so that it need not search when all others fail
-//! at once, and so that homes and standbys even out again after a failure. A replica comes back a node at a time. If
-//! gateways kept the first standby that they found, most would have the same few, and swamp those at the next failure.
+//! It always keeps trying the first few in its order (`kept_connections`), so that it need not search when all others fail
+//! or drain at once, and so that homes and standbys even out again after a failure. A replica set comes back a node at a time.
+//! If gateways kept the first standby that they found, most would have the same few, and swamp those at the next failure.
 
 use std::time::Duration;
 
 use rand::Rng;
-use types::{Grid, Moment, NodeId, NodeSet, ShardId};
+use types::{Grid, Moment};
 
-use super::NEVER;
 use super::backoff::Backoff;
+use super::links::{LinkId, LinkSet, Links};
+use super::ranking::{kept_connections, ranking};
+use super::{NEVER, Options};
 
 /// How long the scout waits for a greeting before it tries the next node as well.
 const GREETING_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct Route {
-    grid: Grid,
-    order: Vec<NodeId>,
-    active: Option<NodeId>,
-    standby: Option<NodeId>,
+    order: Vec<LinkId>,
+    /// The first few in the order, which it always tries to be connected to.
+    preferred: LinkSet,
+    /// The links to each replica set, whose nodes cannot stand by for each other. Any router can for any other.
+    replica_sets: Vec<LinkSet>,
+    active: Option<LinkId>,
+    standby: Option<LinkId>,
     scout: Option<Scout>,
     backoff: Backoff,
 }
@@ -37,30 +42,48 @@ struct Scout {
 }
 
 impl Route {
-    pub fn new(grid: Grid, number: u32) -> Self {
-        let order = ranking(grid, number);
-        Self { grid, order, active: None, standby: None, scout: None, backoff: Backoff::default() }
+    pub fn new(grid: Grid, options: Options, links: &mut Links, open: LinkSet) -> Self {
+        let order = links.assign(&ranking(grid, options.number), open, options.patience);
+        let has_replica_sets = grid.routers == 0 && grid.replicas > 1;
+        let links_to = |replica| {
+            order.iter().copied().filter(|&link| grid.replica_of(links[link].node()) == replica).collect()
+        };
+        let replica_sets: Vec<_> =
+            grid.replica_ids().iter().filter(|_| has_replica_sets).map(links_to).collect();
+        let preferred = order.iter().copied().take(kept_connections(grid)).collect();
+        Self {
+            order,
+            preferred,
+            replica_sets,
+            active: None,
+            standby: None,
+            scout: None,
+            backoff: Backoff::default(),
+        }
     }
 
-    pub fn active(&self) -> Option<NodeId> {
+    pub fn candidates(&self) -> impl Iterator<Item = LinkId> {
+        self.order.iter().copied()
+    }
+
+    pub fn active(&self) -> Option<LinkId> {
         self.active
     }
 
-    pub fn standby(&self) -> Option<NodeId> {
+    pub fn standby(&self) -> Option<LinkId> {
         self.standby
     }
 
-    pub fn wanted(&self) -> NodeSet {
+    pub fn wanted(&self) -> LinkSet {
         let scouted = self.scout.map(|scout| self.order[scout.rank]);
-        let preferred = self.order.iter().copied().take(self.grid.replicas.max(2).into());
-        preferred.chain([self.active, self.standby, scouted].into_iter().flatten()).collect()
+        [self.active, self.standby, scouted].into_iter().flatten().fold(self.preferred, LinkSet::with)
     }
 
     pub fn next_deadline(&self) -> Moment {
         self.scout.map_or(NEVER, |scout| scout.until)
     }
 
-    pub fn choose(&mut self, now: Moment, usable: NodeSet, greeting: NodeSet, random: &mut impl Rng) {
+    pub fn choose(&mut self, now: Moment, usable: LinkSet, greeting: LinkSet, random: &mut impl Rng) {
         let last_standby = self.standby;
         let mut ranked = self.order.iter().copied().filter(|&node| usable.contains(node));
         self.active = ranked.next();
@@ -76,8 +99,8 @@ impl Route {
     fn next_scout(
         &mut self,
         now: Moment,
-        last_standby: Option<NodeId>,
-        greeting: NodeSet,
+        last_standby: Option<LinkId>,
+        greeting: LinkSet,
         random: &mut impl Rng,
     ) -> Option<Scout> {
         if let Some(scout) = self.scout.filter(|scout| self.would_help(self.order[scout.rank])) {
@@ -98,67 +121,9 @@ impl Route {
     }
 
     /// Whether `node` could take over from the active node, or be the first.
-    fn would_help(&self, node: NodeId) -> bool {
-        self.active.is_none_or(|active| match self.grid.replicas {
-            1 => node != active,
-            _ => self.grid.replica_set_of(node) != self.grid.replica_set_of(active),
+    fn would_help(&self, node: LinkId) -> bool {
+        self.active.is_none_or(|active| {
+            node != active && !self.replica_sets.iter().any(|set| set.contains(node) && set.contains(active))
         })
-    }
-}
-
-/// Every node, in the order in which gateway `number` prefers them.
-///
-/// Neighbours in the order are of different replicas, as a replica may fail as a whole. Gateways that share a home
-/// move to one node of each other replica. Scattered over all, they would give a survivor no less to do when a
-/// replica is lost, and many more machines to talk to. That node is not their home's peer, which will be busy
-/// with bringing it back.
-fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
-    let (replicas, shards) = (u32::from(grid.replicas), u32::from(grid.shards));
-    let (home_replica, home_shard) = (number % replicas, number / replicas % shards);
-    let round = number / (replicas * shards);
-    let others = replicas - 1;
-    let node = |replica_set: u32, shard: u32| {
-        grid.node((replica_set % replicas) as u8, ShardId((shard % shards) as u8))
-    };
-
-    let mut order = Vec::with_capacity(grid.size());
-    for step in 0..shards {
-        order.push(node(home_replica, home_shard + step));
-        order.extend(
-            (0..others).map(|other| node(home_replica + 1 + (round + other) % others, home_shard + step + 1)),
-        );
-    }
-    order
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use super::*;
-
-    #[test]
-    fn every_gateway_ranks_every_node_once() {
-        for (replicas, shards) in [(1, 1), (1, 5), (2, 1), (3, 8), (2, 32)] {
-            let grid = Grid { replicas, shards };
-            for number in (0..200).chain([u32::MAX]) {
-                let mut order = ranking(grid, number);
-                order.sort();
-                assert_eq!(order, grid.nodes().iter().collect::<Vec<_>>());
-            }
-        }
-    }
-
-    #[test]
-    fn gateways_of_one_home_spread_evenly_over_one_node_of_each_other_replica() {
-        let grid = Grid { replicas: 3, shards: 4 };
-        let mut pairs = BTreeMap::new();
-        for number in 0..12 * 8 * 5 {
-            let order = ranking(grid, number);
-            assert_ne!(grid.replica_set_of(order[0]), grid.replica_set_of(order[1]));
-            assert_ne!(grid.shard_of(order[0]), grid.shard_of(order[1]));
-            *pairs.entry((order[0], order[1])).or_insert(0) += 1;
-        }
-        assert_eq!(pairs.into_values().collect::<Vec<_>>(), [20; 12 * 2]);
     }
 }

@@ -8,14 +8,38 @@ use crate::world::{World, millis};
 
 #[test]
 fn the_standby_is_of_another_replica_if_there_is_one() {
-    for (replicas, shards, kept) in
-        [(3, 4, vec![0, 5, 9]), (2, 1, vec![0, 1]), (1, 3, vec![0, 1]), (1, 1, vec![0])]
+    for (replicas, shards, mut kept) in
+        [(3, 4, vec![0, 5, 9, 1]), (2, 1, vec![0, 1]), (1, 3, vec![0, 1]), (1, 1, vec![0])]
     {
         let mut world = World::new(replicas, shards);
         world.run(millis(5_000));
-        assert_eq!(world.route(), [Some(0), kept.get(1).map(|&node| node as u8)]);
+        assert_eq!(world.route(), [Some(0), kept.get(1).map(|&node| node as u16)]);
         assert_eq!(world.nodes.iter().map(|node| node.dials).sum::<usize>(), kept.len());
+        kept.sort_unstable();
         assert_eq!(world.connected(), kept);
+    }
+}
+
+#[test]
+fn drains_that_leave_one_replica_of_each_shard_cost_no_gateway_a_handshake() {
+    for (replicas, shards) in [(2, 2), (2, 3), (3, 2), (3, 3)] {
+        let grid = Grid::new(replicas, shards);
+        let (replicas, shards) = (usize::from(replicas), usize::from(shards));
+        for number in 0..2 * (replicas * shards) as u32 {
+            // Each digit of `choice`, in base `replicas`, names the replica of one shard that stays.
+            for choice in 0..replicas.pow(shards as u32) {
+                let stays = |node| node / shards == choice / replicas.pow((node % shards) as u32) % replicas;
+                let mut world = World::with(grid, Options { number, ..Options::default() });
+                world.run(millis(5_000));
+                // A busy node serves the connections that it has, but may be slow to take up new ones.
+                world.nodes.iter_mut().for_each(|node| node.is_frozen = node.connection.is_none());
+                (0..replicas * shards).filter(|&node| !stays(node)).for_each(|node| world.crash(node));
+
+                world.submit(1, millis(2_000));
+                let has_it = world.nodes.iter().any(|node| node.ids() == [1]);
+                assert!(has_it, "gateway {number} of {grid:?} is stranded by choice {choice}");
+            }
+        }
     }
 }
 
@@ -121,14 +145,14 @@ fn a_gateway_returns_home_once_that_serves_and_stays_in_touch_with_every_replica
 
 #[test]
 fn a_gateway_that_is_home_again_drops_what_it_no_longer_needs() {
-    let (mut world, proper) = (World::new(3, 4), [0, 5, 9]);
+    let (mut world, proper) = (World::new(3, 4), [0, 1, 5, 9]);
     proper.into_iter().for_each(|node| world.crash(node));
     world.run(millis(5_000));
     assert_eq!(world.route().map(|node| node.is_some()), [true; 2]);
 
     proper.into_iter().for_each(|node| world.nodes[node].is_down = false);
     world.run(millis(5_000));
-    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 5, 9]));
+    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 1, 5, 9]));
 }
 
 #[test]
@@ -140,12 +164,12 @@ fn a_gateway_gives_up_a_makeshift_standby_once_its_proper_one_serves() {
 
     world.nodes[5].is_down = false;
     world.run(millis(5_000));
-    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 5]));
+    assert_eq!((world.route(), world.connected()), ([Some(0), Some(5)], vec![0, 1, 5]));
 }
 
 #[test]
 fn a_gateway_follows_a_replica_that_goes_and_comes_and_loses_no_request_on_it() {
-    let grid = |replicas| Grid { replicas, shards: 1 };
+    let grid = |replicas| Grid::new(replicas, 1);
     let mut world = World::with(grid(3), Options { number: 2, ..Options::default() });
     world.submit(1, millis(1_000));
     world.gateway.set_grid(grid(2));
@@ -177,15 +201,15 @@ fn a_grid_that_is_not_serving_yet_is_not_dialled_all_at_once() {
     (0..32).for_each(|node| world.set_serving(node, false));
     for _ in 0..1_000 {
         world.run(millis(10));
-        // Its home, its proper standby, and one scout.
+        // Its home, both replicas of the next shard, and one scout.
         let mut others = world.connected();
-        others.retain(|node| ![0, 17].contains(node));
+        others.retain(|node| ![0, 1, 17].contains(node));
         assert!(others.len() <= 1, "{others:?}");
     }
 }
 
 #[test]
-fn a_busy_sequencer_gets_requests_together_in_the_gateways_turn() {
+fn a_busy_router_gets_requests_together_in_the_gateways_send_window() {
     let mut world = World::new(2, 1);
     world.say(0, &ToGateway::SendWindow { period: millis(4), first_in: millis(3) });
     for id in 0..6 {
@@ -211,7 +235,7 @@ fn a_node_that_answers_what_was_not_asked_is_dropped() {
 }
 
 #[test]
-fn news_of_an_earlier_connection_is_ignored() {
+fn events_of_an_earlier_connection_are_ignored() {
     let mut world = World::new(1, 1);
     let earlier = world.nodes[0].connection.unwrap();
     world.crash(0);

@@ -4,4 +4,5 @@ mod connections;
 mod lag;
 mod outcomes;
 mod random;
+mod routers;
 mod world;

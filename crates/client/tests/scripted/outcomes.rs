@@ -7,7 +7,7 @@ use types::{Grid, NodeId, Outcome, UnixTime};
 
 use crate::world::{World, millis};
 
-const PAIR: Grid = Grid { replicas: 2, shards: 1 };
+const PAIR: Grid = Grid::new(2, 1);
 
 #[test]
 fn answers_in_any_order_find_their_requests_and_name_their_node() {

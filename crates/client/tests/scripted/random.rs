@@ -26,7 +26,7 @@ struct Run {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let grid = Grid { replicas: random.random_range(1..=3), shards: random.random_range(1..=2) };
+        let grid = Grid::new(random.random_range(1..=3), random.random_range(1..=2));
         let options = Options { max_outstanding: random.random_range(1..30), ..Options::default() };
         Self {
             world: World::with(grid, options),

@@ -43,7 +43,7 @@ impl Node {
         let read = self.inbox.receive(&self.unread, |message| {
             match ToNode::decode(message)? {
                 ToNode::Hello { .. } => {
-                    ToGateway::Welcome(connection.node).encode(&mut self.outbox);
+                    ToGateway::Welcome(connection.node.0 as u8).encode(&mut self.outbox);
                     ToGateway::Serving(!self.is_joining).encode(&mut self.outbox);
                 }
                 ToNode::Ping => {
@@ -83,15 +83,16 @@ pub struct World {
 
 impl World {
     /// Gateway 0, connected: node 0 is its home.
-    pub fn new(replicas: u8, shards: u8) -> Self {
-        Self::with(Grid { replicas, shards }, Options::default())
+    pub fn new(replicas: u8, shards: u16) -> Self {
+        Self::with(Grid::new(replicas, shards), Options::default())
     }
 
     pub fn with(grid: Grid, options: Options) -> Self {
+        let last = grid.processes().iter().last().unwrap();
         let mut world = Self {
             gateway: Gateway::new(ClusterId(1), grid, options, 1),
             now: Moment(0),
-            nodes: grid.nodes().iter().map(|_| Node::default()).collect(),
+            nodes: (0..=last.index()).map(|_| Node::default()).collect(),
             completions: Vec::new(),
             wake_ups: 0,
             is_blocked: false,
@@ -156,7 +157,7 @@ impl World {
     }
 
     /// The active node and the standby.
-    pub fn route(&self) -> [Option<u8>; 2] {
+    pub fn route(&self) -> [Option<u16>; 2] {
         [self.gateway.active(), self.gateway.standby()].map(|node| node.map(|node| node.0))
     }
 
@@ -194,14 +195,14 @@ impl World {
         }
     }
 
-    /// Returns whether the gateway has had news.
+    /// Returns whether the gateway has had input.
     fn run_nodes(&mut self) -> bool {
-        let mut has_news = false;
+        let mut has_events = false;
         for node in &mut self.nodes {
             let Some(connection) = node.connection else { continue };
             if node.is_down {
                 self.gateway.handle_closed(self.now, connection, "connection refused");
-                has_news = true;
+                has_events = true;
             } else if !node.is_frozen {
                 node.read(self.now, connection);
                 if !node.outbox.unsent().is_empty() {
@@ -209,10 +210,10 @@ impl World {
                 }
                 while let Some((_, said)) = node.on_the_way.pop_front_if(|(due, _)| *due <= self.now) {
                     self.gateway.handle_bytes(self.now, connection, said.unsent());
-                    has_news = true;
+                    has_events = true;
                 }
             }
         }
-        has_news
+        has_events
     }
 }

@@ -27,7 +27,7 @@ enum Action {
     Issue {
         /// Such as `frankfurt-17`
         name: String,
-        /// gateway, issuer, operator, settlement or backup
+        /// gateway, issuer, operator, settlement, backup or router
         #[arg(long, default_value_t = Role::Gateway)]
         role: Role,
         /// For an edge: a host name or IP address by which its callers know it. May be repeated

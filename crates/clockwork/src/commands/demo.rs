@@ -15,7 +15,7 @@ use super::request::connect;
 use crate::output::{count, one_sentence, say};
 use crate::stop::Stop;
 
-const GRID: Grid = Grid { replicas: 2, shards: 1 };
+const GRID: Grid = Grid::new(2, 1);
 const VICTIM: NodeId = NodeId(0);
 const SURVIVOR: NodeId = NodeId(1);
 /// The card that the scenario follows. The load keeps to other accounts.

@@ -22,16 +22,19 @@ pub struct Args {
     /// The folder for the cluster file, the data and the logs. A cluster that is there is resumed
     #[arg(long)]
     dir: PathBuf,
-    /// Replicas of each shard [default: 2]
+    /// The replicas of each shard [default: 2]
     #[arg(long, value_name = "R")]
     replicas: Option<u8>,
-    /// Shards that the accounts are hashed to [default: one for each 16 cores, up to 4]
+    /// The parts into which accounts are divided [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P")]
-    shards: Option<u8>,
+    shards: Option<u16>,
+    /// Routers that run on their own, in front of the nodes [default: none, so gateways connect to the nodes]
+    #[arg(long, value_name = "N")]
+    routers: Option<u16>,
     /// How many missed frames mark a node as crashed [default: 50]
     #[arg(long, value_name = "SLOTS")]
     crash_after: Option<u32>,
-    /// Keep the configuration in the running etcd with these members, in place of the built-in arbiter
+    /// Keep the configurations in the running etcd with these members, in place of the built-in arbiter
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Vec<EtcdUrl>,
     /// Set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
@@ -66,7 +69,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("{ending}");
         }
         let is_edge_late = || local.pid(Process::Edge).is_some() && !is_listening(&http);
-        if !has_served && local.is_serving(local.cluster().grid.nodes()) && !is_edge_late() {
+        if !has_served && local.is_serving(local.cluster().grid.processes()) && !is_edge_late() {
             has_served = true;
             suggest(&binary, &local.file());
             suggest_page(local.cluster());
@@ -88,8 +91,11 @@ impl Args {
 
     fn create(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
         let cores = net::host::usable_cores();
-        let grid =
-            config::grid(self.replicas.unwrap_or(2), self.shards.unwrap_or(Layout::shards_for(cores)))?;
+        let grid = config::grid(
+            self.replicas.unwrap_or(2),
+            self.shards.unwrap_or(Layout::shards_for(cores)),
+            self.routers.unwrap_or(0).into(),
+        )?;
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::for_development(grid, &self.dir, &self.overrides())?;
         let arbiter_kind =
@@ -99,11 +105,12 @@ impl Args {
 
     fn resume(&self, binary: &Path) -> anyhow::Result<LocalCluster> {
         let local = LocalCluster::resume(binary, &self.dir, &self.overrides())?;
-        let types::Grid { replicas, shards } = local.cluster().grid;
+        let types::Grid { replicas, shards, routers } = local.cluster().grid;
         ensure!(
             self.replicas.is_none_or(|asked| asked == replicas)
-                && self.shards.is_none_or(|asked| asked == shards),
-            "the cluster in {} has --replicas {replicas} --shards {shards}; use a new folder for another grid",
+                && self.shards.is_none_or(|asked| asked == shards)
+                && self.routers.is_none_or(|asked| asked == routers),
+            "the cluster in {} has --replicas {replicas} --shards {shards} --routers {routers}; use a new folder for another grid",
             self.dir.display()
         );
         Ok(local)

@@ -17,13 +17,13 @@ use crate::placement::Placement;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "To measure links, start it with --name on every node's host within a minute. It may run \
+    after_help = "To measure links, start it with --name on every node's and router's host within a minute. It may run \
     beside a node, and takes a third of a core. Of the hosts' recommendations, take the largest."
 )]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The node whose host this is. Without it no cluster file is read, and no link is measured
+    /// The node or router whose host this is. Without it no cluster file is read, and no link is measured
     #[arg(long)]
     name: Option<String>,
     /// Where to measure syncs [default: the node's data folder, or else the current one]
@@ -44,7 +44,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.name.as_ref().map(|_| args.cluster.load()).transpose()?;
     let place = cluster.as_ref().zip(args.name.as_ref());
     let place = place.map(|(cluster, name)| cluster.find(name).map(|node| (cluster, node))).transpose()?;
-    let data_dir = place.map(|(cluster, node)| cluster.node(node).data_dir.clone());
+    let data_dir = place
+        .filter(|(_, node)| !node.is_router())
+        .map(|(cluster, node)| cluster.node(node).data_dir.clone());
     let folder = args.dir.clone().or(data_dir).unwrap_or_else(|| ".".into());
     let (address, peers) = match place {
         Some((cluster, node)) => (cluster.node(node).transfer.listen_on()?, peers_of(cluster, node)?),
@@ -58,13 +60,19 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             "Waiting up to {timeout:?} for the other hosts' doctors, and then measuring for {length:?}."
         );
     }
-    let findings = Examination { folder: &folder, address, peers, patience: timeout, length }.run()?;
-    let advice = Advice::new(&findings, &baseline(cluster.as_ref()));
+    let findings = Examination { folder: &folder, address, peers, timeout, length }.run()?;
+    let is_router = place.is_some_and(|(_, process)| process.is_router());
+    let advice = Advice::new(&findings, &Baseline { is_router, ..baseline(cluster.as_ref()) });
     if args.json {
         say!("{}", json!({ "findings": findings, "advice": advice }));
     } else {
         describe(&findings);
-        say!("\nRecommended: slot_micros = {}, crash_after = {}", advice.slot_micros, advice.crash_after);
+        say!(
+            "\nRecommended: slot_micros = {}, crash_after = {}, skew_bound_micros = {}",
+            advice.slot_micros,
+            advice.crash_after,
+            advice.skew_bound_micros
+        );
         advice.reasons.iter().for_each(|reason| say!("  {reason}"));
         advice.warnings.iter().for_each(|warning| say!("\nwarning: {warning}"));
     }
@@ -73,19 +81,31 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 /// Doctors meet at the numbers of the `transfer` ports, which nodes use only for TCP.
 fn peers_of(cluster: &Cluster, me: NodeId) -> anyhow::Result<Vec<(String, SocketAddr)>> {
-    let others = cluster.grid.nodes().without(me).iter().map(|node| cluster.node(node));
+    let grid = cluster.grid;
+    let talks_to = if grid.routers == 0 || me.is_router() {
+        grid.nodes()
+    } else {
+        grid.replicas_of(grid.shard_of(me)) | grid.router_ids()
+    };
+    let others = talks_to.without(me).iter().map(|node| cluster.node(node));
     others.map(|node| Ok((node.name.clone(), node.transfer.resolve()?))).collect()
 }
 
 fn baseline(cluster: Option<&Cluster>) -> Baseline {
     let (slot, tuning) = (Settings::default().slot(), Tuning::default());
-    let usual =
-        Baseline { slot, crashed_after: slot * tuning.crash_after, present_slot: slot, tuning, mtu: None };
+    let usual = Baseline {
+        slot,
+        crashed_after: slot * tuning.crash_after,
+        present_slot: slot,
+        tuning,
+        mtu: None,
+        is_router: false,
+    };
     let Some(cluster) = cluster else { return usual };
     let (present_slot, tuning, mtu) = (cluster.settings.slot(), cluster.tuning, cluster.mtu);
     if Placement::of(cluster).spans_machines() {
         let (slot, crashed_after) = (network::slot(cluster.grid), network::CRASHED_AFTER);
-        Baseline { slot, crashed_after, present_slot, tuning, mtu }
+        Baseline { slot, crashed_after, present_slot, tuning, mtu, ..usual }
     } else {
         Baseline { present_slot, tuning, mtu, ..usual }
     }

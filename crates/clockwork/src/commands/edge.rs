@@ -35,7 +35,7 @@ pub struct Args {
     /// allowed, and callers have the edge's own role
     #[arg(long)]
     tls: bool,
-    /// Its number as a gateway, which chooses its home node [default: any]
+    /// Its number as a gateway, which chooses its home router [default: any]
     #[arg(long)]
     number: Option<u32>,
 }

@@ -9,14 +9,14 @@ use storage::DiskFault;
 use types::fault_injection::{ClockFaults, Faults, NetworkFaults};
 use types::{NodeId, NodeSet};
 
-use crate::cluster_file::{ClusterFile, select};
+use crate::cluster_file::{ClusterFile, select, select_processes};
 use crate::output::say;
 use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "NODES is a list such as `r0s0,r1s2`; `r1` is a whole replica and `all` is every node. \
-                        A node forgets its faults when it restarts."
+    after_help = "NODES is a list such as `r0s0,router2`; `r1` is a whole replica set, `s1` a whole shard, \
+                        `routers` every router on its own, and `all` everything. A process forgets its faults when it restarts."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -173,7 +173,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 type Outcomes = Vec<(NodeId, Result<(), admin::AdminError>)>;
 
 fn inject(cluster: &Cluster, fault: &Fault) -> anyhow::Result<Outcomes> {
-    let named = |list: &str| select(cluster, list.split(','));
+    let named = |list: &str| select_processes(cluster, list.split(','));
     Ok(match *fault {
         Fault::Clock { ref nodes, errors } => {
             let clock = errors.into();
@@ -190,11 +190,13 @@ fn inject(cluster: &Cluster, fault: &Fault) -> anyhow::Result<Outcomes> {
         Fault::Partition { ref first, ref second, one_way } => {
             partition(cluster, Side::named(cluster, first)?, Side::named(cluster, second)?, one_way)?
         }
-        Fault::Disk { ref nodes, fault } => {
-            survey(named(nodes)?, |node| admin::set_disk_fault(cluster, node, fault.into()))
-        }
+        Fault::Disk { ref nodes, fault } => survey(select(cluster, nodes.split(','))?, |node| {
+            admin::set_disk_fault(cluster, node, fault.into())
+        }),
         Fault::Clear { ref nodes } => survey(named(nodes)?, |node| {
-            admin::set_disk_fault(cluster, node, DiskFault::None)?;
+            if !node.is_router() {
+                admin::set_disk_fault(cluster, node, DiskFault::None)?;
+            }
             admin::set_faults(cluster, node, Faults::default())
         }),
     })
@@ -203,7 +205,7 @@ fn inject(cluster: &Cluster, fault: &Fault) -> anyhow::Result<Outcomes> {
 /// Changes part of each node's faults, and keeps the rest.
 fn amend(cluster: &Cluster, nodes: NodeSet, change: impl Fn(NodeId, &mut Faults) + Sync) -> Outcomes {
     survey(nodes, |node| {
-        let mut faults = admin::status(cluster, node)?.faults;
+        let mut faults = admin::process_status(cluster, node)?.faults;
         // Setting an old pause again would repeat it.
         faults.network.pause_millis = 0;
         change(node, &mut faults);
@@ -220,7 +222,7 @@ struct Side {
 impl Side {
     fn named(cluster: &Cluster, list: &str) -> anyhow::Result<Self> {
         let (arbiters, nodes): (Vec<_>, Vec<_>) = list.split(',').partition(|&name| name == "arbiter");
-        Ok(Self { nodes: select(cluster, nodes)?, has_arbiter: !arbiters.is_empty() })
+        Ok(Self { nodes: select_processes(cluster, nodes)?, has_arbiter: !arbiters.is_empty() })
     }
 }
 

@@ -54,13 +54,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let sender = Sender::new(client, args.rate, cluster.settings.retry_window());
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
     let import = Import::check(&args.file, &bookmark, cluster.id, sender, Console::new(&args.file))?;
-    let room = cluster.settings.account_memory.saturating_mul(cluster.grid.shards.into());
+    let space = cluster.settings.account_memory.saturating_mul(cluster.grid.shards.into());
     ensure!(
-        import.needed_memory() <= room,
+        import.needed_memory() <= space,
         "nothing was opened, as these accounts need {} of account_memory and all shards together have {}; size a \
          cluster for them with `clockwork init --accounts`",
         size(import.needed_memory()),
-        size(room)
+        size(space)
     );
 
     let checked = import.tally();

@@ -8,14 +8,14 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, Draft, EtcdUrl, Override};
 use tls::{Authority, DEFAULT_LIFETIME, Role};
-use types::{Configuration, Epoch, HashKey};
+use types::{Configuration, Epoch, Grid, HashKey, NodeId, NodeSet};
 
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, addresses_on};
 use crate::network;
 use crate::output::{say, say_budgets, table};
 use crate::placement::Placement;
-use crate::sizing::{Demand, Spread};
+use crate::sizing::{Demand, ROUTER_CORES, Spread};
 use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
@@ -26,16 +26,19 @@ pub struct Args {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "arbiter_kind")]
     #[arg(required_unless_present_any = ["configuration", "accounts"])]
     hosts: Vec<String>,
+    /// A host for each router that runs on its own. List them in rotation from the zones of replica set 0, replica set 1, ...
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
+    routers: Vec<String>,
     /// The arbiter's host. Give it a machine of its own
     #[arg(long, value_name = "HOST", requires = "hosts", group = "arbiter_kind")]
     arbiter: Option<String>,
-    /// Keep the configuration in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
+    /// Keep the configurations in etcd instead, such as https://a:2379,https://b:2379,https://c:2379
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "hosts", group = "arbiter_kind")]
     etcd: Vec<EtcdUrl>,
-    /// Replicas of each shard. The number of hosts, divided by this, is the number of shards
+    /// The replicas of each shard. The number of hosts, divided by this, is the number of shards
     #[arg(long, value_name = "R", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     replicas: u8,
-    /// The first port on each host. A node takes five
+    /// The first port on each host. A node or a router takes five
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
     /// Where each process has its folder, such as /var/lib/clockwork for the systemd units [default: beside the file]
@@ -44,13 +47,13 @@ pub struct Args {
     /// Set any key of the cluster file, such as `disk_budget=20GiB`
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
-    /// Only write the file, so that it can be edited before the configuration fixes its settings, or for a restore
+    /// Only write the file, so that it can be edited before the configurations fix its settings, or for a restore
     #[arg(long)]
     no_configuration: bool,
     /// Make no certificates, because they will come from an authority of your own (see SECURITY.md)
     #[arg(long, conflicts_with = "configuration")]
     own_authority: bool,
-    /// Only create the configuration, for an existing file, on its running arbiter
+    /// Only create the shards' configurations, for an existing file, on its running arbiter
     #[arg(long, conflicts_with_all = ["hosts", "arbiter", "replicas", "port", "overrides", "no_configuration", "accounts"])]
     configuration: bool,
     #[command(flatten)]
@@ -69,14 +72,25 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
     // What --set means is known only of a whole cluster, so one is drafted for this machine.
     let replicas = args.replicas;
-    let grid = config::grid(replicas, 1)?;
+    let grid = config::grid(replicas, 1, 0)?;
     let addresses = addresses_on(vec!["localhost"; grid.size() + 1], FIRST_PORT)?;
     let draft = Draft::new(grid, &addresses[grid.size()][0], |node| addresses[node.index()].clone());
     let trial = draft.with(&args.overrides).check(&args.cluster.path)?;
     let shards = demand.fewest_shards(replicas, Spread::of(&trial))?;
-    let hosts = config::grid(replicas, shards)?.size();
-    let shards = if shards == 1 { "one shard".to_owned() } else { format!("{shards} shards") };
-    say!("This takes {replicas} replicas of {shards}: {hosts} machines, besides the arbiter's.");
+    let grid = config::grid(replicas, shards, 0)?;
+    let nodes = |shards| {
+        let counted = if shards == 1 { "one shard".to_owned() } else { format!("{shards} shards") };
+        format!("{replicas} replicas of {counted}: {} machines", Grid::new(replicas, shards).size())
+    };
+    say!("This takes {}, besides the arbiter's.", nodes(shards));
+    if demand.lack_of_routers(grid).is_some() {
+        let shards = demand.fewest_shards(replicas, Spread { has_routers: true, ..Spread::of(&trial) })?;
+        say!(
+            "For lower latency, put {} routers of {ROUTER_CORES} cores each (--routers) in front of {}.",
+            demand.routers(replicas),
+            nodes(shards)
+        );
+    }
     say!("To write the cluster file, run this again with --hosts, and --arbiter or --etcd.");
     Ok(())
 }
@@ -146,9 +160,9 @@ fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Ve
         members.map(|(index, it)| command(it.url.address().host(), &format!("arbiter --member {index}"))),
     );
     steps.extend((!has_configuration).then(|| command("any, once", "init --configuration")));
-    steps.extend(
-        cluster.nodes.iter().map(|node| command(node.frames.host(), &format!("node --name {}", node.name))),
-    );
+    steps.extend(cluster.grid.processes().iter().zip(cluster.processes()).map(|(id, process)| {
+        command(process.frames.host(), &format!("{} --name {}", Role::of(id), process.name))
+    }));
     steps
 }
 
@@ -163,7 +177,7 @@ impl Args {
             let slot = Override::new("slot_micros", network::slot(cluster.grid).as_micros());
             draft = draft.with(&[slot]).with(&self.overrides);
             let slot = draft.check(path)?.settings.slot();
-            draft = draft.with(&network::tuning_for(slot)).with(&self.overrides);
+            draft = draft.with(&network::tuning_for(cluster.grid, slot)).with(&self.overrides);
         }
         let Some(demand) = &self.demand else { return Ok((draft, warnings)) };
 
@@ -174,6 +188,7 @@ impl Args {
             bail!("{shortage}; give each replica set {shards} hosts of its own")
         })?;
         warnings.extend(demand.lack_of_cores(spread));
+        warnings.extend(demand.lack_of_routers(cluster.grid));
         let slot = draft.check(path)?.settings.slot();
         let flows = [
             Override::new("frame_bytes", demand.frame_bytes(cluster.grid, slot)),
@@ -188,12 +203,18 @@ impl Args {
             hosts.is_multiple_of(replicas),
             "{hosts} hosts cannot be shared evenly by {replicas} replica sets; change --hosts or --replicas"
         );
-        let grid = config::grid(self.replicas, u8::try_from(hosts / replicas).unwrap_or(u8::MAX))?;
+        let grid = config::grid(
+            self.replicas,
+            u16::try_from(hosts / replicas).unwrap_or(u16::MAX),
+            self.routers.len(),
+        )?;
 
-        let all = self.hosts.iter().map(String::as_str).chain(self.arbiter.as_deref());
+        let all = self.hosts.iter().chain(&self.routers).map(String::as_str).chain(self.arbiter.as_deref());
         let by_process = addresses_on(all, self.port)?;
-        let arbiter = self.etcd.first().map_or_else(|| &by_process[hosts][0], EtcdUrl::address);
-        let draft = Draft::new(grid, arbiter, |node| by_process[node.index()].clone());
+        let arbiter =
+            self.etcd.first().map_or_else(|| &by_process[hosts + self.routers.len()][0], EtcdUrl::address);
+        let place = |id: NodeId| id.router_number().map_or(id.index(), |number| hosts + usize::from(number));
+        let draft = Draft::new(grid, arbiter, |id| by_process[place(id)].clone());
         let folders = self.data_dir.iter().flat_map(|folder| {
             let names = grid
                 .nodes()
@@ -216,24 +237,37 @@ fn is_on_this_machine(address: &Address) -> bool {
 /// A new cluster's configuration, given to one that has run before, would let empty nodes start a second ledger.
 fn create_configuration(cluster: &Cluster) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    if let Some(configuration) = arbiter.report()?.configuration {
+    let (grid, reports) = (cluster.grid, arbiter.report_all(cluster.grid)?);
+    let existing = || reports.iter().filter_map(|report| report.configuration.as_ref());
+    let newest = existing().map(|configuration| configuration.epoch).max().unwrap_or_default();
+    let lacking = grid.nodes().filter(|node| reports[grid.shard_of(node).index()].configuration.is_none());
+    if lacking.is_empty() {
         say!(
-            "The arbiter already has a configuration, of epoch {}. Nothing was changed.",
-            configuration.epoch
+            "The arbiter already has a configuration for every shard, the newest of epoch {newest}. Nothing was changed."
         );
         return Ok(());
     }
-    ensure_no_node_is_past(cluster, Epoch(0))?;
-    arbiter.create(&Configuration::genesis(cluster.id, cluster.settings, HashKey::new(rand::random())))?;
+    ensure!(
+        existing().all(|configuration| configuration.slot_offset == 0),
+        "this cluster is a restored one; run `clockwork restore --configuration` again"
+    );
+    if newest > Epoch(0) {
+        // Other shards have run, so this is either an interrupted `init` or a loss, and only the nodes can tell which.
+        for (_, answer) in survey(lacking, |node| server::admin::configuration(cluster, node)) {
+            answer.context(
+                "other shards have run before, so every node of the rest must say that it has not",
+            )?;
+        }
+    }
+    ensure_no_node_is_past(cluster, lacking, Epoch(0))?;
+    arbiter.create_missing(cluster, HashKey::new(rand::random()))?;
     say!("Created the configuration of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }
 
-/// Fails if a node that answers has seen a later epoch than the `first`.
-pub fn ensure_no_node_is_past(cluster: &Cluster, first: Epoch) -> anyhow::Result<()> {
-    for (node, configuration) in
-        survey(cluster.grid.nodes(), |node| server::admin::configuration(cluster, node))
-    {
+/// Fails if one of `nodes` answers, and has seen a later epoch than the `first`.
+pub fn ensure_no_node_is_past(cluster: &Cluster, nodes: NodeSet, first: Epoch) -> anyhow::Result<()> {
+    for (node, configuration) in survey(nodes, |node| server::admin::configuration(cluster, node)) {
         if let Ok(Some(Configuration { epoch, .. })) = configuration {
             ensure!(
                 epoch <= first,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
-use types::{Configuration, Digest, Entry, Grid, Point, Position, Request, Requests, ShardId, Slot};
+use types::{Configuration, Digest, Entry, Point, Position, ReplicaId, Request, Requests, ShardId, Slot};
 
 use crate::output::{count, say, size};
 
@@ -102,9 +102,8 @@ fn describe_point(point: Point) -> String {
 }
 
 fn describe_epoch(configuration: &Configuration) -> String {
-    // A name depends only on the number of shards.
-    let grid = Grid { replicas: 1, shards: configuration.settings.shards.max(1) };
-    let members: Vec<_> = configuration.members.keys().map(|&node| grid.name(node)).collect();
+    let name = |replica: &ReplicaId| format!("r{}s{}", replica.0, configuration.shard.0);
+    let members: Vec<_> = configuration.members.keys().map(name).collect();
     format!(
         "epoch {} began at slot {} with [{}]",
         configuration.epoch,
@@ -181,7 +180,7 @@ fn finish_listing(written: io::Result<()>) -> anyhow::Result<()> {
 fn write_entry(out: &mut impl Write, entry: &Entry, shard: ShardId) -> io::Result<()> {
     for (sequencer, commands) in entry.frames() {
         for (index, Request { kind, id, account, amount, payload }) in (0..).zip(Requests::new(commands)) {
-            let Position { slot, place } = Position::new(entry.point.slot, sequencer, shard, index);
+            let Position { slot, place } = Position::new(entry.point.slot, shard, sequencer, index);
             write!(
                 out,
                 "{slot} {place} {} {} {} {:032x} {amount}",

@@ -1,11 +1,12 @@
-//! `clockwork node`.
+//! `clockwork node` and `clockwork router`.
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 use std::{env, io};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use server::admin::AfterDrain;
+use tls::Role;
 
 use crate::cluster_file::ClusterFile;
 use crate::stop::Stop;
@@ -23,18 +24,43 @@ pub struct Args {
     name: String,
 }
 
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "SIGTERM sends the router's gateways to other routers, and it exits once they have their answers. It \
+    keeps no files, so any other signal loses nothing either."
+)]
+pub struct RouterArgs {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// Which router to run, such as router0
+    #[arg(long)]
+    name: String,
+}
+
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    run_as(Role::Node, &args.cluster, &args.name)
+}
+
+pub fn run_router(args: &RouterArgs) -> anyhow::Result<ExitCode> {
+    run_as(Role::Router, &args.cluster, &args.name)
+}
+
+fn run_as(role: Role, file: &ClusterFile, name: &str) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_termination()?;
     // Asked now, because by the time of a restart a new release may have taken this one's path.
     let (program, scheduling) = (env::current_exe()?, net::host::Scheduling::current());
-    let cluster = args.cluster.load()?;
-    match server::run(&cluster, cluster.find(&args.name)?, || stop.is_asked())? {
+    let cluster = file.load()?;
+    let process = cluster.find(name)?;
+    let actual = Role::of(process);
+    ensure!(actual == role, "{name} is a {actual}; run `clockwork {actual} --name {name}`");
+    match server::run(&cluster, process, || stop.is_asked())? {
         AfterDrain::Exit => Ok(ExitCode::SUCCESS),
         AfterDrain::Restart => {
             scheduling.restore();
             let error: io::Error = Command::new(&program).args(env::args_os().skip(1)).exec();
-            Err(error)
-                .with_context(|| format!("cannot start {} again; start the node by hand", program.display()))
+            Err(error).with_context(|| {
+                format!("cannot start {} again; start the {role} by hand", program.display())
+            })
         }
     }
 }

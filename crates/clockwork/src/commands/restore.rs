@@ -5,15 +5,17 @@ use std::process::ExitCode;
 use std::{env, fs};
 
 use admin::backup::{Backup, Place, Rebuilt};
-use anyhow::{Context, bail, ensure};
-use arbiter::ArbiterError;
+use anyhow::{Context, ensure};
 use config::{Cluster, Override};
 use harness::{ArbiterKind, Layout, LocalCluster};
 use tls::Role;
-use types::Epoch;
+use types::{Configuration, Epoch};
 
 use super::backup::report;
 use crate::cluster_file::{ClusterFile, names, select};
+
+/// How often a configuration is offered to an arbiter that does not reply in time.
+const OFFERS: usize = 10;
 
 const WAYS: &str = "\
 On one machine:
@@ -40,14 +42,14 @@ pub struct Args {
     replicas: u8,
     /// With --dir: the number of shards [default: as many as the backup has]
     #[arg(long, value_name = "P", conflicts_with_all = ["name", "configuration"])]
-    shards: Option<u8>,
+    shards: Option<u16>,
     /// With --dir: set any key of the cluster file, such as `id_memory=2GiB`. Sizes otherwise fit this machine
     #[arg(long = "set", value_name = "KEY=VALUE", conflicts_with_all = ["name", "configuration"])]
     overrides: Vec<Override>,
     /// Fill the data folders of these nodes of the new cluster in --cluster. They are on this machine
     #[arg(long, value_name = "NODES", value_delimiter = ',', group = "task")]
     name: Vec<String>,
-    /// Create the configuration of the new cluster in --cluster, on its running arbiter
+    /// Create the configurations of the new cluster in --cluster, on its running arbiter
     #[arg(long, group = "task")]
     configuration: bool,
     #[command(flatten)]
@@ -93,28 +95,50 @@ fn in_new_folder<T>(folder: &Path, fill: impl FnOnce() -> anyhow::Result<T>) -> 
 impl Args {
     fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
         let old = backup.manifest().settings;
-        let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards))?;
+        let grid = config::grid(self.replicas, self.shards.unwrap_or(old.shards), 0)?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
         let layout = Layout::for_development(grid, folder, &[&[window], &self.overrides[..]].concat())?
             .with_arbiter(ArbiterKind::BuiltInWithoutConfiguration);
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         let rebuilt = backup.restore(cluster, grid.nodes())?;
-        arbiter::initialize_with(cluster, backup.manifest().configuration_for(cluster)?)?;
+        arbiter::initialize_with(cluster, &backup.manifest().configurations_for(cluster)?)?;
         Ok(rebuilt)
     }
 }
 
-/// A first configuration, given to a cluster that has moved on, would let an epoch be decided twice.
+/// A first configuration, given to a shard that has moved on, would let an epoch be decided twice.
+///
+/// The shards' configurations are created one by one, and each shard starts at once. So a run that was interrupted can be repeated.
 fn create_configuration(backup: &Backup, cluster: &Cluster) -> anyhow::Result<()> {
-    let configuration = backup.manifest().configuration_for(cluster)?;
-    super::init::ensure_no_node_is_past(cluster, configuration.epoch)?;
-    match arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).create(&configuration) {
-        Err(ArbiterError::Exists(Epoch(0))) => {
-            bail!(
-                "the arbiter has the configuration of an empty cluster; start again from `clockwork init --no-configuration`"
-            )
-        }
-        outcome => Ok(outcome?),
+    let (grid, mut configurations) = (cluster.grid, backup.manifest().configurations_for(cluster)?);
+    let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
+    let existing: Vec<_> = arbiter.report_all(grid)?.into_iter().map(|report| report.configuration).collect();
+    let Configuration { epoch, slot_offset, .. } = configurations[0];
+    existing.iter().flatten().try_for_each(|found| ensure_is_restored(found, slot_offset))?;
+    ensure!(
+        existing.iter().any(|found| found.as_ref().is_none_or(|found| found.epoch == epoch)),
+        "this cluster is not new, as every shard has been restored and has run"
+    );
+    let lacking = grid.nodes().filter(|node| existing[grid.shard_of(node).index()].is_none());
+    super::init::ensure_no_node_is_past(cluster, lacking, epoch)?;
+    configurations.retain(|configuration| existing[configuration.shard.index()].is_none());
+    for configuration in &configurations {
+        // An offer whose reply was lost may have been stored, and the shard may have moved on since. The next reply says.
+        let offer = (1..OFFERS).find_map(|_| arbiter.offer(configuration).ok());
+        let report = offer.map_or_else(|| arbiter.offer(configuration), Ok)?;
+        ensure_is_restored(&report.configuration.context("the arbiter stored nothing")?, slot_offset)?;
     }
+    Ok(())
+}
+
+/// The offset depends on the backup's time, so it tells one backup's configurations from another's.
+fn ensure_is_restored(found: &Configuration, slot_offset: u64) -> anyhow::Result<()> {
+    const ADVICE: &str = "start again from `clockwork init --no-configuration`";
+    ensure!(found.epoch > Epoch(0), "the arbiter has the configuration of an empty cluster; {ADVICE}");
+    ensure!(
+        found.slot_offset == slot_offset,
+        "this cluster is not new, and was not restored from this backup; {ADVICE}"
+    );
+    Ok(())
 }

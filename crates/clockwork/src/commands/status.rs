@@ -1,4 +1,4 @@
-//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves.
+//! `clockwork status`. It prints whatever it finds, and succeeds only if every shard serves, and gateways have a router.
 
 use std::process::ExitCode;
 use std::thread;
@@ -8,15 +8,18 @@ use arbiter::{ArbiterError, Report};
 use config::{Cluster, EtcdMember};
 use protocol::{Progress, State, Status};
 use serde_json::{Value, json};
-use server::admin::{self, AdminError, NodeReport};
+use server::admin::{self, AdminError, ProcessReport};
 use tls::{Credentials, Role};
-use types::{Epoch, NodeId, ShardId};
+use types::{Epoch, NodeId, NodeSet, ShardId};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{count, say, size, table};
 use crate::survey::survey;
 
 const COLUMNS: usize = 10;
+
+/// What a node or a router says of itself, or why it does not.
+type Found = Result<ProcessReport, AdminError>;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -44,80 +47,108 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 struct Overview<'a> {
     cluster: &'a Cluster,
-    arbiter: Result<Report, ArbiterError>,
+    arbiter: Result<Vec<Report>, ArbiterError>,
     etcd: Vec<(&'a EtcdMember, Result<MemberStatus, MemberError>)>,
-    nodes: Vec<(NodeId, Result<NodeReport, AdminError>)>,
+    nodes: Vec<(NodeId, Found)>,
+    routers: Vec<(NodeId, Found)>,
 }
 
 impl<'a> Overview<'a> {
     fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
-            let arbiter = scope.spawn(|| arbiter::connect(cluster, operator).report());
+            let arbiter = scope.spawn(|| arbiter::connect(cluster, operator).report_all(cluster.grid));
             let ask_members = |etcd: &'a config::Etcd| etcd.members.iter().zip(arbiter::etcd::survey(etcd));
             let etcd =
                 scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
-            let nodes = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
+            let mut nodes =
+                survey(cluster.grid.processes(), |process| admin::process_status(cluster, process));
+            let routers = nodes.split_off(cluster.grid.size());
             let arbiter = arbiter.join().expect("asking the arbiter does not panic");
-            Self { cluster, arbiter, etcd: etcd.join().expect("asking etcd does not panic"), nodes }
+            Self { cluster, arbiter, etcd: etcd.join().expect("asking etcd does not panic"), nodes, routers }
         })
     }
 
-    fn statuses(&self) -> impl Iterator<Item = &Status> {
-        self.nodes.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.status))
+    fn status_of(&self, node: NodeId) -> Option<&Status> {
+        self.nodes[node.index()].1.as_ref().ok()?.status.as_ref()
     }
 
     fn is_serving(&self) -> bool {
-        self.cluster.grid.shard_ids().all(|shard| self.serves(shard))
+        self.cluster.grid.shard_ids().all(|shard| self.serves(shard)) && !self.lacks_router()
     }
 
     /// Whether a replica of the shard takes requests, with enough replicas to decide them.
     fn serves(&self, shard: ShardId) -> bool {
-        let replicas = self.cluster.grid.replicas_of(shard);
-        let mut reports = replicas.iter().filter_map(|node| self.nodes[node.index()].1.as_ref().ok());
-        reports.any(|NodeReport { is_serving, status, .. }| {
-            let has_replicas = (status.members & replicas).len() >= self.cluster.settings.min_copies.into();
-            *is_serving && has_replicas && status.state != State::Diverged
+        let can_decide = |status: &Status| {
+            status.members.len() >= self.cluster.settings.min_copies.into() && status.state != State::Diverged
+        };
+        self.cluster.grid.replicas_of(shard).iter().any(|node| {
+            takes_requests(&self.nodes[node.index()].1) && self.status_of(node).is_some_and(can_decide)
         })
     }
 
-    fn recorded_epoch(&self) -> Option<Epoch> {
-        Some(self.arbiter.as_ref().ok()?.configuration.as_ref()?.epoch)
+    /// Whether gateways connect to routers that run on their own, and none of those serves.
+    fn lacks_router(&self) -> bool {
+        !self.routers.is_empty() && !self.routers.iter().any(|(_, found)| takes_requests(found))
     }
 
-    /// The newest that anyone knows, as the arbiter may be down.
-    fn epoch(&self) -> Option<Epoch> {
-        self.statuses().map(|status| status.epoch).max().max(self.recorded_epoch())
+    fn has_every_configuration(&self) -> bool {
+        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
+    }
+
+    /// The shard's newest epoch that anyone knows, as the arbiter may be down, and its members.
+    fn newest(&self, shard: ShardId) -> Option<(Epoch, NodeSet)> {
+        let grid = self.cluster.grid;
+        let known = grid.replicas_of(shard).iter().filter_map(|node| self.status_of(node));
+        let recorded = self.arbiter.as_ref().ok().and_then(|it| it[shard.index()].configuration.as_ref());
+        let recorded = recorded.map(|it| (it.epoch, grid.nodes_of(shard, it.member_set())));
+        known.map(|status| (status.epoch, status.members)).chain(recorded).max_by_key(|&(epoch, _)| epoch)
+    }
+
+    /// The sum of the shards' epochs, which rises whenever any does. Without one of them it would seem to fall.
+    fn epoch(&self) -> Option<u64> {
+        self.cluster.grid.shard_ids().map(|shard| Some(self.newest(shard)?.0.0)).sum()
     }
 
     fn arbiter_pid(&self) -> Option<u32> {
-        self.arbiter.as_ref().ok()?.pid
+        self.arbiter.as_ref().ok()?[0].pid
     }
 
     fn arbiter_state(&self) -> &'static str {
         match &self.arbiter {
-            Ok(Report { configuration: Some(_), .. }) => "serving",
-            Ok(Report { configuration: None, .. }) => "no configuration",
+            Ok(_) if self.has_every_configuration() => "serving",
+            Ok(_) => "no configuration",
             Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
             Err(_) => "down",
         }
     }
 
+    fn process_to_json(&self, (process, found): &(NodeId, Found)) -> Value {
+        let (config, report) = (self.cluster.node(*process), found.as_ref().ok());
+        let (status, is_node) = (report.and_then(|report| report.status.as_ref()), !process.is_router());
+        json!({
+            "name": config.name,
+            "shard": is_node.then(|| self.cluster.grid.shard_of(*process)),
+            "pid": report.map(|report| report.pid),
+            "data_dir": is_node.then(|| config.data_dir.to_string_lossy()),
+            "state": state(found),
+            "version": version(found),
+            "slot": status.map(|status| status.applied.slot),
+            "digest": status.map(|status| status.applied.digest.to_string()),
+            "metrics_url": config.metrics_url(),
+            "epoch": status.map(|status| status.epoch),
+            "progress": status.and_then(|status| status.progress),
+            "report": report,
+        })
+    }
+
     fn to_json(&self) -> Value {
-        let nodes = self.nodes.iter().map(|(node, report)| {
-            let (config, found) = (self.cluster.node(*node), report.as_ref().ok());
-            json!({
-                "name": config.name,
-                "pid": found.map(|report| report.pid),
-                "data_dir": config.data_dir.to_string_lossy(),
-                "state": state(report),
-                "version": version(report),
-                "slot": found.map(|report| report.status.applied.slot),
-                "digest": found.map(|report| report.status.applied.digest.to_string()),
-                "metrics_url": config.metrics_url(),
-                "epoch": found.map(|report| report.status.epoch),
-                "progress": found.and_then(|report| report.status.progress),
-                "report": found,
-            })
+        let grid = self.cluster.grid;
+        let [nodes, routers] = [&self.nodes, &self.routers]
+            .map(|processes| processes.iter().map(|it| self.process_to_json(it)).collect::<Vec<_>>());
+        let shards = grid.shard_ids().map(|shard| {
+            let (epoch, members) = self.newest(shard).unzip();
+            let members: Vec<_> = members.unwrap_or(NodeSet::EMPTY).iter().map(|it| grid.name(it)).collect();
+            json!({ "shard": shard, "serving": self.serves(shard), "epoch": epoch, "members": members })
         });
         let etcd = self.etcd.iter().map(|(member, status)| {
             json!({ "name": member.name, "url": member.url.to_string(), "state": member_state(status) })
@@ -129,23 +160,45 @@ impl<'a> Overview<'a> {
             "arbiter_pid": self.arbiter_pid(),
             "arbiter_state": self.arbiter_state(),
             "etcd": etcd.collect::<Vec<_>>(),
-            "nodes": nodes.collect::<Vec<_>>(),
+            "shards": shards.collect::<Vec<_>>(),
+            "nodes": nodes,
+            "routers": routers,
+            "spares": [],
             "notes": self.notes(),
         })
     }
 
     fn heading(&self) -> String {
-        let serving = self.statuses().filter(|status| status.state == State::Serving).count();
-        let epoch = self.epoch().map(|epoch| format!(", epoch {epoch}")).unwrap_or_default();
-        format!("Cluster {}{epoch}: {serving} of {} nodes serving", self.cluster.id, self.nodes.len())
+        let grid = self.cluster.grid;
+        let share = |processes: &[(NodeId, Found)]| {
+            let reports = processes.iter().filter_map(|(_, found)| found.as_ref().ok());
+            let serving = reports.filter(|report| report.state_name() == State::Serving.name());
+            format!("{} of {}", serving.count(), processes.len())
+        };
+        let parts = [
+            (grid.shards > 1).then(|| {
+                format!("{} of {} shards", grid.shards_where(|it| self.serves(it)).len(), grid.shards)
+            }),
+            (grid.routers > 0).then(|| format!("{} routers", share(&self.routers))),
+            Some(format!("{} nodes", share(&self.nodes))),
+        ];
+        format!(
+            "Cluster {}: {} serving",
+            self.cluster.id,
+            parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+        )
     }
 
     fn table(&self) -> String {
-        let nodes = self.nodes.iter().map(|(node, report)| {
+        // A shard's replicas stand together, as their epochs, slots and digests are to be compared.
+        let mut nodes: Vec<_> = self.nodes.iter().collect();
+        nodes.sort_by_key(|(node, _)| self.cluster.grid.rank_of(*node));
+        let nodes = nodes.into_iter().chain(&self.routers).map(|(node, report)| {
             let name = self.cluster.grid.name(*node);
             let (state, version) = (state(report).to_owned(), version(report).unwrap_or_default());
-            let Ok(NodeReport { pid, status, .. }) = report else {
-                let mut cells: [String; COLUMNS] = row([name, state]);
+            let Ok(ProcessReport { pid, status: Some(status), .. }) = report else {
+                let pid = report.as_ref().map(|report| report.pid.to_string()).unwrap_or_default();
+                let mut cells: [String; COLUMNS] = row([name, state, pid]);
                 cells[COLUMNS - 1] = version;
                 return cells;
             };
@@ -167,7 +220,6 @@ impl<'a> Overview<'a> {
             "arbiter".into(),
             self.arbiter_state().into(),
             self.arbiter_pid().map(|pid| pid.to_string()).unwrap_or_default(),
-            self.recorded_epoch().map(|epoch| epoch.to_string()).unwrap_or_default(),
         ]);
         let header =
             ["NAME", "STATE", "PID", "EPOCH", "SLOT", "DIGEST", "ACCOUNTS", "REMEMBERED", "LOG", "VERSION"];
@@ -180,9 +232,10 @@ impl<'a> Overview<'a> {
     fn notes(&self) -> Vec<String> {
         let unserved = self.cluster.grid.shard_ids().filter(|&shard| !self.serves(shard));
         let mut notes = Vec::from_iter(unserved.map(|shard| format!("shard {} does not serve", shard.0)));
+        notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
         match &self.arbiter {
             Err(error) => notes.push(error.to_string()),
-            Ok(_) if self.recorded_epoch().is_some() => {}
+            Ok(_) if self.has_every_configuration() => {}
             Ok(_) => notes.push(
                 "arbiter: for a new cluster run `clockwork init --configuration`, and for one that has run before \
                  `clockwork recover rebuild-configuration`"
@@ -192,7 +245,7 @@ impl<'a> Overview<'a> {
         for (EtcdMember { name, url, .. }, status) in &self.etcd {
             notes.extend(status.as_ref().err().map(|error| format!("cannot reach {name} at {url}: {error}")));
         }
-        for (node, report) in &self.nodes {
+        for (node, report) in self.nodes.iter().chain(&self.routers) {
             let named = |remark| format!("{}: {remark}", self.cluster.grid.name(*node));
             match report {
                 Ok(report) => notes.extend(self.remarks(*node, report).into_iter().map(named)),
@@ -202,14 +255,29 @@ impl<'a> Overview<'a> {
         notes
     }
 
-    fn remarks(&self, node: NodeId, report: &NodeReport) -> Vec<String> {
+    fn remarks(&self, process: NodeId, report: &ProcessReport) -> Vec<String> {
+        let mut remarks =
+            report.status.as_ref().map_or_else(Vec::new, |it| self.remarks_on_replica(process, it));
+        // A shard that does not serve has a note of its own.
+        let cut_off = report.forwarder.unreachable_shards.iter().filter(|&&shard| self.serves(shard));
+        let cut_off: Vec<_> = cut_off.map(|shard| format!("s{}", shard.0)).collect();
+        if !cut_off.is_empty() {
+            remarks
+                .push(format!("it reaches no serving replica of {}; check the network", cut_off.join(",")));
+        }
+        if !report.faults.is_none() {
+            remarks.push("faults are injected; `clockwork fault clear` ends them".into());
+        }
+        remarks
+    }
+
+    fn remarks_on_replica(&self, node: NodeId, status: &Status) -> Vec<String> {
         let Status { state, progress, stuck, unhealthy, members, hears, applied, drain, replicas, .. } =
-            report.status;
+            *status;
         let unheard = members.without(node) - hears;
         // Nodes that cannot hear each other cannot see this for themselves.
         let forked = self.cluster.grid.replicas_of(self.cluster.grid.shard_of(node)).filter(|peer| {
-            let theirs = self.nodes[peer.index()].1.as_ref().map(|report| report.status.applied);
-            theirs.is_ok_and(|theirs| theirs.slot == applied.slot && theirs != applied)
+            self.status_of(peer).is_some_and(|it| it.applied.slot == applied.slot && it.applied != applied)
         });
         let remarks = [
             progress.map(|progress| self.describe(progress)),
@@ -218,7 +286,11 @@ impl<'a> Overview<'a> {
             (replicas != self.cluster.grid.replicas)
                 .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
             unhealthy.map(|unhealthy| unhealthy.to_string()),
-            (state == State::Stalled)
+            (state == State::Stalled && unheard.is_empty()).then(|| {
+                "it waits for two wall clocks to bear out ledger time; check the clocks and the arbiter"
+                    .into()
+            }),
+            (state == State::Stalled && !unheard.is_empty())
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
             (state == State::Diverged)
                 .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/runbook.md".into()),
@@ -226,8 +298,6 @@ impl<'a> Overview<'a> {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")
             }),
-            (!report.faults.is_none())
-                .then(|| "faults are injected; `clockwork fault clear` ends them".into()),
         ];
         remarks.into_iter().flatten().collect()
     }
@@ -246,17 +316,21 @@ impl<'a> Overview<'a> {
     }
 }
 
-fn state(report: &Result<NodeReport, AdminError>) -> &'static str {
+fn takes_requests(found: &Found) -> bool {
+    found.as_ref().is_ok_and(|report| report.is_serving)
+}
+
+fn state(report: &Found) -> &'static str {
     match report {
-        Ok(report) if report.status.drain.is_some() => "draining",
-        Ok(report) => report.status.state.name(),
+        Ok(report) if report.is_draining() => "draining",
+        Ok(report) => report.state_name(),
         Err(AdminError::OtherVersion { .. }) => "incompatible",
         Err(_) => "down",
     }
 }
 
 /// A node that cannot be talked with has told only its version of the protocol.
-fn version(report: &Result<NodeReport, AdminError>) -> Option<String> {
+fn version(report: &Found) -> Option<String> {
     match report {
         Ok(report) => Some(report.version.clone()),
         Err(AdminError::OtherVersion { version, .. }) => Some(format!("protocol {version}")),

@@ -7,16 +7,15 @@ use arbiter::{Arbiter, ArbiterError};
 use config::Cluster;
 use harness::rig::Harness;
 use harness::{ArbiterKind, Layout};
-use types::{ArbiterRequest, ClusterId, Configuration, Ended, Epoch, Grid, HashKey, Point, Slot, UnixTime};
+use types::{ArbiterRequest, ClusterId, Configuration, Ended, Epoch, Grid, Point, ShardId, Slot, UnixTime};
 
-use crate::support::{CommandLine, PAIR, eventually};
-
-const HASH_KEY: HashKey = HashKey::new([1; 16]);
+use crate::support::{CommandLine, eventually};
 
 /// A running arbiter with a new cluster's configuration, and no nodes.
 pub fn start(arbiter_kind: ArbiterKind) -> Harness {
-    let mut harness =
-        Harness::laid_out(&Layout::small(PAIR).with_arbiter(arbiter_kind).hashed_with(HASH_KEY));
+    let mut harness = Harness::laid_out(
+        &Layout::small(Grid::new(2, 3)).hashed_with(types::HashKey::new([1; 16])).with_arbiter(arbiter_kind),
+    );
     start_again(&mut harness);
     harness
 }
@@ -35,7 +34,7 @@ pub fn configuration(cluster: &Cluster, epoch: u64, mark: u64) -> Configuration 
     Configuration {
         epoch: Epoch(epoch),
         first_slot: Slot(mark),
-        ..Configuration::genesis(cluster.id, cluster.settings, HASH_KEY)
+        ..Configuration::genesis(cluster.id, ShardId(0), cluster.settings, types::HashKey::new([1; 16]))
     }
 }
 
@@ -45,11 +44,17 @@ pub fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Config
 }
 
 pub fn read(cluster: &Cluster) -> Option<Configuration> {
-    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Read)
+    ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Read(ShardId(0)))
 }
 
 pub fn swap(cluster: &Cluster, next: Configuration) -> Option<Configuration> {
     ask(&mut *connect(cluster, "r0s0"), &ArbiterRequest::Swap(next))
+}
+
+fn stored(cluster: &Cluster) -> Vec<Configuration> {
+    let reports =
+        eventually("the arbiter's reply", || connect(cluster, "operator").report_all(cluster.grid).ok());
+    reports.into_iter().map(|report| report.configuration.unwrap()).collect()
 }
 
 fn create(cluster: &Cluster, configuration: &Configuration) -> Result<(), ArbiterError> {
@@ -104,6 +109,33 @@ on_both_backends! {
         }
     }
 
+    fn each_shard_has_its_own_epochs(_, cluster) {
+        let of_last = |epoch| Configuration { shard: ShardId(2), ..configuration(cluster, epoch, 0) };
+        let swap_last = |epoch| ask(&mut *connect(cluster, "r1s2"), &ArbiterRequest::Swap(of_last(epoch)));
+        swap(cluster, configuration(cluster, 1, 0));
+        assert_eq!(swap_last(2).unwrap().epoch, Epoch(0));
+        assert_eq!([1, 2].map(swap_last), [1, 2].map(|epoch| Some(of_last(epoch))));
+        let epochs = stored(cluster).into_iter().map(|it| (it.shard.0, it.epoch.0));
+        assert_eq!(epochs.collect::<Vec<_>>(), [(0, 1), (1, 0), (2, 2)]);
+    }
+
+    fn rival_creations_finish_an_interrupted_one_and_all_shards_get_one_key(harness, cluster) {
+        let key = |byte| types::HashKey::new([byte; 16]);
+        let create_missing = |byte| {
+            eventually("the arbiter's reply", || connect(cluster, "operator").create_missing(cluster, key(byte)).ok());
+        };
+        for begun in [None, Some(Configuration { shard: ShardId(1), ..configuration(cluster, 4, 0) })] {
+            harness.kill_everything();
+            harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
+            start_again(harness);
+            begun.iter().for_each(|begun| create(cluster, begun).unwrap());
+            thread::scope(|scope| (2..6).for_each(|byte| _ = scope.spawn(move || create_missing(byte))));
+            let stored = stored(cluster);
+            assert!(stored.iter().all(|it| it.hash_key == stored[0].hash_key));
+            assert!(begun.is_none_or(|begun| begun == stored[1]));
+        }
+    }
+
     fn a_lost_configuration_comes_back_only_by_a_create_which_never_overwrites(harness, cluster) {
         harness.kill_everything();
         harness.local().arbiters().for_each(|process| harness.wipe(process).unwrap());
@@ -116,31 +148,31 @@ on_both_backends! {
     }
 
     fn the_largest_configuration_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
-        let cuts = vec![Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") }; Grid::MAX_NODES];
-        let ended = vec![Ended { epoch: Epoch(u64::MAX), cuts }; Configuration::ENDED_KEPT];
+        let cut = Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") };
+        let ended = vec![Ended { epoch: Epoch(u64::MAX), cut }; Configuration::ENDED_KEPT];
         let (largest, mut caller) = (Configuration { ended, ..configuration(cluster, 1, 0) }, connect(cluster, "r0s0"));
         ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
         harness.kill_everything();
-        assert!(caller.report().is_err());
+        assert!(caller.report(ShardId(0)).is_err());
         start_again(harness);
-        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), Some(largest));
+        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read(ShardId(0))), Some(largest));
     }
 
     fn a_swap_that_got_no_reply_is_settled_by_the_next(harness, cluster) {
         let mut caller = connect(cluster, "r0s0");
-        ask(&mut *caller, &ArbiterRequest::Read);
+        ask(&mut *caller, &ArbiterRequest::Read(ShardId(0)));
         harness.local().arbiters().for_each(|process| harness.freeze(process));
         harness.wait_until_paused();
         assert!(caller.ask(&ArbiterRequest::Swap(configuration(cluster, 1, 1))).is_err());
         harness.local().arbiters().for_each(|process| harness.thaw(process));
         let winner = swap(cluster, configuration(cluster, 1, 2));
         assert!([1, 2].map(|mark| Some(configuration(cluster, 1, mark))).contains(&winner));
-        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read), winner);
+        assert_eq!(ask(&mut *caller, &ArbiterRequest::Read(ShardId(0))), winner);
     }
 
     fn its_clock_is_never_ahead_and_at_most_a_second_behind(_, cluster) {
         let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
-        let (before, report) = eventually("a reply", || Some((now(), connect(cluster, "r0s0").report().ok()?)));
+        let (before, report) = eventually("a reply", || Some((now(), connect(cluster, "r0s0").report(ShardId(0)).ok()?)));
         assert!(before <= report.clock + Duration::from_secs(1) && report.clock <= now());
     }
 }

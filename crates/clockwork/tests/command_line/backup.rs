@@ -35,7 +35,7 @@ fn restless(grid: Grid) -> Harness {
 
 /// Sends the requests some hundreds at a time, each until it is decided.
 fn decide_all(cluster: &Cluster, requests: &[Request]) -> Vec<Decision> {
-    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    let addresses = cluster.gateway_addresses();
     let endpoints =
         Endpoints::resolve(cluster.credentials_for(Role::Issuer).unwrap(), cluster.grid, addresses);
     let client = Client::connect(endpoints.unwrap(), Options::default()).unwrap();
@@ -109,7 +109,7 @@ fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
 
 #[test]
 fn a_backup_under_load_outlives_its_source_and_restores_to_any_number_of_shards() {
-    let mut harness = restless(Grid { replicas: 2, shards: 2 });
+    let mut harness = restless(Grid::new(2, 2));
     harness.decide(&format!("open {CARD} --balance 1000")).exits(0);
     harness.decide(&format!("hold place {CARD} --amount 300")).exits(0);
     harness.decide(&format!("control freeze {CARD}")).exits(0);
@@ -142,6 +142,16 @@ fn a_backup_under_load_outlives_its_source_and_restores_to_any_number_of_shards(
         let twice = decide_all(restored.cluster(), &[retry_of(lost); 2]);
         assert!(twice[0].position == twice[1].position && twice[0].position.slot.0 > lost.slot);
     }
+}
+
+#[test]
+fn a_backup_has_every_answer_though_the_shards_clocks_are_far_apart() {
+    let harness = Harness::with_clocks_apart(Layout::small(Grid::new(2, 2)));
+    let opened = harness.open_until_positions_run_backward();
+    harness.run("backup --to saved").exits(0);
+    let verified = harness.run("backup --verify saved --json").exits(0).json();
+    let accounts = verified["rebuilt"].as_array().unwrap().iter().map(|it| it["accounts"].as_u64().unwrap());
+    assert_eq!(accounts.sum::<u64>(), opened as u64);
 }
 
 #[test]
@@ -274,8 +284,12 @@ fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
     let restored = Harness::restored(&old.path().join("new"));
     assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
-    let record = arbiter::connect(restored.cluster(), credentials).report().unwrap().configuration.unwrap();
-    assert!(record.first_time > time, "ledger time ran backward");
+    let record = arbiter::connect(restored.cluster(), credentials)
+        .report(types::ShardId(0))
+        .unwrap()
+        .configuration
+        .unwrap();
+    assert!(record.schedule().time_of(record.first_slot) > time, "ledger time ran backward");
     decide(&old.path().join("new"), "authorize --account 1 --amount 1");
 }
 

@@ -72,7 +72,7 @@ fn the_folder_of_another_cluster_is_refused_and_left_as_it_was() {
     let folder_of = |process: Process| owner.local().data_dir(process).display();
     let layout = Layout::small(PAIR).set("nodes.r0s0.data_dir", folder_of(R0S0.into()));
     let stranger = Harness::laid_out(&layout);
-    fs::copy(format!("{}/record", folder_of(Process::Arbiter)), stranger.path().join("arbiter/record"))
+    fs::copy(format!("{}/record-0", folder_of(Process::Arbiter)), stranger.path().join("arbiter/record-0"))
         .unwrap();
 
     let owners_id = owner.cluster().id.to_string();

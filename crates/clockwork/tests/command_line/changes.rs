@@ -179,7 +179,7 @@ fn every_change_can_speak_json_and_nothing_else() {
 
 #[test]
 fn of_two_moves_at_once_each_is_in_the_file_or_is_refused() {
-    let harness = Harness::started(&Layout::small(Grid { replicas: 2, shards: 2 }));
+    let harness = Harness::started(&Layout::small(Grid::new(2, 2)));
     let folder = harness.path();
     let ran = thread::scope(|scope| {
         let start =

@@ -13,7 +13,8 @@ use types::{Grid, NodeId};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, eventually, states, status_when};
 
-const SQUARE: Grid = Grid { replicas: 2, shards: 2 };
+const SQUARE: Grid = Grid::new(2, 2);
+const KEY: types::HashKey = types::HashKey::new([1; 16]);
 const CARD: u64 = 4_242_424_242_424_242;
 const BALANCE: u64 = 0x0123_4567_89ab;
 const FLIPPED: u64 = BALANCE ^ 1 << 20;
@@ -43,23 +44,34 @@ fn flip_a_bit(harness: &Harness, node: NodeId) {
 
 /// A cluster in which the first replica of the card's shard has a wrong balance, and that shard's replicas.
 fn with_a_flipped_bit(layout: Layout) -> (Harness, [NodeId; 2]) {
-    let key = types::HashKey::new([1; 16]);
     // A failover before the bit is noticed would leave only one replica, and nothing to compare it with.
     let harness =
-        Harness::started(&layout.hashed_with(key).set("crash_after", 5_000).set("hung_after", 30_000));
+        Harness::started(&layout.hashed_with(KEY).set("crash_after", 5_000).set("hung_after", 30_000));
     harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
     harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
     let replicas: Vec<_> = SQUARE
-        .replicas_of(types::ShardMap::new(key, SQUARE.shards).shard_for(types::AccountId(CARD)))
+        .replicas_of(types::ShardMap::new(KEY, SQUARE.shards).shard_for(types::AccountId(CARD)))
         .iter()
         .collect();
     flip_a_bit(&harness, replicas[0]);
     (harness, [replicas[0], replicas[1]])
 }
 
+/// Both replicas raise the alarm and the card gets no decision, while the other shard goes on.
+fn expect_only_their_shard_to_stop(harness: &Harness, replicas: [NodeId; 2]) {
+    let state_of = |node| if replicas.contains(&node) { "diverged" } else { "serving" };
+    let expected: Vec<_> = SQUARE.nodes().iter().map(state_of).collect();
+    status_when(harness.path(), "the alarm", |status| states(status) == expected);
+    let code = harness.run(&format!("balance --account {CARD}")).code;
+    assert!(matches!(code, Some(4 | 5)), "the card's request was neither refused nor unknown: {code:?}");
+    let other = types::ShardId(1 - SQUARE.shard_of(replicas[0]).0);
+    let unopened = types::ShardMap::new(KEY, SQUARE.shards).accounts_of(other, CARD).next().unwrap();
+    harness.decide(&format!("balance --account {}", unopened.0)).exits(3);
+}
+
 /// The runbook's comparison: the lines in which each replica's listing differs from the other's.
 fn differences(harness: &Harness, replicas: [NodeId; 2]) -> [Vec<String>; 2] {
-    status_when(harness.path(), "the alarm", |status| states(status) == ["diverged"; 4]);
+    expect_only_their_shard_to_stop(harness, replicas);
     let inspect = |node, options: &str| harness.run(&format!("inspect {} {options}", SQUARE.name(node)));
     let listings = eventually("both folders to be at rest", || {
         let ends = replicas.map(|node| inspect(node, "--json").json()["log"]["end"]["slot"].as_u64());
@@ -102,7 +114,7 @@ fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked
     // A restart alone must not pick a winner.
     harness.kill_together(SQUARE.nodes().iter());
     SQUARE.nodes().iter().for_each(|node| harness.start(node).unwrap());
-    status_when(harness.path(), "the alarm again", |status| states(status) == ["diverged"; 4]);
+    expect_only_their_shard_to_stop(&harness, replicas);
 
     harness.kill_together(SQUARE.nodes().iter());
     fs::rename(harness.local().data_dir(replicas[0]), harness.path().join("diverged")).unwrap();

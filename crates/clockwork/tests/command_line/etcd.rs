@@ -7,7 +7,7 @@ use config::{Backend, Cluster, Etcd};
 use harness::rig::Harness;
 use harness::{ArbiterKind, Process};
 use serde_json::Value;
-use types::{ArbiterRequest, ClusterId};
+use types::{ArbiterRequest, ClusterId, ShardId};
 
 use crate::arbiters::{ask, configuration, connect, read, start, swap};
 use crate::support::{Background, CommandLine, clockwork, decide, eventually, status_when};
@@ -60,7 +60,7 @@ fn a_member_that_is_cut_off_from_the_others_shows_no_old_configuration() {
     let _cut_off = Background::start(harness.path(), command);
     assert_eq!(swap(cluster, configuration(cluster, 1, 0)), Some(configuration(cluster, 1, 0)));
     for _ in 0..3 {
-        assert!(connect(through_etcd0, "r0s0").report().is_err());
+        assert!(connect(through_etcd0, "r0s0").report(ShardId(0)).is_err());
         assert_eq!(read(cluster), Some(configuration(cluster, 1, 0)));
     }
 }
@@ -86,10 +86,10 @@ fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_
     let gateway = cluster.certificates.folder.holder("gateway");
     let as_gateway =
         changed(cluster, |etcd| (etcd.files.certificate, etcd.files.key) = (gateway.clone(), gateway));
-    assert!(connect(&as_gateway, "gateway").report().is_err());
+    assert!(connect(&as_gateway, "gateway").report(ShardId(0)).is_err());
     let other_authority =
         changed(cluster, |etcd| etcd.files.authorities = cluster.certificates.folder.authorities());
-    assert!(connect(&other_authority, "r0s0").report().is_err());
+    assert!(connect(&other_authority, "r0s0").report(ShardId(0)).is_err());
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::support::{
     Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
 };
 
-const GRID: Grid = Grid { replicas: 2, shards: 2 };
+const GRID: Grid = Grid::new(2, 2);
 const TERMS: &str = "--accounts 2000 --opening-balance 100000 --limit 0";
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -91,7 +91,7 @@ fn follow_through(harness: &mut Harness, feed: &mut Vec<Line>, fault: impl FnOnc
 }
 
 fn replica(number: u8) -> NodeSet {
-    GRID.nodes().filter(|node| GRID.replica_set_of(node) == number)
+    GRID.nodes().filter(|node| GRID.replica_of(node).0 == number)
 }
 
 fn bring_back(harness: &mut Harness, nodes: NodeSet) {
@@ -190,6 +190,88 @@ fn the_end_of_the_feed_never_comes_from_a_replica_that_was_evicted_and_does_not_
     });
     assert_eq!(everything.iter().map(|line| line.balance).collect::<Vec<_>>(), [100, 107]);
     assert_eq!(from_now, "");
+}
+
+/// The slot of each shard's last entry, once both its replicas have applied it.
+fn last_entries(harness: &Harness) -> Vec<u64> {
+    let cluster = harness.cluster();
+    eventually("the replicas to be level", || {
+        let reach = harness.run("feed --reach --no-scrub --json").json();
+        let slots = reach["nodes"].as_array()?.iter().map(|node| node["newest_slot"].as_u64());
+        let slots: Vec<u64> = slots.collect::<Option<_>>()?;
+        let (first, second) = slots.split_at(cluster.grid.shards.into());
+        (first == second).then(|| first.to_vec())
+    })
+}
+
+#[test]
+fn an_idle_shard_writes_only_while_a_reader_holds_back_a_change() {
+    let harness = start(Grid::new(2, 3), "1MiB");
+    let changed_since = |before: &[u64]| {
+        thread::sleep(Duration::from_millis(500));
+        last_entries(&harness).iter().zip(before).filter(|(now, before)| now != before).count()
+    };
+    let at_first = last_entries(&harness);
+    harness.decide("open --account 1 --balance 41").exits(0);
+    assert_eq!(changed_since(&at_first), 1, "nobody reads");
+
+    let mut reader = Background::start(harness.path(), "feed --from start");
+    reader.wait_for(r#""balance":41"#);
+    assert_eq!(changed_since(&at_first), 3, "the change had to wait for every shard");
+    let level = last_entries(&harness);
+    assert_eq!(changed_since(&level), 0, "the reader needs nothing");
+
+    // These are more pages than a reader fetches ahead, and the merge has no use for any of them.
+    (0..20).for_each(|_| assert_eq!(harness.balance(), 41));
+    assert_eq!(changed_since(&level), 1, "reads are not in the feed");
+    harness.decide("credit --account 1 --amount 1").exits(0);
+    reader.wait_for(r#""balance":42"#);
+}
+
+#[test]
+fn empty_entries_survive_a_restart_and_are_fetched_for_a_new_disk() {
+    let mut harness = start(GRID, "1MiB");
+    let mut reader = Background::start(harness.path(), "feed --from start");
+    harness.decide("open --account 1 --balance 0").exits(0);
+    for balance in 1..=5 {
+        harness.decide("credit --account 1 --amount 1").exits(0);
+        reader.wait_for(&format!(r#""balance":{balance}"#));
+    }
+    drop(reader);
+    harness.run("backup --to saved").exits(0);
+    harness.run("backup --verify saved").exits(0);
+    harness.kill_together(GRID.nodes().iter());
+    for node in GRID.nodes().iter() {
+        let folder = harness.local().data_dir(node);
+        harness.run(&format!("inspect {}", folder.display())).exits(0);
+    }
+    bring_back(&mut harness, GRID.nodes());
+    harness.kill_together(replica(0).iter());
+    replica(0).iter().for_each(|node| harness.wipe(node).unwrap());
+    bring_back(&mut harness, replica(0));
+    wait_until_every_node_has_all(&harness);
+    harness.kill_together(replica(1).iter());
+    assert!(read(&harness, "--from start").iter().map(|line| line.balance).eq(0..=5));
+}
+
+#[test]
+fn now_is_after_every_answer_and_before_every_new_request_though_the_shards_clocks_are_far_apart() {
+    let harness = Harness::with_clocks_apart(Layout::small(GRID).set("feed_bytes", "4MiB"));
+    let opened = harness.open_until_positions_run_backward();
+    assert_eq!(read(&harness, "--from start").len(), opened);
+
+    let credit_all = || {
+        (1..=opened).for_each(|account| {
+            _ = harness.decide(&format!("credit --account {account} --amount 7")).exits(0)
+        })
+    };
+    credit_all();
+    let mut reader = Background::start(harness.path(), "feed --from now");
+    let began = reader.wait_for("reading the feed from ");
+    let from = began.split("reading the feed from ").nth(1).unwrap().split_whitespace().next().unwrap();
+    credit_all();
+    let balances: Vec<_> = read(&harness, &format!("--from {from}")).iter().map(|it| it.balance).collect();
+    assert_eq!(balances, vec![14; opened]);
 }
 
 /// The options of `move` that put the node on another loopback address.

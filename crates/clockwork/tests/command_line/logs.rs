@@ -7,7 +7,7 @@ use types::{Grid, NodeId};
 
 use crate::support::{Background, CommandLine, R1S0, eventually};
 
-const TRIO: Grid = Grid { replicas: 3, shards: 1 };
+const TRIO: Grid = Grid::new(3, 1);
 const R2S0: NodeId = NodeId(2);
 const JSON: (&str, &str) = ("CLOCKWORK_LOG_FORMAT", "json");
 

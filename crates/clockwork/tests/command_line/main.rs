@@ -17,5 +17,6 @@ mod monitoring;
 mod operating;
 mod parts;
 mod requests;
+mod routers;
 mod shipping;
 mod support;

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use harness::rig::Harness;
 use harness::{Layout, Process};
 use rand::{RngCore, SeedableRng};
-use types::{NodeId, NodeSet};
+use types::{Grid, NodeId, NodeSet};
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, eventually};
 
@@ -83,6 +83,24 @@ fn the_metrics_show_a_fault_of_the_disk_until_it_is_cleared() {
     assert_eq!(metric(&harness, R0S0, "faults_injected"), 1.0);
     harness.run("fault clear").exits(0);
     assert_eq!(metric(&harness, R0S0, "faults_injected"), 0.0);
+}
+
+#[test]
+fn the_metrics_show_a_skew_against_other_shards_and_a_shard_out_of_reach() {
+    let mut harness = Harness::started(&Layout::small(Grid { replicas: 1, shards: 2, routers: 1 }));
+    let (lone, router) = (NodeId(1), NodeId::router(0));
+    let wait_for_skew = |harness: &Harness, range: std::ops::Range<f64>| {
+        eventually("the skew", || range.contains(&metric(harness, lone, "skew_seconds")).then_some(()));
+    };
+    harness.run("fault clock r0s1 --skew-micros 50000").exits(0);
+    wait_for_skew(&harness, -0.06..-0.04);
+    harness.run("fault clear").exits(0);
+    wait_for_skew(&harness, -0.0005..0.0005);
+
+    assert_eq!([lone, router].map(|process| metric(&harness, process, "entry_point")), [0.0, 1.0]);
+    harness.kill(lone);
+    let line = "\nclockwork_router_shard_unreachable{shard=\"1\"} 1";
+    eventually(line, || get(&harness, router, "/metrics").filter(|(_, page)| page.contains(line)));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use config::Cluster;
 use harness::rig::Harness;
 use harness::{Layout, Process};
 use serde_json::{Value, json};
-use types::{Grid, NodeId, NodeSet};
+use types::{Grid, NodeId, NodeSet, ShardId};
 
 use crate::support::{CommandLine, PAIR, R0S0, R1S0, clockwork, eventually, states, status_when};
 
@@ -68,14 +68,16 @@ fn init_chooses_other_timing_for_a_network_unless_told() {
     let timing = |hosts: &str, more: &str| {
         let folder = tempfile::tempdir().unwrap();
         clockwork(folder.path(), &format!("init --hosts {hosts} --arbiter 192.0.2.9 {more}")).exits(0);
-        let Cluster { settings, tuning, .. } = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
-        (settings.slot_micros, tuning.crash_after)
+        let Cluster { settings, tuning, send_window_budget_per_s, .. } =
+            Cluster::load(&folder.path().join("cluster.toml")).unwrap();
+        (settings.slot_micros, tuning.crash_after, tuning.skew_bound_micros, send_window_budget_per_s)
     };
-    let ten = ["192.0.2.1,192.0.2.2"; 5].join(",");
-    assert_eq!(timing("localhost,127.0.0.2", ""), (1_000, 50));
-    assert_eq!(timing("192.0.2.1,192.0.2.2", ""), (1_000, 70));
-    assert_eq!(timing(&ten, ""), (2_000, 35));
-    assert_eq!(timing(&ten, "--set slot_micros=500"), (500, 140));
+    let [eight, sixteen] = [4, 8].map(|shards| vec!["192.0.2.1,192.0.2.2"; shards].join(","));
+    assert_eq!(timing("localhost,127.0.0.2", ""), (1_000, 50, 500, 50_000));
+    assert_eq!(timing("192.0.2.1,192.0.2.2", ""), (1_000, 70, 1_500, 35_000));
+    assert_eq!(timing(&sixteen, ""), (2_000, 35, 1_500, 35_000));
+    assert_eq!(timing(&sixteen, "--set slot_micros=500"), (500, 140, 1_500, 35_000));
+    assert_eq!(timing(&eight, &format!("--routers {sixteen}")), (1_000, 70, 1_500, 65_000));
 }
 
 #[test]
@@ -104,7 +106,7 @@ fn init_warns_of_a_member_of_etcd_that_would_vouch_for_its_own_machines_clock() 
 fn init_creates_the_configuration_itself_when_the_arbiter_is_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
     clockwork(folder.path(), "init --hosts localhost,localhost --arbiter localhost").exits(0);
-    assert!(folder.path().join("arbiter/record").is_file());
+    assert!(folder.path().join("arbiter/record-0").is_file());
 }
 
 #[test]
@@ -184,6 +186,30 @@ fn going_on_without_a_lost_replica_takes_a_stuck_shard_and_explicit_consent() {
 }
 
 #[test]
+fn a_loss_is_accepted_for_the_shards_that_are_named_or_else_for_all_that_wait() {
+    let grid = Grid::new(2, 4);
+    let mut harness = Harness::started(&Layout::small(grid));
+    harness.run("recover accept-loss").fails_with("no shard that answers is waiting");
+    harness.run("recover accept-loss --shard 0,4").fails_with("there is no shard 4");
+
+    // Only shard 0 gets both its replicas back.
+    harness.kill_everything();
+    harness.start(Process::Arbiter).unwrap();
+    let survivors: NodeSet = (0..5).map(NodeId).collect();
+    survivors.iter().for_each(|node| harness.start(node).unwrap());
+    harness.wait_until_in_service(grid.replicas_of(ShardId(0))).unwrap();
+    let waits = |status: &Value, shard: u16| has_note(status, &format!("waits for r1s{shard}"));
+    status_when(harness.path(), "three shards to wait", |status| (1..4).all(|shard| waits(status, shard)));
+    harness.run("recover accept-loss").says("shard 3 waits for r1s3").fails_with("add --shard 1,2,3 --lose");
+
+    let both = harness.run("recover accept-loss --shard 0,1 --lose-acknowledged-answers");
+    both.says("Shard 1 waits no longer").fails_with("shard 0 is not waiting");
+    harness.run("recover accept-loss").fails_with("add --shard 2,3 --lose");
+    harness.run("recover accept-loss --lose-acknowledged-answers").exits(0);
+    harness.wait_until_in_service(survivors).unwrap();
+}
+
+#[test]
 fn a_replica_that_runs_is_not_given_up_because_another_cannot_hear_it() {
     let mut harness = Harness::serving();
     harness.run("fault partition r0s0,arbiter r1s0").exits(0);
@@ -240,10 +266,35 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
 }
 
 #[test]
+fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_left() {
+    let grid = Grid::new(2, 2);
+    let mut harness = Harness::started(&Layout::small(grid));
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.kill(NodeId(2));
+    harness.start(Process::Arbiter).unwrap();
+    status_when(harness.path(), "the arbiter", |status| status["arbiter_state"] == "no configuration");
+    let partly = harness.run("recover rebuild-configuration");
+    partly.says("again, for shard 1").fails_with("--risk-lost-answers-without r1s0");
+
+    // Shard 1 can fail over again, which takes it to an epoch that must not be replaced.
+    harness.kill(NodeId(3));
+    status_when(harness.path(), "r0s1 to go on alone", |status| {
+        status["nodes"][1]["report"]["status"]["reason"] == "no frames from r1s1 (seen by r0s1)"
+    });
+    harness.start(NodeId(2)).unwrap();
+    status_when(harness.path(), "r1s0 to read its disk", |status| {
+        status["nodes"][2]["epoch"].as_u64() > Some(0)
+    });
+    let rest = harness.run("recover rebuild-configuration").exits(0).says("again, for shard 0");
+    assert!(!rest.stdout.contains("shard 1"), "{rest:?}");
+    harness.start(NodeId(3)).unwrap();
+    harness.wait_until_in_service(grid.nodes()).unwrap();
+}
+
+#[test]
 fn status_fails_exactly_while_some_shard_does_not_serve() {
     for (min_copies, exit_with_one_down) in [(1, 0), (2, 1)] {
-        let mut harness =
-            Harness::started(&Layout::small(Grid { replicas: 2, shards: 2 }).set("min_copies", min_copies));
+        let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).set("min_copies", min_copies));
         let exits = |harness: &Harness, code: i32| {
             eventually("the exit code", || {
                 let run = harness.run("status --json");
@@ -256,4 +307,35 @@ fn status_fails_exactly_while_some_shard_does_not_serve() {
         harness.kill(NodeId(3));
         harness.run("status").exits(1).says("shard 1 does not serve");
     }
+}
+
+#[test]
+fn status_gives_each_shard_its_own_epoch_and_lists_the_routers() {
+    let grid = Grid { replicas: 2, shards: 2, routers: 2 };
+    let mut harness =
+        Harness::started(&Layout::small(grid).set("crash_after", 700).set("hung_after", 10_000));
+    harness.run("wait").exits(0).says("and every router");
+    let before = harness.run("status --json").exits(0).json();
+    let column = |status: &Value, list: &str, key: &str| {
+        Value::from_iter(status[list].as_array().unwrap().iter().map(|row| row[key].clone()))
+    };
+    assert_eq!(column(&before, "nodes", "shard"), json!([0, 1, 0, 1]));
+    assert_eq!(column(&before, "shards", "members"), json!([["r0s0", "r1s0"], ["r0s1", "r1s1"]]));
+    assert_eq!(column(&before, "routers", "name"), json!(["router0", "router1"]));
+    assert_eq!(before["routers"][1]["pid"], harness.local().pid(NodeId::router(1)).unwrap());
+    assert_eq!(before["spares"], json!([]));
+
+    harness.kill("r0s1");
+    let after =
+        status_when(harness.path(), "the failover", |it| it["shards"][1]["members"] == json!(["r1s1"]));
+    assert!(after["epoch"].as_u64() > before["epoch"].as_u64());
+    assert_eq!(after["shards"][0], before["shards"][0]);
+
+    harness.run("fault disk router0 full").fails_with("a router has no disk");
+    harness.run("fault partition router0 r0s0,r1s0").exits(0);
+    status_when(harness.path(), "the cut", |it| has_note(it, "router0: it reaches no serving replica of s0"));
+    harness.run("drain router1").fails_with("no router would reach every shard");
+    harness.run("fault clear routers,s0").exits(0);
+    harness.kill_together(["router0", "router1"]);
+    harness.run("status").exits(1).says("no router serves");
 }

@@ -12,6 +12,7 @@ use rustix::process::Signal;
 use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, decide, states, status_when};
 
 const NODE: &str = "clockwork-node@.service";
+const ROUTER: &str = "clockwork-router@.service";
 const ARBITER: &str = "clockwork-arbiter.service";
 const EDGE: &str = "clockwork-edge.service";
 
@@ -43,7 +44,7 @@ fn start(name: &str, instance: &str, etc: &Path) -> Background {
 #[test]
 fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() {
     let folder = tempfile::tempdir().unwrap();
-    for name in [NODE, ARBITER, EDGE] {
+    for name in [NODE, ROUTER, ARBITER, EDGE] {
         let file = folder.path().join(name.replace('@', "@r0s0"));
         fs::write(&file, unit(name, folder.path())).unwrap();
         let analyze = |words: &[&str]| {
@@ -61,11 +62,12 @@ fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() 
 
 #[test]
 fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
-    let harness = Harness::laid_out(&Layout::small(PAIR));
+    let harness = Harness::laid_out(&Layout::small(types::Grid { routers: 1, ..PAIR }));
     let etc = harness.path();
     harness.run("certificate issue edge --role issuer --host 127.0.0.1").exits(0);
     let mut edge = start(EDGE, "", etc);
     let [_first, mut second] = ["r0s0", "r1s0"].map(|name| start(NODE, name, etc));
+    let mut router = start(ROUTER, "router0", etc);
     let mut arbiter = start(ARBITER, "", etc);
     edge.wait_for("Serving HTTP at https://");
     decide(etc, "open --account 1 --balance 1000").exits(0);
@@ -74,6 +76,7 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
     assert!(edge.end_with(Signal::TERM).success());
     second.end_with(Signal::TERM);
     assert_eq!(decide(etc, "authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+    assert!(router.end_with(Signal::TERM).success());
     arbiter.end_with(Signal::TERM);
 }
 

@@ -15,11 +15,11 @@ use serde_json::Value;
 use types::{Grid, NodeId};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_clockwork");
-pub const PAIR: Grid = Grid { replicas: 2, shards: 1 };
+pub const PAIR: Grid = Grid::new(2, 1);
 pub const R0S0: NodeId = NodeId(0);
 pub const R1S0: NodeId = NodeId(1);
 /// Only a test that fails waits this long.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// What a finished command left.
 #[derive(Debug)]
@@ -116,7 +116,7 @@ pub fn new_id() -> String {
 
 #[track_caller]
 pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = found() {
             return found;
@@ -126,7 +126,7 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// The first `status --json` for which `holds`.
+/// The first `status --json` for which `holds` is true.
 #[track_caller]
 pub fn status_when(folder: &Path, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
     eventually(what, || {
@@ -142,6 +142,14 @@ pub fn states(status: &Value) -> Vec<&str> {
 
 pub fn signal(pid: u64, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+pub fn wait_until_stopped(pid: u32) {
+    let is_stopped = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("status")).is_ok_and(|status| status.contains("(stopped)"))
+    };
+    let tasks = || fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    eventually("a pause", || tasks().all(is_stopped).then_some(()));
 }
 
 /// Whether the process exists, even if only as a zombie that nobody has reaped.
@@ -232,6 +240,10 @@ pub trait CommandLine {
     fn laid_out(layout: &Layout) -> Self;
     /// A cluster whose nodes all serve, and that has no accounts.
     fn started(layout: &Layout) -> Self;
+    /// Two shards of two replicas, of which shard 0's slot clocks are 0.9 s ahead of shard 1's.
+    fn with_clocks_apart(layout: Layout) -> Self;
+    /// Opens accounts from 1 on, until one is given an earlier slot than the one before it. Returns how many that took.
+    fn open_until_positions_run_backward(&self) -> usize;
     /// Two serving replicas, on which account 1 has 1,000.
     fn serving() -> Self;
     /// The cluster that a restore has made in `folder`, once all its nodes serve.
@@ -247,11 +259,27 @@ pub trait CommandLine {
 
 impl CommandLine for Harness {
     fn laid_out(layout: &Layout) -> Self {
-        Self::create(Path::new(BINARY), &env::temp_dir(), "test", layout).unwrap().with_timeout(PATIENCE)
+        Self::create(Path::new(BINARY), &env::temp_dir(), "test", layout).unwrap().with_timeout(TIMEOUT)
     }
 
     fn started(layout: &Layout) -> Self {
         in_service(Self::laid_out(layout))
+    }
+
+    fn with_clocks_apart(layout: Layout) -> Self {
+        let harness = Self::started(&layout.set("allow_faults", true));
+        harness.run("fault clock r0s0,r1s0 --skew-micros 900000").exits(0);
+        harness
+    }
+
+    fn open_until_positions_run_backward(&self) -> usize {
+        let (mut opened, mut last) = (0, 0);
+        eventually("a later request to get an earlier position", || {
+            opened += 1;
+            let answer = self.decide(&format!("open --account {opened} --balance 0")).exits(0).json();
+            let slot = answer["slot"].as_u64().unwrap();
+            (slot < std::mem::replace(&mut last, slot)).then_some(opened)
+        })
     }
 
     fn serving() -> Self {
@@ -261,18 +289,11 @@ impl CommandLine for Harness {
     }
 
     fn restored(folder: &Path) -> Self {
-        in_service(Self::resume(Path::new(BINARY), folder).unwrap().with_timeout(PATIENCE))
+        in_service(Self::resume(Path::new(BINARY), folder).unwrap().with_timeout(TIMEOUT))
     }
 
     fn wait_until_paused(&self) {
-        for pid in self.local().processes().filter_map(|process| self.local().pid(process)) {
-            let is_stopped = |task: fs::DirEntry| {
-                fs::read_to_string(task.path().join("status"))
-                    .is_ok_and(|status| status.contains("(stopped)"))
-            };
-            let tasks = || fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-            eventually("a pause", || tasks().all(is_stopped).then_some(()));
-        }
+        self.local().processes().filter_map(|process| self.local().pid(process)).for_each(wait_until_stopped);
     }
 
     fn run(&self, line: &str) -> Ran {
@@ -300,6 +321,6 @@ impl CommandLine for Harness {
 
 fn in_service(mut harness: Harness) -> Harness {
     harness.start_all().unwrap();
-    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
+    harness.wait_until_in_service(harness.cluster().grid.processes()).unwrap();
     harness
 }

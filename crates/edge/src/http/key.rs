@@ -38,7 +38,7 @@ impl FromStr for Key {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let hexadecimal = || Uuid::try_parse(text).ok().map(|uuid| Self(RequestId(uuid.as_u128())));
         let key = match text.len() {
-            // Its 26 characters have room for 130 bits, and the library would drop the first two.
+            // Its 26 characters have space for 130 bits, and the library would drop the first two.
             ulid::ULID_LEN if text < "8" => Ulid::from_string(text).ok().map(|ulid| Self(RequestId(ulid.0))),
             uuid::fmt::Simple::LENGTH => hexadecimal(),
             uuid::fmt::Hyphenated::LENGTH => hexadecimal().filter(|key| key.uuid_v7().is_some()),

@@ -1,4 +1,4 @@
-//! One connection: messages are read as fast as there is room for their responses, which leave as they are ready.
+//! One connection: messages are read as fast as there is space for their responses, which leave as they are ready.
 
 use std::io;
 use std::pin::pin;
@@ -41,7 +41,7 @@ async fn read_requests(
     closing: &Closing,
 ) -> io::Result<()> {
     let (mut bytes, mut is_closing) = (Vec::new(), pin!(closing.announced()));
-    while let Ok(room) = responses.clone().reserve_owned().await {
+    while let Ok(permit) = responses.clone().reserve_owned().await {
         let length = tokio::select! {
             biased;
             () = &mut is_closing => break,
@@ -51,12 +51,12 @@ async fn read_requests(
         timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await??;
         match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
             Step::Ask(order, draft) => {
-                ask(caller, &order, move |reply| _ = room.send(draft.complete(&reply)));
+                ask(caller, &order, move |reply| _ = permit.send(draft.complete(&reply)));
             }
-            Step::Respond(response) => _ = room.send(response),
+            Step::Respond(response) => _ = permit.send(response),
             Step::Object(response) => {
                 caller.count_malformed();
-                room.send(response);
+                permit.send(response);
             }
             Step::Ignore => {}
             Step::HangUp => {

@@ -1,4 +1,4 @@
-//! Finds stored responses: one hash table for each stretch of ID time.
+//! Finds stored responses: one hash table for each range of ID time.
 //!
 //! Almost every request has an ID made just now, so the one or two tables in use stay in the cache, and the
 //! horizon frees a whole table at a time.
@@ -14,7 +14,7 @@ use crate::region::{Address, prefetch_batch};
 use crate::undo::{Array, Map, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
-/// What a segment is charged besides its cells: its head, its places in a directory, and a bucket's own
+/// What a segment is charged besides its cells: its header, its places in a directory, and a bucket's own
 /// bookkeeping, since at a low rate each bucket has just one segment.
 const SEGMENT_OVERHEAD: usize = 160;
 /// What a stray is charged, in a tree whose nodes are half full.
@@ -232,7 +232,7 @@ impl Buckets {
         *self.count += 1;
     }
 
-    /// What inserting the key would take. `None` if nothing makes room for it.
+    /// What inserting the key would take. `None` if nothing makes space for it.
     #[inline]
     pub fn need(&self, key: &RequestKey) -> Option<Need> {
         let Some(place) = self.place_of(key) else {
@@ -249,11 +249,11 @@ impl Buckets {
     }
 
     #[inline]
-    pub fn has_room_for(&self, need: Need) -> bool {
+    pub fn has_space_for(&self, need: Need) -> bool {
         self.used_bytes() as usize + need.bytes <= self.budget
     }
 
-    /// There must be room for the key's [`Self::need`].
+    /// There must be space for the key's [`Self::need`].
     #[inline]
     pub fn insert(&mut self, key: &RequestKey, offset: usize) {
         let bucket = self.bucket_of(key.id.millis());
@@ -291,7 +291,7 @@ impl Buckets {
         for (key, offset) in batch.drain(..) {
             if let Some(vacancy) = self.visit_candidates(&key, |_| ()) {
                 self.fill(vacancy, &key, offset);
-            } else if self.need(&key).is_some_and(|need| self.has_room_for(need)) {
+            } else if self.need(&key).is_some_and(|need| self.has_space_for(need)) {
                 self.insert(&key, offset);
             } else {
                 return Err(Malformed("the checkpoint's IDs do not fit in id_memory"));

@@ -8,7 +8,7 @@
 //! and the buckets are exactly what a loader builds from the pages and the horizon.
 //!
 //! An ID from the future must be kept until its own time is a retry window old. It shares a page only with
-//! others like it, and opens no table by itself, so it does not take the room of the timely ones.
+//! others like it, and opens no table by itself, so it does not take the space of the timely ones.
 
 mod buckets;
 mod pages;
@@ -36,7 +36,7 @@ const BUCKETS_SHARE: usize = 1;
 /// page that much longer.
 const TIMELY_PART_OF_WINDOW: u64 = 32;
 
-/// What is remembered under one account and ID.
+/// What the table has under one account and ID.
 pub struct Recalled {
     pub original: Option<Offset>,
     pub reversal: Option<Offset>,
@@ -47,8 +47,8 @@ pub struct Recalled {
 #[derive(Clone, Copy)]
 pub struct Offset(usize);
 
-/// Proof that there is room for one stored response. It is almost always right where the search for its ID ended.
-pub struct Room {
+/// Proof that there is space for one stored response. It is almost always right where the search for its ID ended.
+pub struct Reservation {
     stream: Stream,
     vacancy: Option<Vacancy>,
 }
@@ -119,20 +119,20 @@ impl IdempotencyTable {
         if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
     }
 
-    /// Makes room for one stored response with this key, or returns the refusal.
+    /// Makes space for one stored response with this key, or returns the refusal.
     #[inline(always)]
-    pub fn make_room(
+    pub fn reserve(
         &mut self,
         key: &RequestKey,
         recalled: &Recalled,
         now_millis: u64,
-    ) -> Result<Room, Outcome> {
+    ) -> Result<Reservation, Outcome> {
         let is_early = key.id.millis() > now_millis + self.retry_window_millis / TIMELY_PART_OF_WINDOW;
         let stream = if is_early { Stream::Early } else { Stream::Timely };
         if recalled.vacancy.is_some() && self.pages.obstacle(stream).is_none() {
-            return Ok(Room { stream, vacancy: recalled.vacancy });
+            return Ok(Reservation { stream, vacancy: recalled.vacancy });
         }
-        self.forget_until_it_fits(key, stream, now_millis).map(|()| Room { stream, vacancy: None })
+        self.forget_until_it_fits(key, stream, now_millis).map(|()| Reservation { stream, vacancy: None })
     }
 
     #[cold]
@@ -152,7 +152,7 @@ impl IdempotencyTable {
             let need = self.buckets.need(key).filter(|need| !need.is_lopsided).ok_or(Outcome::OVERLOADED)?;
             let obstacle = match self.pages.obstacle(stream) {
                 Some(millis) => millis,
-                None if self.buckets.has_room_for(need) => return Ok(()),
+                None if self.buckets.has_space_for(need) => return Ok(()),
                 None => self.buckets.oldest().expect("an empty pool has room"),
             };
             self.move_horizon(self.horizon_past(obstacle, now_millis).ok_or(Outcome::OVERLOADED)?);
@@ -176,7 +176,7 @@ impl IdempotencyTable {
     #[inline(always)]
     pub fn remember(
         &mut self,
-        Room { stream, vacancy }: Room,
+        Reservation { stream, vacancy }: Reservation,
         key: &RequestKey,
         stored_response: &StoredResponse,
     ) {
@@ -194,8 +194,8 @@ impl IdempotencyTable {
         }
     }
 
-    /// Remembers another shard's stored response, unless it is too old by then. The error is the refusal for lack of
-    /// room.
+    /// Inserts another shard's stored response, unless it is too old by then. The error is the refusal for lack of
+    /// space.
     pub fn adopt(
         &mut self,
         hash_key: &HashKey,
@@ -203,8 +203,8 @@ impl IdempotencyTable {
         now_millis: u64,
     ) -> Result<(), Outcome> {
         let key = RequestKey::new(hash_key, stored_response.account, stored_response.id);
-        match self.recall(&key).and_then(|recalled| self.make_room(&key, &recalled, now_millis)) {
-            Ok(room) => self.remember(room, &key, stored_response),
+        match self.recall(&key).and_then(|recalled| self.reserve(&key, &recalled, now_millis)) {
+            Ok(reservation) => self.remember(reservation, &key, stored_response),
             Err(Outcome::TOO_OLD) => {}
             Err(refusal) => return Err(refusal),
         }

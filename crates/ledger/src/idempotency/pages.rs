@@ -1,6 +1,6 @@
 //! Stored responses in the order of their arrival, in a pool of pages.
 //!
-//! A page only grows, and is the same on every copy. So it is a part of a checkpoint just as it is, and once
+//! A page only grows, and is the same on every replica. So it is a part of a checkpoint just as it is, and once
 //! it is full it is written only once.
 //!
 //! A page can be forgotten only when its newest ID can. So IDs from the future fill pages of their own, and
@@ -44,7 +44,7 @@ struct Page {
     stored: Option<(usize, Digest)>,
 }
 
-/// A page's number is the same on every copy. Its *place* in the pool is not.
+/// A page's number is the same on every replica. Its *place* in the pool is not.
 pub struct Pages {
     bytes: Array<Region<u8>>,
     page_bytes: usize,
@@ -128,15 +128,15 @@ impl Pages {
 
     /// The place of the stream's last page, if another stored response fits there.
     #[inline]
-    fn place_with_room(&self, stream: Stream) -> Option<usize> {
+    fn place_with_space(&self, stream: Stream) -> Option<usize> {
         self.filling[stream as usize]
-            .filter(|&place| self.pages[place].length + StoredResponse::ROOM <= self.page_bytes)
+            .filter(|&place| self.pages[place].length + StoredResponse::MAX_BYTES <= self.page_bytes)
     }
 
-    /// If there is no room for a stored response: the time of the newest ID that must be forgotten to make some.
+    /// If there is no space for a stored response: the time of the newest ID that must be forgotten to make some.
     #[inline]
     pub fn obstacle(&self, stream: Stream) -> Option<u64> {
-        (self.place_with_room(stream).is_none() && self.live.len() == self.page_count)
+        (self.place_with_space(stream).is_none() && self.live.len() == self.page_count)
             .then(|| self.full.keys().next().expect("there are more pages than streams").0)
     }
 
@@ -152,13 +152,13 @@ impl Pages {
     #[inline(always)]
     pub fn append(&mut self, stream: Stream, stored_response: &StoredResponse) -> usize {
         let place = self
-            .place_with_room(stream)
+            .place_with_space(stream)
             .unwrap_or_else(|| self.turn_page(stream, self.next_number(), Origin::of(stored_response)));
         let page = self.pages.edit(place);
         let offset = place * self.page_bytes + page.length;
         Address::of(&self.bytes[offset]).lines_on(PREFETCH_LINES).prefetch();
-        page.length +=
-            stored_response.encode(page.origin, self.bytes.edit_span(offset..offset + StoredResponse::ROOM));
+        page.length += stored_response
+            .encode(page.origin, self.bytes.edit_span(offset..offset + StoredResponse::MAX_BYTES));
         page.newest_millis = page.newest_millis.max(stored_response.id.millis());
         offset
     }
@@ -191,8 +191,8 @@ impl Pages {
             return self.pages.len() - 1;
         }
         let place = self.vacant.pop_front().expect("a page is forgotten before its place is used again");
-        while let Some(undo_step) = self.snapshot.owed.iter().position(|owed| owed.place == place) {
-            self.copy_piece(undo_step);
+        while let Some(index) = self.snapshot.owed.iter().position(|owed| owed.place == place) {
+            self.copy_piece(index);
         }
         place
     }
@@ -268,9 +268,9 @@ impl Pages {
         has_work
     }
 
-    /// Copies a piece of the page that has this turn among the owed.
-    fn copy_piece(&mut self, undo_step: usize) {
-        let Owed { place, length, ref mut copied, ref mut digest } = self.snapshot.owed[undo_step];
+    /// Copies a piece of the page with this index among the owed.
+    fn copy_piece(&mut self, index: usize) {
+        let Owed { place, length, ref mut copied, ref mut digest } = self.snapshot.owed[index];
         let left = &self.bytes[place * self.page_bytes..][copied.len()..length];
         let piece = &left[..left.len().min(STEP_BYTES)];
         copied.reserve_exact(left.len());
@@ -282,7 +282,7 @@ impl Pages {
             self.snapshot.sum += digest.0;
             let bytes = std::mem::take(copied);
             self.snapshot.ready.push_back(Part { key: PartKey::IdempotencyTable(page.number), bytes });
-            self.snapshot.owed.remove(undo_step);
+            self.snapshot.owed.remove(index);
         }
     }
 
@@ -310,7 +310,7 @@ impl Pages {
             return Err(Malformed("a page of the idempotency table is out of place"));
         }
         if bytes.len() > self.page_bytes || self.live.len() == self.page_count {
-            return Err(Malformed("the checkpoint's idempotency table entries do not fit in id_memory"));
+            return Err(Malformed("the checkpoint's idempotency table does not fit in id_memory"));
         }
         let mut reader = Reader::new(bytes);
         let stream =

@@ -1,14 +1,14 @@
-//! One remembered request, in 26 to 29 bytes for a typical payment.
+//! One entry of the idempotency table, in 26 to 29 bytes for a typical payment.
 //!
-//! `head u24 | the ID's low 80 bits | packed fields`. The head has the fields' widths (17 bits, as the last
+//! `header u24 | the ID's low 80 bits | packed fields`. The header has the fields' widths (17 bits, as the last
 //! field is never over four bytes), the kind (3 bits) and the outcome (4 bits). The ID's time and the slot
 //! are counted from those of the page's first stored response.
 //!
-//! What does not fit that has all ones for the kind in its head, and goes on with its [`Detail`]:
-//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8]`.
+//! What does not fit that has all ones for the kind in its header, and goes on with its [`Detail`]:
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128] | [first shard u8 or u16]`.
 
 use types::packed::{pack, unpack, unzigzag, zigzag};
-use types::{AccountId, Kind, Malformed, NodeId, Outcome, Reader, RequestId, ShardId, Slot};
+use types::{AccountId, Kind, Malformed, Outcome, Reader, ReplicaId, RequestId, ShardId, Slot};
 
 use crate::annex::Day;
 
@@ -17,16 +17,19 @@ const DETAILED: u32 = 7;
 const KIND_SHIFT: u32 = 17;
 const OUTCOME_SHIFT: u32 = 20;
 const FIXED_BYTES: usize = 3 + 10;
-/// This leaves out the first shard's byte, for which there is always room: the ID's time never packs into eight.
+/// This leaves out the first shard's two bytes, for which there is always space: neither the ID's time nor the day, which
+/// is a count, ever packs into eight.
 const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
 /// Set in the widths of a detail that names its first shard.
 const HAS_FIRST_SHARD: u8 = 1 << 7;
+/// Set too if that takes two bytes.
+const FIRST_SHARD_IS_WIDE: u8 = 1 << 6;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Framed {
     pub slot: Slot,
-    pub sequencer: NodeId,
+    pub sequencer: ReplicaId,
     pub index: u32,
 }
 
@@ -75,8 +78,10 @@ impl Detail {
         out[3 + length..][..hold.len()].copy_from_slice(hold);
         let length = 3 + length + hold.len();
         let Some(shard) = self.first_shard else { return length };
-        (out[2], out[length]) = (widths as u8 | HAS_FIRST_SHARD, shard.0);
-        length + 1
+        let ([low, high], is_wide) = (shard.0.to_le_bytes(), shard.0 > u8::MAX.into());
+        out[2] = widths as u8 | HAS_FIRST_SHARD | if is_wide { FIRST_SHARD_IS_WIDE } else { 0 };
+        out[length..][..2].copy_from_slice(&[low, high]);
+        length + 1 + usize::from(is_wide)
     }
 
     #[cold]
@@ -85,7 +90,11 @@ impl Detail {
         let widths = reader.u8()?;
         let [amount, day] = unpack(widths.into(), reader)?;
         let hold = RequestId(if kind == Kind::INCREASE_HOLD { reader.u128()? } else { 0 });
-        let first_shard = if widths & HAS_FIRST_SHARD != 0 { Some(ShardId(reader.u8()?)) } else { None };
+        let first_shard = match (widths & HAS_FIRST_SHARD != 0, widths & FIRST_SHARD_IS_WIDE != 0) {
+            (false, _) => None,
+            (true, false) => Some(ShardId(reader.u8()?.into())),
+            (true, true) => Some(ShardId(reader.u16()?)),
+        };
         Ok((kind, outcome, Some(Self { amount, day: Day(day), hold, first_shard })))
     }
 }
@@ -114,8 +123,8 @@ impl Origin {
 }
 
 impl StoredResponse {
-    /// The room that encoding needs.
-    pub const ROOM: usize = FIXED_BYTES + 5 * 8 + 4 + DETAIL_BYTES;
+    /// The space that encoding needs. It decides where pages end, so the log of every earlier backup relies on it.
+    pub const MAX_BYTES: usize = FIXED_BYTES + 5 * 8 + 4 + DETAIL_BYTES;
 
     /// Returns how many bytes of `out` count. Inlining spares a plain authorization the test for a detail.
     #[inline(always)]
@@ -129,7 +138,7 @@ impl StoredResponse {
             slot.0.wrapping_sub(origin.slot),
             u64::from(index << 8 | u32::from(sequencer.0)),
         ];
-        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..Self::ROOM]);
+        let (widths, length) = pack(fields, &mut out[FIXED_BYTES..Self::MAX_BYTES]);
         let (tags, length) = match self.detail {
             Some(detail) => {
                 let detail_bytes = detail.encode(self.kind, self.outcome, &mut out[FIXED_BYTES + length..]);
@@ -171,9 +180,36 @@ impl StoredResponse {
             balance: unzigzag(balance),
             framed: Framed {
                 slot: Slot(origin.slot.wrapping_add(slot)),
-                sequencer: NodeId(place as u8),
+                sequencer: ReplicaId(place as u8),
                 index: (place >> 8) as u32,
             },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_fits_in_the_space_that_release_0_1_left_at_the_end_of_a_page() {
+        let (day, hold, first_shard) = (Day((1 << 56) - 1), RequestId(u128::MAX), Some(ShardId(511)));
+        let longest = StoredResponse {
+            account: AccountId(u64::MAX),
+            id: RequestId(u128::MAX),
+            kind: Kind::INCREASE_HOLD,
+            terms: u64::MAX,
+            outcome: Outcome::OK,
+            balance: i64::MIN,
+            framed: Framed { slot: Slot::NEVER, sequencer: ReplicaId(63), index: (1 << 24) - 1 },
+            detail: Some(Detail { amount: u64::MAX, day, hold, first_shard }),
+        };
+        assert_eq!(StoredResponse::MAX_BYTES, 92, "a backup's log would replay to another state");
+        let mut bytes = [0; StoredResponse::MAX_BYTES];
+        let length = longest.encode(Origin::default(), &mut bytes);
+        assert_eq!(
+            StoredResponse::decode(Origin::default(), &mut Reader::new(&bytes[..length])),
+            Ok(longest)
+        );
     }
 }

@@ -10,7 +10,7 @@ fn fill(shard: &mut Shard) {
 }
 
 #[test]
-fn nothing_is_forgotten_while_there_is_room() {
+fn nothing_is_forgotten_while_there_is_space() {
     let mut shard = Shard::new(tiny());
     let first = Ask::open(1, shard.new_id(), 0, 0, &[]);
     let answer = shard.ask(&first);
@@ -117,6 +117,6 @@ fn one_id_from_the_future_keeps_no_others_from_being_forgotten() {
 }
 
 #[test]
-fn a_gateway_with_a_fast_clock_takes_room_only_for_its_own_ids() {
+fn a_gateway_with_a_fast_clock_takes_space_only_for_its_own_ids() {
     carry_load_beside(|millis| (millis % 8 == 0).then_some(60_000));
 }

@@ -103,7 +103,7 @@ fn a_frozen_account_settles_what_it_promised_and_promises_no_more() {
 }
 
 #[test]
-fn giving_back_yesterdays_payment_makes_no_room_today() {
+fn giving_back_yesterdays_payment_makes_no_space_today() {
     let mut card = Card::new(Settings::default());
     let day_starts = (card.0.now_millis / 1_000 % 86_400) as u32 + 1;
     card.done(SetDailyCap { cap: Some(100), day_starts });

@@ -1,6 +1,6 @@
 //! Random logs against a naive model that never forgets.
 //!
-//! Two copies apply the same log. One is left alone. The other takes snapshots at random, loses parts to rot,
+//! Two replicas apply the same log. One is left alone. The other takes snapshots at random, loses parts to corruption,
 //! is reloaded, and applies entries ahead, some of which it undoes. It must still give the same answers and
 //! digests. The model cannot know when a budget is full, so it takes the ledger's word for `too_old` and
 //! `overloaded`, and checks that they were allowed.
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use types::{Digest, Entry, Instruction, Kind, NodeId, Outcome, Position, RequestId, Settings};
+use types::{Digest, Entry, Instruction, Kind, Outcome, Position, ReplicaId, RequestId, Settings};
 
 use crate::naive_account::{Decided, NaiveAccount};
 use crate::support::{Ask, Reply, SHARD, Shard};
@@ -96,7 +96,7 @@ impl Model {
 
     fn decide(&mut self, ask: &Ask, budget: usize) -> Decided {
         let (accounts, profiles) = (self.accounts.clone(), self.profiles.clone());
-        let decided = self.decide_with_room(ask)?;
+        let decided = self.decide_with_space(ask)?;
         let holds: usize = self.accounts.values().map(|account| account.holds.len()).sum();
         let controls = self.accounts.values().filter(|account| account.has_had_controls).count();
         let bytes = self.accounts.len() * 80 + self.profiles.len() * (16 + self.profile_size());
@@ -107,7 +107,7 @@ impl Model {
         Ok(decided)
     }
 
-    fn decide_with_room(&mut self, ask: &Ask) -> Decided {
+    fn decide_with_space(&mut self, ask: &Ask) -> Decided {
         let earlier = |is_reversal| self.answered.get(&(ask.account, ask.id, is_reversal));
         match (ask.kind, self.accounts.get_mut(&ask.account)) {
             (Kind::OPEN, Some(_)) => Err(Outcome::ACCOUNT_EXISTS),
@@ -174,9 +174,9 @@ enum Step {
         sequencers: usize,
         is_speculative: bool,
     },
-    /// The oldest entry that is applied ahead turns out to be committed.
+    /// The oldest entry that is applied speculatively turns out to be committed.
     Keep,
-    /// Entries that the log will never have are applied ahead, with polls of the snapshot between, and undone.
+    /// Entries that the log will never have are applied speculatively, with polls of the snapshot between, and undone.
     Detour(Vec<(u64, Vec<Draft>, usize)>),
     /// Begins a snapshot if none is running, and polls it.
     Snapshot {
@@ -268,7 +268,7 @@ struct World {
     steady: Shard,
     troubled: Shard,
     sent: Vec<Ask>,
-    /// The log's entries that the troubled copy has applied ahead.
+    /// The log's entries that the troubled replica has applied speculatively.
     speculative: VecDeque<Entry>,
     /// The digest of the state before each of them.
     digests_before: VecDeque<Digest>,
@@ -358,7 +358,7 @@ impl World {
         let (slot, mut replies) = (self.steady.ledger.applied().slot, replies.into_iter());
         for (sequencer, frame) in (0..).zip(frames) {
             for ((index, ask), reply) in (0..).zip(frame).zip(&mut replies) {
-                let position = Position::new(slot, NodeId(sequencer), SHARD, index);
+                let position = Position::new(slot, SHARD, ReplicaId(sequencer), index);
                 assert_eq!(reply, self.model.answer(ask, position, reply.outcome, &self.steady), "{ask:?}");
             }
         }

@@ -98,10 +98,10 @@ impl NaiveAccount {
         Ok(amount)
     }
 
-    fn release(&mut self, id: RequestId, amount: u64, makes_room: bool) -> Option<u64> {
+    fn release(&mut self, id: RequestId, amount: u64, frees_cap: bool) -> Option<u64> {
         self.holds.get_mut(&id).unwrap().remaining -= amount;
         self.holds.retain(|_, hold| hold.remaining > 0);
-        if let Some(spent) = self.spent.get_mut(&id).filter(|_| makes_room) {
+        if let Some(spent) = self.spent.get_mut(&id).filter(|_| frees_cap) {
             *spent = spent.saturating_sub(amount);
         }
         Some(amount)
@@ -169,14 +169,14 @@ impl NaiveAccount {
 
     /// Reverses an instruction that moved `amount`.
     pub fn reverse(&mut self, id: RequestId, instruction: Instruction, amount: u64) -> Decided {
-        let (hold, most, makes_room) = match instruction {
+        let (hold, most, frees_cap) = match instruction {
             Instruction::AuthorizeUpTo(_) | Instruction::Capture(..) => return self.refund(id, amount),
             Instruction::PlaceHold { .. } => (id, u64::MAX, true),
             Instruction::IncreaseHold(hold, _) => (hold, amount, self.today.contains(&id)),
             _ => return Err(Outcome::NOTHING_TO_REVERSE),
         };
         let remaining = self.holds.get(&hold).ok_or(Outcome::NOTHING_TO_REVERSE)?.remaining;
-        Ok(self.release(hold, most.min(remaining), makes_room))
+        Ok(self.release(hold, most.min(remaining), frees_cap))
     }
 
     pub fn statement(&self, lists_holds: bool) -> Statement {

@@ -1,6 +1,6 @@
 //! Dealing the accounts of some shards out to others.
 
-use clockwork_ledger::{Memory, Misfit, Resharder};
+use clockwork_ledger::{Memory, Misfit, Places, Resharder};
 use types::{Instruction, Kind, Outcome, Point, RequestId, Settings, ShardId, Slot, UnixTime};
 
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
@@ -8,14 +8,14 @@ use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 const CUT: Slot = Slot(1_000_000);
 
 /// Shard `id` with the `wanted` accounts of the `old` ones, as its node would load it from its first checkpoint.
-fn reshard(id: u8, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bool) -> Result<Shard, Misfit> {
+fn reshard(id: u16, settings: Settings, old: &mut [Shard], wanted: fn(u64) -> bool) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
     let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
     let mut resharder =
         Resharder::new(ShardId(id), &settings, HASH_KEY, &Memory::default(), start, time).unwrap();
     for old in old {
         old.snapshot(4096);
-        resharder.take_from(old.load().unwrap(), |account| wanted(account.0))?;
+        resharder.take_from(old.load().unwrap(), Places::ShardFirst, |account| wanted(account.0))?;
     }
     let mut new = Shard::new(settings);
     (new.id, new.ledger, new.now_millis) = (ShardId(id), resharder.finish(), now_millis);

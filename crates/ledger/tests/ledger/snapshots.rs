@@ -73,7 +73,7 @@ fn only_accounts_are_written_again_unchanged_even_after_a_load() {
 }
 
 #[test]
-fn accounts_without_a_profile_take_no_room_for_one() {
+fn accounts_without_a_profile_take_no_space_for_one() {
     let mut shard = with_profiles(1);
     for account in 1..500 {
         shard.open(account, 0, 0, &[]);

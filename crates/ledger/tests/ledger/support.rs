@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use types::{
-    AccountId, Entry, Epoch, HashKey, Instruction, Kind, NodeId, Outcome, Point, Position, Request,
+    AccountId, Entry, Epoch, HashKey, Instruction, Kind, Outcome, Point, Position, ReplicaId, Request,
     RequestId, Requests, Results, Settings, ShardId, UnixTime,
 };
 
@@ -62,7 +62,7 @@ impl Reply {
     }
 }
 
-/// One copy of a shard.
+/// One replica of a shard.
 pub struct Shard {
     pub id: ShardId,
     pub ledger: Ledger,
@@ -112,7 +112,7 @@ impl Shard {
             for &Ask { kind, account, id, amount, ref payload } in *asks {
                 Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut commands);
             }
-            Entry::push_frame(&mut body, NodeId(sequencer as u8), &commands);
+            Entry::push_frame(&mut body, ReplicaId(sequencer as u8), &commands);
         }
         Entry::new(
             last.digest,
@@ -126,11 +126,11 @@ impl Shard {
     pub fn replies_to(
         &mut self,
         entry: &Entry,
-        apply: impl FnOnce(&mut Ledger, &mut dyn FnMut(NodeId, &[u8])),
+        apply: impl FnOnce(&mut Ledger, &mut dyn FnMut(ReplicaId, &[u8])),
     ) -> Vec<Reply> {
         let (mut frames, mut replies) = (entry.frames(), Vec::new());
         apply(&mut self.ledger, &mut |sequencer, bytes| {
-            let mut results = Results::new(Position::new(entry.point.slot, sequencer, self.id, 0), bytes);
+            let mut results = Results::new(Position::new(entry.point.slot, self.id, sequencer, 0), bytes);
             for request in Requests::new(frames.next().unwrap().1) {
                 let types::Answer { outcome, position, balance, payload } = results.take().unwrap();
                 // Admission goes by these two, without asking a ledger.
@@ -209,7 +209,7 @@ impl Shard {
     }
 }
 
-/// Room for about fifty IDs, which may be forgotten after 100 ms.
+/// Space for about fifty IDs, which may be forgotten after 100 ms.
 pub fn tiny() -> Settings {
     Settings { id_memory: 4096, retry_window_millis: 100, ..Settings::default() }
 }

@@ -10,29 +10,46 @@
 //!
 //! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
 
-pub(crate) mod peer_clock;
+mod peer_clock;
 mod slot_clock;
 mod wall_clocks;
 
 use std::time::Duration;
 
-pub use slot_clock::SlotClock;
-use types::{Moment, UnixTime};
-pub use wall_clocks::WallClocks;
+pub(crate) use peer_clock::{PeerClock, WINDOW};
+pub(crate) use slot_clock::{SlotClock, Voters};
+use types::{Moment, NodeId, UnixTime};
+pub(crate) use wall_clocks::WallClocks;
 
 /// No slot may be further than this ahead of what most wall clocks were heard to say.
 pub const MAX_LEAD: Duration = Duration::from_secs(5);
 /// Clocks that are this close agree about the time of day.
 pub const TOLERANCE: Duration = Duration::from_millis(250);
 
+/// Every process steers by the slot clocks of this many nodes: the first that it hears, in an order that all share. So
+/// all shards keep one time, at a cost that does not grow with the cluster, and no few machines decide it.
+pub const VOTERS: usize = 7;
+
 /// What a clock was heard to say.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
+    /// The time that it showed.
     pub time: UnixTime,
     /// By the local monotonic clock.
     pub heard_at: Moment,
     /// How much later the clock may have been by then, as the reading was rounded or spent time on its way.
     pub uncertainty: Duration,
+}
+
+/// Another node's slot clock, which a process may steer by.
+#[derive(Clone, Copy, Debug)]
+pub struct Vote {
+    /// Whose it is.
+    pub node: NodeId,
+    /// What it showed.
+    pub reading: Reading,
+    /// Whether that node closes slots by it. Any other clock is followed only while no member is heard.
+    pub is_member: bool,
 }
 
 impl Reading {
@@ -46,7 +63,9 @@ impl Reading {
 /// The range in which a clock is thought to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Estimate {
+    /// It has come at least this far.
     pub earliest: UnixTime,
+    /// And no further than this.
     pub latest: UnixTime,
 }
 
@@ -62,6 +81,12 @@ impl Estimate {
     }
 }
 
+/// The time that most of these clocks are thought to have reached at `now`.
+pub fn median_time(clocks: impl Iterator<Item = Reading>, now: Moment) -> Option<UnixTime> {
+    let times: Vec<_> = clocks.map(|clock| clock.estimate(now).earliest).collect();
+    reached_by_most(times.iter().copied())
+}
+
 /// The latest time that more than half of `times` have reached. That is their median, or the earlier of the middle two.
 fn reached_by_most(times: impl Iterator<Item = UnixTime> + Clone) -> Option<UnixTime> {
     let half = times.clone().count() / 2;
@@ -69,11 +94,11 @@ fn reached_by_most(times: impl Iterator<Item = UnixTime> + Clone) -> Option<Unix
 }
 
 /// `later - earlier` in nanoseconds, for readings that may come from anyone.
-pub fn difference(later: u64, earlier: u64) -> i64 {
-    // A quarter of the range leaves room to add a few of these up.
+pub(crate) fn difference(later: u64, earlier: u64) -> i64 {
+    // A quarter of the range lets a few of these be added up.
     (i128::from(later) - i128::from(earlier)).clamp((i64::MIN / 4).into(), (i64::MAX / 4).into()) as i64
 }
 
-pub fn shifted(time: UnixTime, nanos: i64) -> UnixTime {
+pub(crate) fn shifted(time: UnixTime, nanos: i64) -> UnixTime {
     UnixTime(time.0.saturating_add_signed(nanos))
 }

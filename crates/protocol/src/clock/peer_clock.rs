@@ -1,16 +1,16 @@
-//! How one other node's clocks compare with this node's, judged from readings that are always somewhat late.
+//! How one other node's clocks compare with this node's, estimated from readings that are always somewhat late.
 
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Moment, UnixTime};
+use types::{Incarnation, Moment, UnixTime};
 
 use crate::Now;
 use crate::clock::{Reading, difference, shifted};
 use crate::context::Context;
 use crate::transport::datagram::Clocks;
 
-/// Clock readings are judged over this long. Delay only ever makes a reading look old, so the best one of
+/// Clock readings are compared over this long. Delay only ever makes a reading look old, so the best one of
 /// a window is nearly free of it.
 pub const WINDOW: Duration = Duration::from_millis(250);
 /// That takes many readings, so a node that ran in fewer than one in this many of a window's slots is no witness. It
@@ -24,6 +24,9 @@ const MAX_DELAY_NANOS: i64 = 100_000_000;
 const UNKNOWN_AGE: Duration = Duration::from_secs(3_600);
 /// The least delay of a path is forgotten by this much in each window, in case the path itself has grown longer.
 const DELAY_CREEP_NANOS: i64 = 10_000;
+
+/// The first of these may have been cut short, so a whole one has passed only after the second.
+const WINDOWS_TO_TRUST: u32 = 2;
 
 /// How long a node's readings take to come, in nanoseconds.
 ///
@@ -89,11 +92,11 @@ impl PeerClock {
     };
 
     /// Takes in the readings of a heartbeat. Returns whether they came with a round trip, and so can be compared.
-    pub fn handle_reading(&mut self, cx: &Context, now: Now, theirs: &Clocks) -> bool {
+    pub fn handle_reading(&mut self, me: Incarnation, now: Now, theirs: &Clocks) -> bool {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
         self.wall_error = theirs.reading.0.abs_diff(theirs.wall.0);
-        let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == cx.incarnation) else {
+        let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
             self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: UNKNOWN_AGE });
             self.slot_clock = None;
             return false;
@@ -103,15 +106,17 @@ impl PeerClock {
             (2 * self.delay.least + self.delay.queue, |it: i64| Duration::from_nanos(it as u64));
         self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: nanos(round_trip) });
         // The first round trips may all have spanned a pause. Until a whole window has passed, the way may be nothing.
-        let way = if self.windows_measured >= 2 { self.delay.least } else { 0 } - DELAY_MARGIN_NANOS;
-        let (time, uncertainty) = (shifted(theirs.steered, way), nanos(round_trip - 2 * way));
-        self.slot_clock = Some(Reading { time, heard_at, uncertainty });
+        let way =
+            if self.windows_measured >= WINDOWS_TO_TRUST { self.delay.least } else { 0 } - DELAY_MARGIN_NANOS;
+        let uncertainty = nanos(round_trip - 2 * way);
+        self.slot_clock =
+            theirs.steered.map(|time| Reading { time: shifted(time, way), heard_at, uncertainty });
         true
     }
 
     /// Holds the same readings against what this node's slot clock shows behind the clock layer.
     pub fn compare(&mut self, cx: &Context, now: Now, own: UnixTime, theirs: &Clocks) {
-        if theirs.monotonic - self.counted_at >= cx.limits.slot / 2 {
+        if theirs.monotonic - self.counted_at >= cx.timing.slot / 2 {
             (self.readings, self.counted_at) = (self.readings + 1, theirs.monotonic);
         }
         if self.lags[0] == Some(difference(now.monotonic.0, theirs.monotonic.0)) || self.skews[0].is_none() {
@@ -120,12 +125,27 @@ impl PeerClock {
     }
 
     pub fn end_window(&mut self, cx: &Context) {
-        let is_witness = cx.limits.slot * SLOTS_PER_READING * std::mem::take(&mut self.readings) >= WINDOW;
+        let is_witness = cx.timing.slot * SLOTS_PER_READING * std::mem::take(&mut self.readings) >= WINDOW;
         let has_measured = self.slot_clock.is_some() && self.lags[0].is_some();
         self.windows_measured = self.windows_measured.saturating_add(has_measured.into());
-        self.lags = [None, self.lags[0]];
         self.skews = [None, self.skews[0].filter(|_| is_witness || Bug::TrustStarvedNode.is_planted())];
+        self.forget_old_delays();
+    }
+
+    /// Says that enough round trips have been timed one after another for the shortest to be the path's own.
+    pub fn trust_delay(&mut self) {
+        self.windows_measured = WINDOWS_TO_TRUST;
+    }
+
+    /// Once in each [`WINDOW`].
+    pub fn forget_old_delays(&mut self) {
+        self.lags = [None, self.lags[0]];
         self.delay.least += DELAY_CREEP_NANOS;
+    }
+
+    /// Half the shortest round trip, once one has been timed.
+    pub fn delay(&self) -> Option<Duration> {
+        self.slot_clock.map(|_| Duration::from_nanos(self.delay.least.unsigned_abs()))
     }
 
     pub fn lag(&self) -> Option<i64> {

@@ -14,11 +14,33 @@ use super::{Estimate, TOLERANCE, difference, reached_by_most, shifted};
 /// The pull toward the wall clocks is as strong as would close the gap in this time. A clock that runs 8% fast
 /// thus stays 0.3 s ahead.
 const PULL_TIME: Duration = Duration::from_secs(4);
+/// Sound wall clocks differ by up to this much, so within it each shard is pulled its own way.
+const WALLS_DIFFER_BY: Duration = Duration::from_millis(125);
+/// There the pull is no stronger than this many parts in a million, like a crystal's error. Shards hear each other's
+/// clocks only now and then, and a stronger one would part them by more than the skew bound in between (Rule 14).
+const GENTLE_PULL_PPM: i128 = 100;
+/// Shards that are further behind make up for it at this rate. That happens with no fault at all, when a lone replica has
+/// set its clock by an arbiter that tells only whole seconds, so it must not part them either.
+const CATCH_UP_PPM: i128 = 1_000;
 /// A slot clock that is further than this behind the wall clocks is wrong. It is set to them instead of being pulled.
 const WRONG_BEHIND: Duration = Duration::from_secs(1);
 /// The same for one that is ahead. This is more, because a clock that is set back closes no slot until it has
 /// made up the step, and a leap second should not cause that.
 const WRONG_AHEAD: Duration = Duration::from_secs(3);
+
+/// A clock that gives way to other shards in a tie runs slower by one part in this many.
+const GIVE_WAY_BY: u32 = 8;
+
+/// The slot clocks that a node steers by, one for each machine. Its own may be among them.
+#[derive(Clone, Copy)]
+pub struct Voters<'a> {
+    /// Those that all shards steer by.
+    pub all: &'a [Estimate],
+    /// Those of its own shard's members.
+    pub own_shard: &'a [Estimate],
+    /// Whether `all` has any others.
+    pub include_other_shards: bool,
+}
 
 #[derive(Default)]
 pub struct SlotClock {
@@ -35,31 +57,74 @@ impl SlotClock {
         self.anchor.1 + (now - self.anchor.0)
     }
 
-    /// Corrects the clock, once in each `period`. `others` has one slot clock for each machine, this one's included.
-    pub fn steer(&mut self, now: Moment, period: Duration, others: &[Estimate], walls: Estimate) {
+    /// Corrects the clock, once in each `period`.
+    pub fn steer(&mut self, now: Moment, period: Duration, voters: Voters<'_>, walls: Estimate) {
         let own = self.time(now);
         let is_plausible =
             |time: UnixTime| walls.earliest - time <= WRONG_BEHIND && time - walls.latest <= WRONG_AHEAD;
-        // A reading that may have been delayed pulls only as far as the delay cannot explain.
-        let votes = others.iter().map(|other| other.nearest(own)).filter(|&time| is_plausible(time));
         if Bug::FollowFastestClock.is_planted() && is_plausible(own) {
-            return self.set(now, votes.fold(own, UnixTime::max));
+            return self.set(now, voters.all.iter().map(|it| it.nearest(own)).fold(own, UnixTime::max));
         }
-        let Some(median) = median(votes, walls).or(is_plausible(own).then_some(own)) else {
+        // A reading that may have been delayed pulls only as far as the delay cannot explain.
+        let middle_of = |clocks: &[Estimate]| {
+            middle(clocks.iter().map(|it| it.nearest(own)).filter(|&time| is_plausible(time)))
+        };
+        let here = middle_of(voters.own_shard).map(|middle| choose(middle, walls));
+        let median = if voters.include_other_shards {
+            middle_of(voters.all).map(|all| give_way(all, here, period))
+        } else {
+            middle_of(voters.all).map(|all| choose(all, walls))
+        };
+        let Some(median) = median.or(is_plausible(own).then_some(own)) else {
             return self.set(now, walls.earliest);
         };
-        let gap = i128::from(difference(walls.nearest(median).0, median.0));
-        let pull = gap * period.min(PULL_TIME).as_nanos() as i128 / PULL_TIME.as_nanos() as i128;
-        self.set(now, shifted(median, pull as i64));
+        let gap = difference(walls.nearest(median).0, median.0);
+        self.set(now, shifted(median, pull(gap, period, voters.include_other_shards)));
+    }
+
+    /// For the clock that all follow while there is no member: makes up at once for being far behind.
+    pub fn catch_up(&mut self, now: Moment, walls: Estimate) {
+        if walls.earliest - self.time(now) > WALLS_DIFFER_BY {
+            self.set(now, walls.earliest);
+        }
     }
 }
 
-/// Between the middle two of an even number, all nodes must choose alike although their views of the wall clocks
+/// How many nanoseconds a clock that is `gap` behind the wall clocks moves toward them in one `period`.
+fn pull(gap: i64, period: Duration, hears_other_shards: bool) -> i64 {
+    let pull = i128::from(gap) * period.min(PULL_TIME).as_nanos() as i128 / PULL_TIME.as_nanos() as i128;
+    let most_ppm = if Duration::from_nanos(gap.unsigned_abs()) <= WALLS_DIFFER_BY {
+        Some(GENTLE_PULL_PPM)
+    } else {
+        (gap > 0 && hears_other_shards).then_some(CATCH_UP_PPM)
+    };
+    let most = most_ppm
+        .filter(|_| !Bug::PullHardTowardWalls.is_planted())
+        .map(|ppm| period.as_nanos() as i128 * ppm / 1_000_000);
+    most.map_or(pull, |most| pull.clamp(-most, most)) as i64
+}
+
+/// Between the middle two of `all` shards' clocks, every shard takes the earlier, whatever its own wall clocks say. But
+/// half of the voters may be one shard that is wrong, and a step back from `here` would stall this one. So it only slows.
+fn give_way(all: Estimate, here: Option<UnixTime>, period: Duration) -> UnixTime {
+    let slowed = here.map(|here| shifted(all.nearest(here), -((period / GIVE_WAY_BY).as_nanos() as i64)));
+    slowed
+        .filter(|_| !Bug::StepBackInATie.is_planted())
+        .map_or(all.earliest, |slowed| slowed.max(all.earliest))
+}
+
+/// The middle one of these times, or the middle two.
+fn middle(times: impl Iterator<Item = UnixTime> + Clone) -> Option<Estimate> {
+    Some(Estimate {
+        earliest: reached_by_most(times.clone())?,
+        latest: reached_by_most(times.chain([UnixTime(u64::MAX)]))?,
+    })
+}
+
+/// Between the middle two of an even number, a shard's nodes must choose alike although their views of the wall clocks
 /// differ a little. So they take the earlier, unless it has clearly fallen behind.
-fn median(times: impl Iterator<Item = UnixTime> + Clone, walls: Estimate) -> Option<UnixTime> {
-    let earlier = reached_by_most(times.clone())?;
-    let later = reached_by_most(times.chain([UnixTime(u64::MAX)]))?;
-    Some(shifted(walls.earliest, -(TOLERANCE.as_nanos() as i64)).clamp(earlier, later))
+fn choose(middle: Estimate, walls: Estimate) -> UnixTime {
+    middle.nearest(shifted(walls.earliest, -(TOLERANCE.as_nanos() as i64)))
 }
 
 #[cfg(test)]
@@ -79,7 +144,12 @@ mod tests {
         let others: Vec<_> =
             leads.iter().map(|&it| Estimate { earliest: lead(it), latest: lead(it) }).collect();
         let mut clock = SlotClock { anchor: (Moment(0), lead(leads[0])) };
-        clock.steer(Moment(0), Duration::ZERO, &others, WALLS);
+        clock.steer(
+            Moment(0),
+            Duration::ZERO,
+            Voters { all: &others, own_shard: &others, include_other_shards: false },
+            WALLS,
+        );
         difference(clock.time(Moment(0)).0, NOON.0) / 1_000_000
     }
 
@@ -107,7 +177,12 @@ mod tests {
         let (mut clock, period) = (SlotClock { anchor: (Moment(0), NOON) }, Duration::from_millis(1));
         for millis in 0..60_000 {
             let (now, wall) = (Moment(millis as u64 * 1_080_000), lead(millis));
-            clock.steer(now, period, &[], Estimate { earliest: wall, latest: wall });
+            clock.steer(
+                now,
+                period,
+                Voters { all: &[], own_shard: &[], include_other_shards: false },
+                Estimate { earliest: wall, latest: wall },
+            );
             assert!(clock.time(now) - wall < Duration::from_millis(330));
         }
     }

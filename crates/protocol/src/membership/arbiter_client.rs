@@ -65,9 +65,9 @@ impl ArbiterClient {
 
     /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
     pub fn read(&mut self, cx: &mut Context, gap: Duration) {
-        let gap = if self.is_in_touch() { gap } else { gap.max(cx.limits.slot * 10) };
+        let gap = if self.is_in_touch() { gap } else { gap.max(cx.timing.arbiter_retry) };
         if self.is_free() && self.replied_at.is_none_or(|at| cx.since(at) >= gap) {
-            self.ask(cx, ArbiterRequest::Read);
+            self.ask(cx, ArbiterRequest::Read(cx.shard()));
         }
     }
 

@@ -1,7 +1,10 @@
 //! Failure detection and reconfiguration: when an epoch ends, and who is in the next.
 
 pub(crate) mod arbiter_client;
+pub(crate) mod back_off;
 pub(crate) mod failure_detector;
 pub(crate) mod peers;
 pub mod plan;
+pub(crate) mod reconfiguration;
+pub mod recover;
 pub mod trim;

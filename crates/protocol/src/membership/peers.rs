@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Epoch, Grid, Incarnation, Moment, NodeId, NodeSet, UnixTime};
+use types::{Epoch, Grid, Incarnation, Moment, ReplicaId, ReplicaSet, UnixTime};
 
 use crate::Now;
 use crate::clock::Reading;
-use crate::clock::peer_clock::{PeerClock, WINDOW};
+use crate::clock::{PeerClock, WINDOW};
 use crate::context::Context;
-use crate::transport::datagram::{Clocks, Header, Report, Standing};
+use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
 const SKEWED_WINDOWS: u32 = 4;
@@ -44,51 +44,51 @@ impl Peer {
 pub struct Peers {
     peers: Vec<Option<Peer>>,
     /// The nodes that have not missed `crash_after` frames.
-    alive: NodeSet,
+    alive: ReplicaSet,
     window_began: Moment,
     skewed_windows: u32,
 }
 
 impl Peers {
     pub fn new() -> Self {
-        let peers = (0..Grid::MAX_NODES).map(|_| None).collect();
-        Self { peers, alive: NodeSet::EMPTY, window_began: Moment(0), skewed_windows: 0 }
+        let peers = (0..Grid::MAX_REPLICAS).map(|_| None).collect();
+        Self { peers, alive: ReplicaSet::EMPTY, window_began: Moment(0), skewed_windows: 0 }
     }
 
-    pub fn alive(&self) -> NodeSet {
+    pub fn alive(&self) -> ReplicaSet {
         self.alive
     }
 
     /// Stops hearing all but `nodes`.
-    pub fn keep_only(&mut self, nodes: NodeSet) {
+    pub fn keep_only(&mut self, nodes: ReplicaSet) {
         self.alive = self.alive & nodes;
     }
 
-    fn peer(&self, node: NodeId) -> Option<&Peer> {
+    fn peer(&self, node: ReplicaId) -> Option<&Peer> {
         self.peers[node.index()].as_ref().filter(|_| self.alive.contains(node))
     }
 
     /// The latest word of a node that is alive.
-    pub fn heard(&self, node: NodeId) -> Option<&Heard> {
+    pub fn heard(&self, node: ReplicaId) -> Option<&Heard> {
         self.peer(node).map(|peer| &peer.heard)
     }
 
     /// The latest report of a node that is alive and in `epoch`.
-    pub fn report(&self, node: NodeId, epoch: Epoch) -> Option<&Report> {
+    pub fn report(&self, node: ReplicaId, epoch: Epoch) -> Option<&Report> {
         self.heard(node).filter(|heard| heard.epoch == epoch).map(|heard| &heard.report)
     }
 
     /// Those of `nodes` that are alive, in `epoch`, and whose report passes `test`.
-    pub fn such_that(&self, nodes: NodeSet, epoch: Epoch, test: impl Fn(&Report) -> bool) -> NodeSet {
+    pub fn such_that(&self, nodes: ReplicaSet, epoch: Epoch, test: impl Fn(&Report) -> bool) -> ReplicaSet {
         nodes.filter(|node| self.report(node, epoch).is_some_and(&test))
     }
 
     /// Notes a datagram. Returns whether it has the newest heartbeat so far.
-    pub fn handle_header(&mut self, cx: &mut Context, header: &Header) -> bool {
-        let known = &mut self.peers[header.from.index()];
+    pub fn handle_header(&mut self, cx: &mut Context, from: ReplicaId, header: &FrameHeader) -> bool {
+        let known = &mut self.peers[from.index()];
         if known.as_ref().is_none_or(|peer| peer.heard.incarnation != header.incarnation) {
             // Incarnations have no order, so a straggler from an old one must not displace one that is alive.
-            if self.alive.contains(header.from) || header.heartbeat.is_none() {
+            if self.alive.contains(from) || header.heartbeat.is_none() {
                 return false;
             }
             *known = None;
@@ -110,9 +110,9 @@ impl Peers {
             peer.heard =
                 Heard { incarnation: header.incarnation, epoch: header.epoch, report: heartbeat.report };
         }
-        if heartbeat.is_some() || self.alive.contains(header.from) {
+        if heartbeat.is_some() || self.alive.contains(from) {
             peer.heard_at = cx.awake;
-            self.alive = self.alive.with(header.from);
+            self.alive = self.alive.with(from);
         }
         heartbeat.is_some()
     }
@@ -124,35 +124,35 @@ impl Peers {
         now: Now,
         own: UnixTime,
         epoch: Epoch,
-        (from, theirs): (NodeId, &Clocks),
+        (from, theirs): (ReplicaId, &Clocks),
     ) {
         let Some(peer) = &mut self.peers[from.index()] else { return };
         let keeps_schedule = peer.heard.epoch == epoch && peer.heard.report.standing == Standing::Open;
-        if peer.clock.handle_reading(cx, now, theirs) && keeps_schedule {
+        if peer.clock.handle_reading(cx.incarnation, now, theirs) && keeps_schedule {
             peer.clock.compare(cx, now, own, theirs);
         }
     }
 
     /// The number of the newest heartbeat that came from `node`.
-    pub fn newest_heartbeat_of(&self, node: NodeId) -> u64 {
+    pub fn newest_heartbeat_of(&self, node: ReplicaId) -> u64 {
         self.peers[node.index()].as_ref().map_or(0, |peer| peer.newest_heartbeat)
     }
 
     /// What to tell `node` about the frames that come from it.
-    pub fn lag_of(&self, node: NodeId) -> Option<(Incarnation, i64)> {
+    pub fn lag_of(&self, node: ReplicaId) -> Option<(Incarnation, i64)> {
         let peer = self.peers[node.index()].as_ref()?;
         Some((peer.heard.incarnation, peer.clock.lag()?))
     }
 
     /// The wall clock of a node that is alive.
-    pub fn wall_of(&self, node: NodeId) -> Option<Reading> {
+    pub fn wall_of(&self, node: ReplicaId) -> Option<Reading> {
         self.peer(node)?.clock.wall()
     }
 
-    /// The slot clock of a node that is alive, and a member of `epoch` or a later one.
-    pub fn slot_clock_of(&self, node: NodeId, epoch: Epoch) -> Option<Reading> {
-        let is_member = |peer: &&Peer| peer.heard.epoch >= epoch && peer.heard.report.standing.is_member();
-        self.peer(node).filter(is_member)?.clock.slot_clock()
+    /// The slot clock of a node that is alive, and whether that is a member of `epoch` or a later one.
+    pub fn slot_clock_of(&self, node: ReplicaId, epoch: Epoch) -> Option<(Reading, bool)> {
+        let Peer { heard, clock, .. } = self.peer(node)?;
+        Some((clock.slot_clock()?, heard.epoch >= epoch && heard.report.standing.is_member()))
     }
 
     /// After this node's own pause: gives each of the others a whole `crash_after` again.
@@ -161,12 +161,12 @@ impl Peers {
     }
 
     /// Once a slot. `own` is what this node's slot clock shows.
-    pub fn tick(&mut self, cx: &Context, now: Now, own: UnixTime, silence_limit: Duration) {
+    pub fn tick(&mut self, cx: &Context, now: Now, own: UnixTime) {
         self.alive = self.alive.filter(|node| {
             self.peers[node.index()].as_ref().is_some_and(|peer| {
                 // Until one incarnation is given up, the next is not heard.
                 let limit =
-                    if peer.has_drained() { silence_limit.min(cx.limits.settle) } else { silence_limit };
+                    if peer.has_drained() { cx.timing.crash.min(cx.timing.settle) } else { cx.timing.crash };
                 cx.since(peer.heard_at) < limit
             })
         });
@@ -179,12 +179,16 @@ impl Peers {
         self.skewed_windows = if odd { self.skewed_windows + 1 } else { 0 };
     }
 
-    /// Whether most members' clocks were outside the bound in the last window. In a tie the blame goes to the
+    /// Whether most members' clocks were intolerably far from this one in the last window. In a tie the blame goes to the
     /// side that is further from its wall clocks.
     fn own_clock_is_odd(&self, cx: &Context, own_wall_error: u64) -> bool {
         let (mut near, mut far, mut far_wall_error) = (1, 0, u64::MAX);
         for peer in self.alive.iter().filter_map(|node| self.peer(node)) {
-            match peer.clock.skew().map(|skew| Duration::from_nanos(skew.unsigned_abs()) <= cx.limits.skew) {
+            match peer
+                .clock
+                .skew()
+                .map(|skew| Duration::from_nanos(skew.unsigned_abs()) <= cx.timing.intolerable_skew)
+            {
                 Some(true) => near += 1,
                 Some(false) => (far, far_wall_error) = (far + 1, far_wall_error.min(peer.clock.wall_error())),
                 None => {}

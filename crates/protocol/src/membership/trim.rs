@@ -1,7 +1,7 @@
 //! Rule 9: how much of a log a configuration lets stand. It is a pure function, so that the model can check it.
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, ShardId, Slot};
+use types::{Configuration, Epoch, Point, Slot};
 
 use crate::Fatal;
 
@@ -24,25 +24,22 @@ pub struct Trimmed {
 }
 
 /// Whether an entry that a source once called committed still counts. Only an accepted loss makes that untrue.
-pub fn still_counts(configuration: &Configuration, shard: ShardId, entry: Mark) -> bool {
+pub fn still_counts(configuration: &Configuration, entry: Mark) -> bool {
     // The cut of an epoch that the configuration has forgotten is no later than the oldest that it lists.
     let ended = configuration.ended.iter().find(|it| it.epoch >= entry.epoch);
-    ended.is_none_or(|it| entry.point.slot <= it.cuts[shard.index()].slot)
-        || Bug::FetchWhatWasGivenUp.is_planted()
+    ended.is_none_or(|it| entry.point.slot <= it.cut.slot) || Bug::FetchWhatWasGivenUp.is_planted()
 }
 
-/// Judges the `tail` that follows the last `applied` entry, and is known to be `committed` up to some slot.
+/// Checks the `tail` that follows the last `applied` entry, and is known to be `committed` up to some slot.
 pub fn trim(
     configuration: &Configuration,
-    shard: ShardId,
     applied: Mark,
     mut committed: Slot,
     tail: impl Iterator<Item = Mark> + Clone,
 ) -> Result<Trimmed, Fatal> {
-    let cut_of =
-        |epoch| configuration.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cuts[shard.index()]);
+    let cut_of = |epoch| configuration.ended.iter().find(|it| it.epoch == epoch).map(|it| it.cut);
     // A digest vouches for all that comes before it, even for entries whose own cuts the configuration has forgotten.
-    let last_cut = configuration.last_cut(shard);
+    let last_cut = configuration.last_cut();
     if tail.clone().any(|entry| entry.point == last_cut) && !Bug::TrimPastForgottenCut.is_planted() {
         committed = committed.max(last_cut.slot);
     }

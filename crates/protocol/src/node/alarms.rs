@@ -4,21 +4,20 @@
 //! here.
 
 use types::planted::Bug;
-use types::{NodeId, Point};
+use types::{Point, ReplicaId};
 
 use super::Node;
-use crate::ordering::open::Divergence;
 use crate::transport::datagram::Report;
 use crate::{Disagreement, Event};
 
 impl Node {
     /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before.
-    pub(super) fn handle_alarms(&mut self, from: NodeId, report: &Report, earlier: Option<Point>) {
+    pub(super) fn handle_alarms(&mut self, from: ReplicaId, report: &Report, earlier: Option<Point>) {
         if !(report.standing.is_member() && self.report.standing.is_member()) {
             return;
         }
-        for shard in self.cx.grid().shards_where(|shard| report.diverged.contains(shard)).iter() {
-            self.diverge((shard, Disagreement::Reported(self.cx.name(from))));
+        if report.has_diverged {
+            self.diverge(Disagreement::Reported(self.cx.name(from)));
         }
         if report.checkpoint != earlier {
             self.compare_checkpoint_with(from);
@@ -26,23 +25,22 @@ impl Node {
     }
 
     /// Replicas take their checkpoints at the same slots, so they can compare their whole states now and then.
-    pub(super) fn compare_checkpoint_with(&mut self, node: NodeId) {
-        let theirs = self.peers.report(node, self.epoch()).filter(|_| self.cx.shard_peers().contains(node));
+    pub(super) fn compare_checkpoint_with(&mut self, node: ReplicaId) {
+        let theirs = self.peers.report(node, self.epoch());
         let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
         match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
             Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
-            Some((_, own)) => self.diverge((self.cx.shard(), Disagreement::Checkpoint(own.slot))),
+            Some((_, own)) => self.diverge(Disagreement::Checkpoint(own.slot)),
             None => {}
         }
     }
 
     /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
-    pub(super) fn diverge(&mut self, (shard, about): Divergence) {
-        if !self.diverged.contains(shard) && !Bug::IgnoreDigests.is_planted() {
-            self.diverged = self.diverged.with(shard);
-            self.served_shards = self.served_shards.without(shard);
-            self.sequencer.give_up(shard);
-            self.cx.tell(Event::Diverged { shard, about });
+    pub(super) fn diverge(&mut self, about: Disagreement) {
+        if !self.has_diverged && !Bug::IgnoreDigests.is_planted() {
+            (self.has_diverged, self.takes_requests) = (true, false);
+            self.sequencer.give_up();
+            self.cx.tell(Event::Diverged { shard: self.shard(), about });
         }
     }
 }

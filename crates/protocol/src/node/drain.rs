@@ -1,18 +1,15 @@
 //! Leaving on purpose: send the gateways elsewhere, seal, and be left out of the next epoch.
 //!
 //! It is an ordinary change of epoch, so no promise rests on anything here. The node says in its reports that it
-//! drains, and [`plan`](crate::membership::plan) leaves it out if its shard can do without it. That is judged from
+//! drains, and [`plan`](crate::membership::plan) leaves it out if its shard can do without it. That is decided from
 //! the sealed reports and settled by one swap, so replicas that drain at once cannot all go. This file only chooses
 //! the moment.
 
-use types::{NodeId, NodeSet};
+use types::{ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Drain, DrainBlocker, Event, Heard};
-
-/// Gateways get this many slots to repeat elsewhere what they had sent here, before the seal stalls everyone.
-const HANDOVER_SLOTS: u32 = 10;
 
 impl Node {
     /// Begins to leave the cluster, as soon as its shard can spare it. There is no way back but a restart.
@@ -23,7 +20,7 @@ impl Node {
     /// Whether the process may end. It has been no member for long enough that no epoch is about to name it, and
     /// that its last answers have left.
     pub fn has_drained(&self) -> bool {
-        matches!(self.drain, Some((Drain::Out, since)) if self.cx.since(since) >= self.cx.limits.settle)
+        matches!(self.drain, Some((Drain::Out, since)) if self.cx.since(since) >= self.cx.timing.settle)
     }
 
     /// Why a drain that began now would not end without a person or another node, if it would not.
@@ -45,7 +42,7 @@ impl Node {
             self.cx.tell(Event::Draining(next));
         }
         if next == Drain::Staying(DrainBlocker::Arbiter) {
-            let gap = self.cx.limits.settle;
+            let gap = self.cx.timing.settle;
             self.arbiter_client.read(&mut self.cx, gap);
         }
     }
@@ -54,11 +51,11 @@ impl Node {
         matches!(self.drain, Some((Drain::Leaving, _)))
     }
 
-    /// Whether its gateways have gone and have their answers, or have had time enough.
+    /// Whether its routers have moved and have their answers, or have had time enough.
     pub(super) fn has_handed_over(&self) -> bool {
         let Some((Drain::Leaving, since)) = self.drain else { return false };
-        let (waited, limits) = (self.cx.since(since), self.cx.limits);
-        waited >= if self.sequencer.is_idle() { limits.slot * HANDOVER_SLOTS } else { limits.settle }
+        self.cx.since(since)
+            >= if self.sequencer.is_idle() { self.cx.timing.handover } else { self.cx.timing.settle }
     }
 
     fn drain_blocker(&self) -> Option<DrainBlocker> {
@@ -70,9 +67,9 @@ impl Node {
     }
 
     /// Why a member cannot be spared, if only the healthy replicas that `will_stay` count.
-    fn need_among(&self, will_stay: impl Fn(NodeId, &Report) -> bool) -> Option<DrainBlocker> {
+    fn need_among(&self, will_stay: impl Fn(ReplicaId, &Report) -> bool) -> Option<DrainBlocker> {
         let configuration = self.configuration.as_ref().filter(|_| self.report.standing.is_member())?;
-        let others: NodeSet = self.cx.shard_peers().filter(|node| {
+        let others: ReplicaSet = self.cx.others().filter(|node| {
             self.peers.heard(node).is_some_and(|Heard { incarnation, report, .. }| {
                 configuration.names(node, *incarnation)
                     && report.unhealthy.is_none()
@@ -81,7 +78,7 @@ impl Node {
         });
         let (shard, min_copies) = (self.cx.shard(), configuration.settings.min_copies);
         match others.len() {
-            _ if !self.diverged.is_empty() => Some(DrainBlocker::Diverged),
+            _ if self.has_diverged => Some(DrainBlocker::Diverged),
             0 => Some(DrainBlocker::LastReplica { shard }),
             replicas => (replicas < min_copies.into()).then_some(DrainBlocker::MinCopies { shard }),
         }

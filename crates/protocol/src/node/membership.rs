@@ -1,17 +1,17 @@
-//! From one epoch to the next: suspect, reach the arbiter, seal, and take up whichever configuration won.
-//!
-//! Between the seal and the new configuration, `reconfiguration` proposes one.
+//! Carrying out what [`reconfiguration`](crate::membership::reconfiguration) decides, and taking up whichever
+//! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, Configuration, Grid, ShardSet};
+use types::{ArbiterReply, ArbiterRequest, Configuration};
 
-use super::reconfiguration::Reconfiguration;
 use super::{Node, Role, ShardState};
-use crate::membership::failure_detector::MemberView;
+use crate::membership::failure_detector::Evidence;
+use crate::membership::reconfiguration::{Situation, Step};
+use crate::membership::recover::{Consent, Testimony};
 use crate::ordering::open::OpenEpoch;
 use crate::recovery::join::CatchUp;
 use crate::transport::datagram::Standing;
-use crate::{Cause, Drain, Event, Fatal, Now, Reason};
+use crate::{Drain, Event, Fatal, Now, Reason};
 
 impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
@@ -31,30 +31,21 @@ impl Node {
             {
                 self.adopt(now, configuration)
             }
-            // A seal cannot be undone, so a node starts one only now that it knows the arbiter to be there.
-            Some(_) => {
-                self.refresh_report();
-                if let Some(reason) = self.reason_to_seal(now) {
-                    self.seal(reason);
-                }
-            }
-            None => self.reconfiguration.wait_afresh(),
+            known => self.reconfiguration.handle_no_change(known.is_some()),
         }
     }
 
     fn check_configuration(&self, configuration: &Configuration) -> Result<(), Fatal> {
         let config = &self.cx.config;
-        let shards = usize::from(config.grid.shards);
-        // Only a member must know all the others. A replica may have been added or removed while it was away.
-        let is_named = configuration.names(config.me, self.cx.incarnation);
-        let nodes = if is_named { config.grid.size() } else { Grid::MAX_NODES };
+        // Only a member must know all the others. A replica set may have been added or removed while it was away.
+        let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
+        let names_a_stranger =
+            is_named && configuration.members.keys().any(|&it| !self.cx.replicas().contains(it));
         let what = if configuration.cluster != config.cluster {
             format!("another cluster ID ({})", configuration.cluster)
         } else if configuration.settings != config.settings {
             format!("other settings ({:?})", configuration.settings)
-        } else if configuration.members.keys().any(|node| node.index() >= nodes)
-            || configuration.ended.iter().any(|ended| ended.cuts.len() != shards)
-        {
+        } else if names_a_stranger || configuration.shard != self.shard() {
             "other nodes".to_owned()
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });
@@ -64,7 +55,7 @@ impl Node {
         Err(Fatal::ForeignConfiguration { epoch: configuration.epoch, what })
     }
 
-    /// After recovery: goes on under the newer of the disk's record and the arbiter's.
+    /// After recovery: goes on under the newer of the disk's configuration and the arbiter's.
     pub(super) fn resume(&mut self, now: Now, on_disk: Option<Configuration>) {
         if let Some(Err(why)) = on_disk.as_ref().map(|configuration| self.check_configuration(configuration))
         {
@@ -101,17 +92,10 @@ impl Node {
             return self.cx.stop(Fatal::OtherHashKey { epoch: configuration.epoch });
         }
         let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
-        // The slots before the cuts may have been closed by a clock that was ahead, and requests need not wait for that.
-        if is_named
-            && (self.clock.time(now.monotonic) < configuration.first_time
-                || Bug::BeginAtRecordsTime.is_planted())
-        {
-            self.clock.set(now.monotonic, configuration.first_time);
-        }
         if configuration.epoch > self.epoch() {
             self.note_new_epoch(&configuration);
         }
-        self.served_shards = ShardSet::EMPTY;
+        (self.takes_requests, self.is_early) = (false, is_named && self.is_early_for(now, &configuration));
         if let ShardState::Replica(replica, _) = &mut self.shard_state {
             let skips_trim = !is_named && Bug::NoTrimming.is_planted();
             match if skips_trim { Ok(()) } else { replica.trim(&mut self.cx, &configuration) } {
@@ -120,8 +104,8 @@ impl Node {
                 Ok(()) => self.stay_out_of(&configuration),
             }
         }
-        for shard in self.cx.grid().shard_ids().filter(|&shard| !self.served_shards.contains(shard)) {
-            self.sequencer.give_up(shard);
+        if !self.takes_requests {
+            self.sequencer.give_up();
         }
         self.configuration = Some(configuration);
         self.refresh_report();
@@ -131,19 +115,8 @@ impl Node {
     fn note_new_epoch(&mut self, configuration: &Configuration) {
         let (cx, members) = (&mut self.cx, configuration.member_set());
         if let Some(old) = &self.configuration {
-            let scene = MemberView {
-                configuration: old,
-                peers: &self.peers,
-                own: &self.report,
-                has_closed_ahead: false,
-            };
-            self.failure_detector.handle_new_epoch(
-                cx,
-                scene,
-                self.reconfiguration.cause.map(|cause| cause.reason),
-                members,
-            );
-            self.reconfiguration = Reconfiguration::default();
+            let evidence = Evidence { configuration: old, peers: &self.peers, own: &self.report };
+            self.reconfiguration.handle_new_epoch(cx, evidence, members);
             if configuration.members.iter().any(|(&node, &incarnation)| !old.names(node, incarnation)) {
                 self.last_admission = cx.awake;
             }
@@ -155,18 +128,14 @@ impl Node {
     /// Opens the epoch of `configuration`, by which the replica has been trimmed.
     fn begin_epoch(&mut self, now: Now, configuration: &Configuration) {
         let (cx, ShardState::Replica(replica, role)) = (&mut self.cx, &mut self.shard_state) else { return };
-        if [replica.durable(), replica.end()] != [configuration.last_cut(cx.shard()); 2] {
+        if [replica.durable(), replica.end()] != [configuration.last_cut(); 2] {
             return cx.stop(Fatal::Forked { slot: replica.durable().slot });
         }
         let members = configuration.member_set();
         cx.tell(Event::Began { epoch: configuration.epoch, members: cx.names(members) });
         *role = Role::Open(OpenEpoch::new(cx, configuration));
-        self.sequencer.take_back_frames(cx);
-        self.sequencer.share_frames_among(cx, members);
-        let has_replicas = |shard| {
-            (members & cx.grid().replicas_of(shard)).len() >= configuration.settings.min_copies.into()
-        };
-        self.served_shards = cx.grid().shards_where(has_replicas) - self.diverged;
+        self.sequencer.begin_epoch(cx, members);
+        self.takes_requests = members.len() >= configuration.settings.min_copies.into() && !self.has_diverged;
         (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
         self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
     }
@@ -188,74 +157,69 @@ impl Node {
     }
 
     fn seal(&mut self, reason: Reason) {
-        assert!(self.diverged.is_empty(), "no epoch ends while replicas disagree (Rule 4)");
-        let (epoch, heard) = (self.epoch(), self.cause_heard());
+        assert!(!self.has_diverged, "no epoch ends while replicas disagree (Rule 4)");
+        let epoch = self.epoch();
         let ShardState::Replica(replica, role @ Role::Open(_)) = &mut self.shard_state else { return };
         *role = Role::Sealed;
         replica.seal(epoch);
-        self.reconfiguration.cause = heard.or(Some(Cause { seen_by: self.cx.me(), reason }));
         self.cx.counters.seals += 1;
         self.cx.tell(Event::Sealed { epoch, reason });
-        self.refresh_report();
     }
 
-    pub(super) fn cause_heard(&self) -> Option<Cause> {
-        let is_of_a_node = |cause: &Cause| cause.seen_by.index() < self.cx.grid().size();
-        let cause_of = |node| self.peers.report(node, self.epoch())?.cause.filter(is_of_a_node);
-        self.cx.others().iter().find_map(cause_of)
-    }
-
-    fn reason_to_seal(&mut self, now: Now) -> Option<Reason> {
-        if self.report.standing != Standing::Open || !self.diverged.is_empty() {
-            return None;
-        }
-        let has_closed_ahead = self.has_closed_ahead(now);
-        let scene = MemberView {
-            configuration: self.configuration.as_ref()?,
-            peers: &self.peers,
-            own: &self.report,
-            has_closed_ahead,
-        };
-        if scene.failure(&self.cx).is_none() && self.is_within_limit(self.schedule_time(now)) {
-            self.whole_at = self.cx.awake;
-        }
-        let drained = self.has_handed_over().then(|| Reason::Drained(self.cx.name(self.cx.me())));
-        self.failure_detector.reason_to_seal(&self.cx, scene).or(drained)
-    }
-
-    /// Decides whether to read the configuration, seal, or propose.
-    pub(super) fn manage_membership(&mut self, now: Now, is_tick: bool) {
-        let limits = self.cx.limits;
+    /// Reads the configuration, seals or proposes, if it is time to.
+    pub(super) fn manage_membership(&mut self, now: Now) {
+        let settle = self.cx.timing.settle;
         let Some(configuration) = &self.configuration else {
-            return self.arbiter_client.read(&mut self.cx, limits.settle);
+            return self.arbiter_client.read(&mut self.cx, settle);
         };
-        let is_speculative =
-            |node| self.peers.heard(node).is_some_and(|heard| heard.epoch > configuration.epoch);
-        if self.peers.alive().iter().any(is_speculative) {
-            return self.arbiter_client.read(&mut self.cx, limits.slot / 2);
+        let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
+        let is_whole = self.report.standing == Standing::Open && evidence.failure(&self.cx).is_none();
+        if is_whole && self.is_time_for(now, configuration) {
+            (self.whole_at, self.is_early) = (self.cx.awake, false);
         }
-        let scene =
-            MemberView { configuration, peers: &self.peers, own: &self.report, has_closed_ahead: false };
-        match self.report.standing {
-            Standing::Open => {
-                if let Some(sealers) = scene.sealers(&self.cx).filter(|_| self.diverged.is_empty()) {
-                    self.seal(Reason::Heard(self.cx.names(sealers)));
-                } else if is_tick && self.reason_to_seal(now).is_some() {
-                    self.arbiter_client.read(&mut self.cx, limits.slot);
-                }
+        let situation = Situation {
+            evidence,
+            arbiter: &self.arbiter_client,
+            has_member_peer: !self.member_sources().is_empty(),
+            has_handed_over: self.has_handed_over(),
+
+            has_closed_ahead: self.has_closed_ahead(now),
+        };
+        match self.reconfiguration.advance(&mut self.cx, situation) {
+            None => {}
+            Some(Step::Read(gap)) => self.arbiter_client.read(&mut self.cx, gap),
+            Some(Step::Seal(reason)) => self.seal(reason),
+            Some(Step::Swap(proposal)) => {
+                self.arbiter_client.ask(&mut self.cx, ArbiterRequest::Swap(proposal))
             }
-            Standing::Sealed { .. } => self.propose(now),
-            Standing::Joining { .. } if self.member_sources().is_empty() => self.propose(now),
-            // It proposes nothing, but may be the only one left to tell the operator why nobody does.
-            Standing::Empty if self.member_sources().is_empty() => {
-                self.plan_next(now);
-                self.arbiter_client.read(&mut self.cx, limits.settle * 2);
-            }
-            // It may be the last to know. Also, only a node that is in touch with the arbiter is admitted.
-            _ => {
-                self.reconfiguration.stand_by();
-                self.arbiter_client.read(&mut self.cx, limits.settle * 2);
-            }
+        }
+    }
+
+    /// What the node knows, for an operator who is about to [`recover`](crate::recover) from a disaster.
+    ///
+    /// The node discards the arbiter's reply to the request that is in flight. That could otherwise bring it a
+    /// configuration which the arbiter has since lost, after the operator has been told that no node has it.
+    pub fn testify(&mut self) -> Testimony {
+        self.arbiter_client.discard_next_reply();
+        self.refresh_report();
+        // A joiner keeps its log from its peers while it sets its clock, but it has read its disk, and can speak for it.
+        let standing = match &self.shard_state {
+            ShardState::Replica(replica, Role::Joiner(catch_up)) => self.joiner_standing(replica, catch_up),
+            _ => self.report.standing,
+        };
+        Testimony {
+            configuration: self.configuration.clone(),
+            has_read_arbiter: self.arbiter_client.has_seen_configuration(),
+            standing,
+            stuck: self.reconfiguration.stuck(),
+        }
+    }
+
+    /// Takes the operator's leave for its shard to go on without its missing replicas, in place of any earlier one.
+    pub fn accept_loss(&mut self, consent: Consent) {
+        if consent.shard == self.shard() && consent.epoch == self.epoch() {
+            self.reconfiguration.accept_loss(consent);
+            self.cx.tell(Event::LossAccepted { shard: consent.shard });
         }
     }
 }

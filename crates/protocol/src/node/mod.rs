@@ -4,37 +4,38 @@ mod alarms;
 mod drain;
 mod frames;
 mod membership;
-mod reconfiguration;
 mod replicas;
 mod report;
+mod routers;
 #[cfg(test)]
 mod tests;
 mod time;
 mod transfers;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
-use types::{
-    Answer, Configuration, Entry, Epoch, Kind, Moment, NodeId, Outcome, Request, RequestId, ShardId,
-    ShardMap, ShardSet, Ticket,
-};
+use types::{Configuration, Entry, Epoch, Grid, Moment, NodeId, ReplicaId, ShardId};
 
-use crate::clock::{SlotClock, WallClocks};
+use crate::clock::{SlotClock, Vote, WallClocks};
 use crate::context::Context;
 use crate::membership::arbiter_client::ArbiterClient;
-use crate::membership::failure_detector::FailureDetector;
 use crate::membership::peers::Peers;
-use crate::ordering::open::{Divergence, OpenEpoch};
+use crate::membership::reconfiguration::Reconfiguration;
+use crate::ordering::open::OpenEpoch;
 use crate::ordering::replica::Replica;
 use crate::ordering::sequencer::Sequencer;
 use crate::recovery::backup_source::BackupSource;
 use crate::recovery::checkpoints::SCRUB_READER;
 use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Source};
+use crate::transport::MIN_DATAGRAM_BYTES;
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
-use crate::{Action, CallId, Config, Drain, Event, Now};
-use reconfiguration::Reconfiguration;
+use crate::transport::session::ShardView;
+use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Reply};
+use routers::RouterPeer;
 use time::Machine;
 
 /// What a node has of its shard.
@@ -55,35 +56,55 @@ enum Role {
     Sealed,
 }
 
-/// One node of the grid, with no I/O.
+/// One replica of one shard, with no I/O.
 ///
 /// The driver hands over what has happened with the `handle_*` methods, calls [`advance`](Self::advance), and
-/// then drains the three `poll_*` methods.
+/// then drains the `poll_*` methods.
 pub struct Node {
     cx: Context,
     /// The newest configuration that it has seen.
     configuration: Option<Configuration>,
     shard_state: ShardState,
     sequencer: Sequencer,
+    /// The routers in other processes that it has heard of.
+    routers: BTreeMap<NodeId, RouterPeer>,
+    /// Those that may have a datagram coming.
+    routers_due: BTreeSet<NodeId>,
+    sessions_opened: u64,
+    /// When a router outside its shard last showed that it hears this replica.
+    reached_router_at: Option<Moment>,
+    /// The numbers of the attempts that it has taken from them since the last `advance`.
+    new_attempts: Vec<u64>,
+    /// What it last told routers of its shard.
+    told_view: ShardView,
+    local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
+    /// For each peer, the largest UDP payload that reaches it.
+    datagram_bytes: [usize; Grid::MAX_REPLICAS],
+    awake_clock: AwakeClock,
+    /// The slot clocks of some nodes of other shards.
+    other_clocks: Vec<Vote>,
     paths: Paths,
     clock: SlotClock,
+    /// When two machines' wall clocks were first heard, and so the slot clock could be set.
+    clock_set_at: Option<Moment>,
     wall_clocks: WallClocks<Machine>,
     /// Since when its own wall clock has said that ledger time is far behind.
     time_doubted_at: Option<Moment>,
-    failure_detector: FailureDetector,
     arbiter_client: ArbiterClient,
     reconfiguration: Reconfiguration,
     source: Source,
     backup_source: BackupSource,
     /// What it tells the others, as of the last `advance`.
     report: Report,
-    /// The shards whose requests the sequencer takes.
-    served_shards: ShardSet,
-    /// The shards whose replicas disagree. Only a restart clears it.
-    diverged: ShardSet,
+    /// Whether it is a member of an epoch that has enough replicas to answer.
+    takes_requests: bool,
+    /// Whether the shard's replicas disagree. Only a restart clears it.
+    has_diverged: bool,
     /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
     whole_at: Moment,
+    /// Whether its epoch waits for the clock to reach the first slot.
+    is_early: bool,
     /// When an epoch last brought a new member.
     last_admission: Moment,
     /// How far it has come in leaving, and since when.
@@ -98,30 +119,37 @@ pub struct Node {
 impl Node {
     /// A new incarnation. It begins by reading its disk.
     pub fn new(config: Config, now: Now) -> Self {
-        let nodes = config.grid.size();
-        let is_usable = |&bytes: &usize| bytes >= Config::MIN_DATAGRAM_BYTES;
-        assert_eq!(config.datagram_bytes.len(), nodes, "every node has a datagram size");
-        assert!(config.datagram_bytes.iter().all(is_usable), "a heartbeat must fit a datagram");
         let mut cx = Context::new(config, now);
         cx.run(Job::Recover);
         Self {
             configuration: None,
             shard_state: ShardState::Recovering,
             sequencer: Sequencer::new(&cx),
+            routers: BTreeMap::new(),
+            routers_due: BTreeSet::new(),
+            sessions_opened: 0,
+            reached_router_at: None,
+            new_attempts: Vec::new(),
+            told_view: ShardView::default(),
+            local_replies: VecDeque::new(),
             peers: Peers::new(),
+            datagram_bytes: [MIN_DATAGRAM_BYTES; _],
+            awake_clock: AwakeClock::new(now.monotonic),
+            other_clocks: Vec::new(),
             paths: Paths::new(),
             clock: SlotClock::default(),
+            clock_set_at: None,
             wall_clocks: WallClocks::new(),
             time_doubted_at: None,
-            failure_detector: FailureDetector::new(),
             arbiter_client: ArbiterClient::default(),
             reconfiguration: Reconfiguration::default(),
             source: Source::default(),
             backup_source: BackupSource::default(),
             report: Report::default(),
-            served_shards: ShardSet::EMPTY,
-            diverged: ShardSet::EMPTY,
+            takes_requests: false,
+            has_diverged: false,
             whole_at: cx.awake,
+            is_early: false,
             last_admission: cx.awake,
             drain: None,
             wanted_replicas: cx.grid().replicas,
@@ -131,56 +159,30 @@ impl Node {
         }
     }
 
-    /// Changes [`Config::datagram_bytes`] for one peer, whose route has been found or has changed.
-    pub fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
-        assert!(bytes >= Config::MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
-        self.cx.config.datagram_bytes[peer.index()] = bytes;
+    /// Its shard.
+    pub fn shard(&self) -> ShardId {
+        self.cx.shard()
     }
 
-    /// Takes a gateway's request. Its ticket comes back exactly once, from [`poll_answers`](Self::poll_answers).
-    #[inline]
-    pub fn handle_request(&mut self, ticket: Ticket, request: Request<'_>) {
-        if self.cx.config.tuning.enforce_retry_window && self.is_past_retry_window(request) {
-            return self.sequencer.refuse(ticket, Outcome::TOO_OLD);
+    /// Which of the shard's replicas it is.
+    pub fn id(&self) -> ReplicaId {
+        self.cx.me()
+    }
+
+    /// Changes the size of the largest datagram for another process, whose network path has been found or has changed.
+    pub fn set_datagram_bytes(&mut self, process: NodeId, bytes: usize) {
+        assert!(bytes >= MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
+        self.set_router_datagram_bytes(process, bytes);
+        if let Some(peer) = self.as_peer(process) {
+            self.datagram_bytes[peer.index()] = bytes;
         }
-        match self.shard_map().map(|map| map.shard_for(request.account)) {
-            Some(shard) if self.served_shards.contains(shard) => {
-                self.sequencer.accept(shard, ticket, request)
-            }
-            _ => self.sequencer.refuse(ticket, Outcome::UNAVAILABLE),
-        }
     }
 
-    /// Whether the horizon could have passed the request's ID by the earliest slot that it can get (Rule 12). Ledger time
-    /// decides, because no one machine's clock can carry that far ahead (Rule 5).
-    fn is_past_retry_window(&self, request: Request<'_>) -> bool {
-        let (Some(configuration), ShardState::Replica(_, Role::Open(open))) =
-            (&self.configuration, &self.shard_state)
-        else {
-            return false;
-        };
-        let age_millis = configuration.time_of(open.next_slot()).millis().saturating_sub(request.id.millis());
-        !request.kind.is_read() && age_millis > self.cx.config.settings.retry_window_millis
-    }
-
-    /// Which shard has each account, once the node has a configuration.
-    #[inline]
-    pub fn shard_map(&self) -> Option<ShardMap> {
-        self.configuration.as_ref().map(Configuration::shard_map)
-    }
-
-    /// Puts a read through the log of this node's own shard, as a barrier for a reader of the feed.
-    ///
-    /// Reads are linearizable, so a decided one lies after all that the shard has answered. A replica that has been
-    /// evicted cannot get one decided, whatever it believes and however its clock runs.
-    pub fn handle_barrier(&mut self, ticket: Ticket) {
-        // The account need not exist: `unknown_account` has a position too.
-        let Some(account) = self.shard_map().and_then(|map| map.accounts_of(self.cx.shard(), 0).next())
-        else {
-            return self.sequencer.refuse(ticket, Outcome::UNAVAILABLE);
-        };
-        let read = Request { kind: Kind::READ, id: RequestId::default(), account, amount: 0, payload: &[] };
-        self.handle_request(ticket, read);
+    /// Which replica of this shard `process` is, if it is one. Its replica set may not be in the cluster file.
+    fn as_peer(&self, process: NodeId) -> Option<ReplicaId> {
+        let grid = self.cx.grid();
+        let is_of_shard = !process.is_router() && grid.shard_of(process) == self.shard();
+        is_of_shard.then(|| grid.replica_of(process)).filter(|replica| replica.index() < Grid::MAX_REPLICAS)
     }
 
     /// Takes the result of an [`Action::Disk`].
@@ -241,31 +243,39 @@ impl Node {
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.observe(now);
         self.hear_wall_clocks(now);
-        let has_more_to_log = self.move_entries(&mut has_time);
-        let is_tick = now.monotonic >= self.next_tick;
+        let is_tick = self.is_tick_due(now);
         if is_tick {
             self.tick(now);
         }
+        let has_more_to_log = self.move_entries(&mut has_time);
+        let next_release = self.release_answers(now);
         self.refresh_report();
         if is_tick {
             self.manage_drain();
             self.manage_replicas();
         }
-        self.manage_membership(now, is_tick);
+        self.manage_membership(now);
         self.refresh_report();
+        self.serve_routers(is_tick);
         let Some(replica) = self.shard_state.replica_mut() else { return self.next_tick };
         replica.write(&mut self.cx, self.source.pinned_position());
         self.send_urgent();
 
         // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
-        // own. That is put off for one call only, or a steady stream of news would starve it.
-        let has_output = !self.paths.due.is_empty() || !self.cx.actions.is_empty();
+        // own. That is put off for one call only, or a steady stream of urgent messages would starve it.
+        let has_output =
+            !self.paths.due.is_empty() || !self.cx.actions.is_empty() || self.has_output_for_routers();
         self.has_put_off_work = has_output && !self.has_put_off_work;
         let is_busy = self.has_put_off_work || self.work(has_time);
-        if is_busy || is_tick || has_more_to_log { now.monotonic } else { self.next_tick }
+        if is_busy || has_more_to_log { now.monotonic } else { self.next_tick.min(next_release) }
     }
 
-    /// Does one short stretch of applying, or else of a checkpoint. Returns whether more may be waiting.
+    /// Whether the next [`advance`](Self::advance) will close a slot.
+    pub fn is_tick_due(&self, now: Now) -> bool {
+        now.monotonic >= self.next_tick
+    }
+
+    /// Does one short step of applying, or else of a checkpoint. Returns whether more may be waiting.
     fn work(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
         let (ShardState::Replica(replica, role), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)
@@ -274,11 +284,11 @@ impl Node {
         };
         let (cx, has_entries) = (&mut self.cx, replica.has_more_to_apply());
         let mut has_time = || has_time() || Bug::ApplyWholeEntries.is_planted();
-        let is_open = matches!(role, Role::Open(_));
+        let (is_open, me) = (matches!(role, Role::Open(_)), cx.me());
         // The sequencers of an earlier epoch have sent their commands again, and want no results for them.
         let mut return_results = |entry: &Entry, sequencer, results: &[u8]| match role {
             Role::Open(open) if entry.epoch == configuration.epoch => {
-                open.return_results(sequencer, entry.point, results)
+                open.return_results(me, sequencer, entry.point, results)
             }
             _ => {}
         };
@@ -286,7 +296,7 @@ impl Node {
         let did_speculate = is_open
             && !replica.has_more_to_apply()
             && replica.apply_speculatively(cx, has_time, return_results);
-        // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the room.
+        // A checkpoint gets only spare time, so that a burst has the whole thread, until the log needs the space.
         let has_applied = has_entries || did_speculate;
         let may_checkpoint = !has_applied || replica.checkpoints.is_hurried();
         let has_stepped = may_checkpoint && replica.step_checkpoint(cx, configuration);
@@ -295,10 +305,9 @@ impl Node {
 
     /// Counts the time since the last call, leaving out what the process slept through.
     fn observe(&mut self, now: Now) {
-        let (gap, limits) = (now.monotonic - self.cx.now.monotonic, self.cx.limits);
-        self.cx.now = now;
-        self.cx.awake = self.cx.awake + gap.min(limits.slot * 2);
-        if gap > (limits.crash / 2).max(limits.slot * 4) {
+        let was_paused = self.awake_clock.observe(now.monotonic, &self.cx.timing);
+        (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
+        if was_paused {
             self.peers.listen_afresh(self.cx.awake);
         }
     }
@@ -309,11 +318,10 @@ impl Node {
         let Some(configuration) = &self.configuration else { return false };
         let (sources, allowed) = (self.sources(), self.last_allowed_slot(configuration));
         let cx = &mut self.cx;
-        let mut found: Vec<Divergence> = Vec::new();
-        let mut is_cut_short = false;
+        let (mut verdict, mut is_cut_short) = (Ok(()), false);
         match &mut self.shard_state {
             ShardState::Recovering | ShardState::Replica(_, Role::Sealed) => {}
-            // A damaged disk's record may be old. A folder born under it would claim to have been there since.
+            // A damaged disk's configuration may be old. A folder born under it would claim to have been there since.
             ShardState::Empty(_)
                 if !self.arbiter_client.has_seen_configuration()
                     && !Bug::RebuildBeforeConfiguration.is_planted() => {}
@@ -325,31 +333,27 @@ impl Node {
                     Err(CatchUpFailure::TooFarBehind(source)) => self.give_up_replica(source),
                 }
             }
+            ShardState::Replica(_, Role::Open(_)) if self.has_diverged => {}
             ShardState::Replica(replica, Role::Open(open)) => {
-                found = open.deliver(cx, &mut self.sequencer);
-                if found.is_empty() && !self.diverged.contains(cx.shard()) {
-                    is_cut_short = open.confirm_durable(cx, configuration, replica, allowed, has_time);
-                    found.extend(open.deliver(cx, &mut self.sequencer));
-                    found.extend(open.commit(replica).err().map(|about| (cx.shard(), about)));
-                }
+                verdict = open.deliver(&mut self.sequencer).and_then(|()| {
+                    is_cut_short = open.append(cx, configuration, replica, allowed, has_time);
+                    open.confirm(cx.me(), &mut self.sequencer, replica.durable().slot.min(allowed))?;
+                    open.commit(replica, &mut self.sequencer)
+                });
             }
         }
-        found.into_iter().for_each(|divergence| self.diverge(divergence));
+        verdict.unwrap_or_else(|about| self.diverge(about));
         is_cut_short
     }
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        self.peers.tick(
-            &self.cx,
-            now,
-            self.clock_reading(now),
-            self.failure_detector.silence_limit(&self.cx),
-        );
+        self.peers.tick(&self.cx, now, self.clock_reading(now));
         self.paths.due = self.cx.others();
         let time = self.keep_time(now);
         self.maintain_feed();
-        let may_close = self.report.standing == Standing::Open && self.may_close_by(now, time);
+        let may_close =
+            self.report.standing == Standing::Open && !self.has_diverged && self.may_close_by(now, time);
 
         let (ShardState::Replica(replica, role), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)
@@ -357,16 +361,11 @@ impl Node {
             return;
         };
         if may_close && let Role::Open(open) = role {
-            let (grid, own_shard) = (self.cx.grid(), self.cx.shard());
-            let throttle = |shard: ShardId| {
-                let theirs = grid
-                    .replicas_of(shard)
-                    .iter()
-                    .filter_map(|node| self.peers.report(node, configuration.epoch));
-                let own = (shard == own_shard).then_some(&self.report);
-                theirs.chain(own).map(|report| report.throttle).max().unwrap_or(0)
-            };
-            open.close_slots(&mut self.cx, &mut self.sequencer, configuration.slot_at(time), throttle);
+            let theirs =
+                self.cx.others().iter().filter_map(|peer| self.peers.report(peer, configuration.epoch));
+            let throttle = theirs.map(|report| report.throttle).fold(self.report.throttle, u8::max);
+            let first_open = configuration.schedule().slot_at(time);
+            open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, replica.end().slot);
         }
         self.source.tick(&mut self.cx, replica, &self.peers);
         self.backup_source.tick(replica);
@@ -381,11 +380,6 @@ impl Node {
     /// The next thing for the driver to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.cx.actions.pop_front()
-    }
-
-    /// Hands over every answer that is ready.
-    pub fn poll_answers(&mut self, sink: impl FnMut(Ticket, Answer<'_>)) {
-        self.sequencer.poll_answers(&mut self.cx, sink);
     }
 
     /// The newest configuration that the node has seen, on its disk or at the arbiter.

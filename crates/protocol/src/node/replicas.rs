@@ -15,7 +15,7 @@ impl Node {
     /// Takes up another number of replicas. A node that is not in one of them drains.
     pub fn set_replicas(&mut self, replicas: u8) {
         self.wanted_replicas = replicas;
-        if self.cx.grid().replica_set_of(self.cx.me()) >= replicas {
+        if self.cx.me().0 >= replicas {
             self.drain();
         }
         self.manage_replicas();
@@ -27,11 +27,11 @@ impl Node {
         let grid = Grid { replicas: self.wanted_replicas, ..self.cx.grid() };
         let can_forget = || {
             let members = self.configuration.as_ref().filter(|_| self.report.standing == Standing::Open);
-            members.is_some_and(|configuration| (configuration.member_set() - grid.nodes()).is_empty())
+            members.is_some_and(|configuration| (configuration.member_set() - grid.replica_ids()).is_empty())
         };
         if grid.replicas > self.cx.grid().replicas || (grid != self.cx.grid() && can_forget()) {
-            self.cx.set_grid(grid);
-            self.peers.keep_only(grid.nodes());
+            self.cx.config.grid = grid;
+            self.peers.keep_only(grid.replica_ids());
             self.cx.tell(Event::Replicas(grid.replicas));
         }
     }

@@ -1,21 +1,34 @@
 //! What a node says of itself: to the other nodes, to gateways and to its operator.
 
-use types::feed::{Frontier, Stamp};
-use types::{Configuration, Epoch, NodeSet, Point};
+use types::feed::Frontier;
+use types::{Epoch, Point, Slot};
 
-use super::{Node, Role, ShardState};
+use super::{CatchUp, Node, Replica, Role, ShardState};
 use crate::feed::Feed;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Event, Heard, Now, Progress, State, Status, Unhealthy};
 
 impl Node {
+    pub(super) fn joiner_standing(&self, replica: &Replica, catch_up: &CatchUp) -> Standing {
+        // A disk that was filled during this epoch was not there to confirm the epoch's slots.
+        let trusted = replica.checkpoints.born_in() < self.epoch().max(Epoch(1));
+        let ready = catch_up.is_ready(&self.cx) && self.drain.is_none();
+        Standing::Joining { durable: replica.durable(), ready, trusted }
+    }
+
     pub(super) fn refresh_report(&mut self) {
         let (cx, old) = (&self.cx, self.report);
         let hears = self.peers.alive().with(cx.me());
         let (unhealthy, cause, is_draining) =
-            (self.unhealthiness(), self.reconfiguration.cause, self.drain.is_some());
-        let mut report =
-            Report { hears, unhealthy, cause, is_draining, diverged: self.diverged, ..Report::default() };
+            (self.unhealthiness(), self.reconfiguration.cause(), self.drain.is_some());
+        let mut report = Report {
+            hears,
+            unhealthy,
+            cause,
+            is_draining,
+            has_diverged: self.has_diverged,
+            ..Report::default()
+        };
         match &self.shard_state {
             ShardState::Recovering => {}
             ShardState::Empty(rebuild) => {
@@ -25,11 +38,10 @@ impl Node {
             ShardState::Replica(replica, role) => {
                 report.checkpoint = Some(replica.checkpoints.fingerprint());
                 match role {
+                    // No epoch can name a node that says nothing of its log.
+                    Role::Joiner(catch_up) if self.is_setting_clock() => report.source = catch_up.source(),
                     Role::Joiner(catch_up) => {
-                        // A disk that was filled during this epoch was not there to confirm the epoch's slots.
-                        let trusted = replica.checkpoints.born_in() < self.epoch().max(Epoch(1));
-                        let ready = catch_up.is_ready(cx) && !is_draining;
-                        report.standing = Standing::Joining { durable: replica.durable(), ready, trusted };
+                        report.standing = self.joiner_standing(replica, catch_up);
                         (report.source, report.throttle) = (catch_up.source(), catch_up.throttle());
                     }
                     Role::Open(_) => {
@@ -43,9 +55,10 @@ impl Node {
             }
         }
         self.report = report;
+        self.report.may_be_unreachable = self.may_be_unreachable();
         self.assert_report_follows(old);
 
-        // A change of epoch stalls every request, so its news does not wait for the next slot.
+        // A change of epoch stalls all the shard's requests, so a report about it does not wait for the next slot.
         let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
         if report.standing != old.standing && is_sealed(&report) {
             self.paths.due = self.cx.others();
@@ -99,29 +112,38 @@ impl Node {
         }
     }
 
-    /// Whether gateways should send their requests here. A member holds on to them through a change of epoch,
-    /// but not if that drags on: it may be cut off from a cluster that has gone on without it.
+    /// Whether routers should send their requests here. A member keeps them through a change of epoch,
+    /// but not if that drags on: it may be cut off from a shard that has gone on without it.
     pub fn is_serving(&self) -> bool {
-        !self.served_shards.is_empty() && !self.is_stalled() && !self.is_leaving()
+        self.takes_requests && !self.is_stalled() && !self.is_leaving()
+    }
+
+    /// Whether it is a member of the newest epoch that it knows.
+    pub fn is_member(&self) -> bool {
+        matches!(self.shard_state, ShardState::Replica(_, Role::Open(_) | Role::Sealed))
+    }
+
+    /// Totals since the process started.
+    pub fn counters(&self) -> &crate::Counters {
+        &self.cx.counters
     }
 
     pub(super) fn is_stalled(&self) -> bool {
-        self.diverged.is_empty() && self.cx.since(self.whole_at) > self.cx.limits.settle * 2
+        !self.has_diverged && (self.is_early || self.cx.since(self.whole_at) > self.cx.timing.stall)
     }
 
     /// Where the replica stands, for a reader of the feed. Only a member in good standing serves one (Rules 4 and 8).
     pub fn frontier(&self) -> Option<Frontier> {
-        let ShardState::Replica(replica, Role::Open(open)) = &self.shard_state else { return None };
-        let (applied, epoch) = (replica.ledger.applied().slot, self.epoch());
-        let is_level = applied == replica.end().slot;
-        (!self.is_stalled() && !self.diverged.contains(self.cx.shard())).then(|| Frontier {
-            applied,
-            idle_through: if is_level {
-                Stamp { epoch, slot: open.logged_through() }
-            } else {
-                Stamp::default()
-            },
-        })
+        let ShardState::Replica(replica, Role::Open(_)) = &self.shard_state else { return None };
+        let frontier = Frontier { applied: replica.ledger.applied().slot };
+        (!self.is_stalled() && !self.has_diverged).then_some(frontier)
+    }
+
+    /// Says that a reader of the feed, or a backup, waits to learn that the shard has got as far as `slot`.
+    ///
+    /// Only a committed entry can say so (Rule 15), so an idle shard makes an empty one, at most ten times a second.
+    pub fn want_entry(&mut self, slot: Slot) {
+        self.shard_state.open_mut().into_iter().for_each(|open| open.want_entry(slot));
     }
 
     /// Everything that an operator may want to know.
@@ -138,22 +160,22 @@ impl Node {
             ShardState::Replica(_, Role::Sealed) => (State::Sealed, None),
         };
         Status {
-            state: if self.diverged.is_empty() { state } else { State::Diverged },
+            state: if self.has_diverged { State::Diverged } else { state },
             epoch: self.epoch(),
-            members: self.configuration.as_ref().map_or(NodeSet::EMPTY, Configuration::member_set),
+            members: cx.grid().nodes_of(cx.shard(), self.view().members),
             reason: self
                 .configuration
                 .as_ref()
                 .map(|configuration| configuration.reason.clone())
                 .unwrap_or_default(),
-            hears: self.report.hears,
+            hears: cx.grid().nodes_of(cx.shard(), self.report.hears & cx.replicas()),
             replicas: cx.grid().replicas,
             drain: self.drain.map(|(stage, _)| stage),
             applied: replica.map_or_else(Point::default, |replica| replica.ledger.applied()),
             durable: replica.map_or_else(Point::default, |replica| replica.durable()),
             ledger_time: self.clock_reading(now),
             lead_nanos: self.lead_over_wall_clock(now),
-            skew_nanos: self.peers.worst_skew(),
+            skew_nanos: self.worst_skew(now),
             unhealthy: self.report.unhealthy,
             stuck: self.reconfiguration.stuck(),
             progress,

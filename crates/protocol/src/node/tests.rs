@@ -17,11 +17,10 @@ const NOW: Now = Now { monotonic: Moment(0), wall: UnixTime(1 << 60), slot_clock
 fn started(me: NodeId) -> Node {
     let config = Config {
         cluster: CLUSTER,
-        grid: Grid { replicas: 2, shards: 1 },
+        grid: Grid::new(2, 1),
         me,
         settings: Settings::default(),
         tuning: Tuning::default(),
-        datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; 2],
         receive_buffer_bytes: 1 << 20,
         seed: me.0.into(),
     };
@@ -34,7 +33,8 @@ fn started(me: NodeId) -> Node {
 #[test]
 fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_message() {
     let mut node = started(NodeId(0));
-    let genesis = Configuration::genesis(CLUSTER, Settings::default(), HashKey::new([7; 16]));
+    let genesis =
+        Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), HashKey::new([7; 16]));
     let configuration = Configuration { first_slot: Slot(u64::MAX - 1), ..genesis };
     node.handle_arbiter(NOW, ArbiterReply::Current { configuration, clock: NOW.wall });
     let mut actions = std::iter::from_fn(|| node.poll_action());
@@ -45,11 +45,10 @@ fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_mes
 fn a_report_of_a_slot_that_no_cluster_reaches_is_malformed() {
     let (mut receiver, mut datagram) = (started(NodeId(0)), Vec::new());
     started(NodeId(1)).poll_datagram(NOW, &mut datagram).expect("a heartbeat is due");
-    let (mut header, _) = Header::decode(&datagram).unwrap();
+    let Ok((Header::Frame(mut header), _)) = Header::decode(&datagram) else { panic!("it is a frame") };
     for (slot, is_accepted) in [(Slot(1), true), (Slot(u64::MAX), false)] {
         let durable = Point { slot, ..Point::default() };
         header.heartbeat.as_mut().unwrap().report.standing = Standing::Sealed { durable };
-        header.encode([&[], &[]], &mut datagram);
-        assert_eq!(receiver.handle_datagram(NOW, NodeId(1), &datagram).is_ok(), is_accepted);
+        assert_eq!(receiver.handle_frame(NOW, NodeId(1), header.clone(), &[]).is_ok(), is_accepted);
     }
 }

@@ -1,8 +1,10 @@
 //! Connecting [the clocks](crate::clock) to a node: whose readings count, and when the arbiter is asked for its own.
 //!
-//! The nodes of a replica may share a machine, so a replica counts as one, and its first live node speaks for it. All
-//! nodes then go by the same clocks. The arbiter is one more machine, asked only while the replicas' clocks are too few
-//! or disagree.
+//! The limit of Rule 5 rests on the shard's own replicas, which are on different machines. The arbiter is one more, asked
+//! only while the replicas' clocks are too few or disagree. The slot clock is steered across shards, since all share one
+//! schedule (Rule 14). Members' clocks have the say. While no member is heard, as when a cluster starts, all follow the
+//! first node that they hear. A new process listens for a while before it offers to be a member, so that shards whose
+//! wall clocks differ by many slots keep one time from their first answers on.
 //!
 //! A slot that is far *behind* gives wrong answers too: holds that have expired still count, and new IDs look like the
 //! future's. A suspended machine wakes like that, with readings that are as old as its slot clock. So it takes most
@@ -12,11 +14,11 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Moment, NodeId, Slot, UnixTime};
+use types::{Configuration, Moment, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::{Node, Role, ShardState};
-use crate::Now;
-use crate::clock::{Estimate, Reading, TOLERANCE, difference, shifted};
+use crate::clock::{Estimate, Reading, VOTERS, Vote, Voters, difference, shifted};
+use crate::{Now, Timing};
 
 /// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
 const MAX_LAG: Duration = Duration::from_secs(5);
@@ -32,77 +34,110 @@ const MAX_ERROR_NANOS: i64 = 1_000_000_000;
 /// Whose wall clock a reading is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Machine {
-    Replica(u8),
+    Replica(ReplicaId),
     Arbiter,
 }
 
 impl Node {
     /// Brings the evidence up to date with what has been heard, before anything is decided by it.
     pub(super) fn hear_wall_clocks(&mut self, now: Now) {
-        let mut heard = 0_u64;
-        for replica_set in 0..self.cx.grid().replicas {
-            if let Some(reading) = self.wall_of(replica_set, now) {
-                self.wall_clocks.hear(Machine::Replica(replica_set), reading);
-                heard |= 1 << replica_set;
+        let mut heard = ReplicaSet::EMPTY;
+        for replica in self.cx.replicas().iter() {
+            if let Some(reading) = self.wall_of(replica, now) {
+                self.wall_clocks.hear(Machine::Replica(replica), reading);
+                heard = heard.with(replica);
             }
         }
         let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
         arbiters.into_iter().for_each(|reading| self.wall_clocks.hear(Machine::Arbiter, reading));
         self.wall_clocks.forget_silent(|machine| match machine {
-            Machine::Replica(replica_set) => heard & (1 << replica_set) == 0,
+            Machine::Replica(replica) => !heard.contains(replica),
             Machine::Arbiter => arbiters.is_none(),
         });
-        // With no member to follow, the slot clock is about to begin an epoch, and must not do so on its own word.
-        if (0..self.cx.grid().replicas).all(|replica_set| self.slot_clock_of(replica_set, now).is_none()) {
+        if self.clock_set_at.is_none() {
             self.clock.set(now.monotonic, self.walls(now).earliest);
+            self.clock_set_at = self.wall_clocks.limit().map(|_| self.cx.awake);
         }
     }
 
-    fn wall_of(&self, replica_set: u8, now: Now) -> Option<Reading> {
+    /// Whether it has yet to hear enough of the other shards' clocks to become a member.
+    pub fn is_setting_clock(&self) -> bool {
+        self.cx.grid().shards > 1
+            && !Bug::JoinBeforeClockIsSet.is_planted()
+            && self.clock_set_at.is_none_or(|at| self.cx.since(at) < self.cx.timing.settle)
+    }
+
+    /// Nobody should steer by a clock that rests on one machine's word.
+    pub(super) fn time_for_others(&self, now: Now) -> Option<UnixTime> {
+        self.clock_set_at.map(|_| self.clock.time(now.monotonic))
+    }
+
+    fn wall_of(&self, replica: ReplicaId, now: Now) -> Option<Reading> {
         let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
-        self.first_of(
-            replica_set,
-            |node| if node == self.cx.me() { Some(own) } else { self.peers.wall_of(node) },
-        )
+        if replica == self.cx.me() { Some(own) } else { self.peers.wall_of(replica) }
     }
 
-    fn slot_clock_of(&self, replica_set: u8, now: Now) -> Option<Estimate> {
-        let time = self.clock.time(now.monotonic);
-        let own = self.report.standing.is_member().then_some(Estimate { earliest: time, latest: time });
-        let of_peer = |node| Some(self.peers.slot_clock_of(node, self.epoch())?.estimate(now.monotonic));
-        self.first_of(replica_set, |node| if node == self.cx.me() { own } else { of_peer(node) })
+    fn vote_of(&self, replica: ReplicaId, now: Now) -> Option<Vote> {
+        let (reading, is_member) = if replica == self.cx.me() {
+            let time = self.time_for_others(now)?;
+            (Reading { time, heard_at: now.monotonic, uncertainty: Duration::ZERO }, self.is_member())
+        } else {
+            self.peers.slot_clock_of(replica, self.epoch())?
+        };
+        Some(Vote { node: self.cx.node(replica), reading, is_member })
     }
 
-    fn first_of<T>(&self, replica_set: u8, reading_of: impl Fn(NodeId) -> Option<T>) -> Option<T> {
-        let grid = self.cx.grid();
-        grid.shard_ids().find_map(|shard| reading_of(grid.node(replica_set, shard)))
+    /// Takes the latest readings of other nodes' slot clocks, as the router in this process has heard them.
+    pub fn set_other_clocks(&mut self, clocks: impl Iterator<Item = Vote>) {
+        let (grid, shard) = (self.cx.grid(), self.shard());
+        self.other_clocks.clear();
+        self.other_clocks.extend(clocks.filter(|vote| grid.shard_of(vote.node) != shard));
     }
 
     fn walls(&self, now: Now) -> Estimate {
         self.wall_clocks.estimate(now.monotonic).expect("a node always hears its own machine")
     }
 
-    /// Whether a slot of this time may be proposed, closed or confirmed (Rule 5).
-    pub(super) fn is_within_limit(&self, time: UnixTime) -> bool {
-        self.wall_clocks.limit().is_some_and(|limit| time <= limit)
+    /// The latest time that a slot may have if it is to be closed or confirmed (Rule 5).
+    fn limit(&self) -> Option<UnixTime> {
+        if Bug::TrustOneClock.is_planted() { Some(UnixTime(u64::MAX)) } else { self.wall_clocks.limit() }
     }
 
-    /// The last slot of `configuration`'s epoch that may be confirmed.
+    /// Whether the clock lets the epoch close slots, or soon will. A log may be ahead of a clock that was set back.
+    pub(super) fn is_time_for(&self, now: Now, configuration: &Configuration) -> bool {
+        self.is_within_limit(self.schedule_time(now)) && !self.is_early_for(now, configuration)
+    }
+
+    /// Whether the epoch's first slot is so far ahead that a request would time out before it, as after a restore.
+    pub(super) fn is_early_for(&self, now: Now, configuration: &Configuration) -> bool {
+        configuration.schedule().time_of(configuration.first_slot) - self.schedule_time(now)
+            > self.cx.timing.stall
+    }
+
+    fn is_within_limit(&self, time: UnixTime) -> bool {
+        self.limit().is_some_and(|limit| time <= limit)
+    }
+
+    /// The last slot that may be confirmed.
     pub(super) fn last_allowed_slot(&self, configuration: &Configuration) -> Slot {
         if Bug::ConfirmBeyondLimit.is_planted() {
             return Slot::NEVER;
         }
-        let limit = self.wall_clocks.limit().filter(|&limit| limit >= configuration.first_time);
-        limit.map_or(Slot(0), |limit| configuration.slot_at(limit))
+        self.limit().map_or(Slot(0), |limit| configuration.schedule().slot_at(limit))
     }
 
-    /// The time to propose for the next epoch's first slot.
-    pub(super) fn proposed_time(&self, now: Now) -> UnixTime {
-        if Bug::TrustOneClock.is_planted() {
-            return now.wall;
-        }
-        // The monotonic clock may have jumped since the slot clock was last steered.
-        self.clock.time(now.monotonic).min(self.walls(now).latest + TOLERANCE)
+    /// Rule 14: answers the slots whose end the clock has passed by the skew bound. Whoever gets such an answer and then
+    /// sends a request finds every other shard's clock past that slot. Returns when the next may be answered.
+    pub(super) fn release_answers(&mut self, now: Now) -> Moment {
+        let never = Moment(u64::MAX);
+        let Some(schedule) = self.configuration.as_ref().map(Configuration::schedule) else { return never };
+        let everywhere = shifted(self.schedule_time(now), -(self.cx.timing.skew_bound.as_nanos() as i64));
+        let first_open =
+            if Bug::ReleaseEarly.is_planted() { Slot::NEVER } else { schedule.slot_at(everywhere) };
+        self.sequencer.release_before(&mut self.cx, first_open);
+        self.sequencer
+            .next_to_release()
+            .map_or(never, |slot| now.monotonic + (schedule.end_of(slot) - everywhere))
     }
 
     /// What the slot clock shows behind the clock layer.
@@ -111,46 +146,61 @@ impl Node {
     }
 
     /// The time by which slots are closed.
-    pub(super) fn schedule_time(&self, now: Now) -> UnixTime {
+    pub fn schedule_time(&self, now: Now) -> UnixTime {
         shifted(self.clock.time(now.monotonic), now.slot_clock_error.clamp(-MAX_ERROR_NANOS, MAX_ERROR_NANOS))
     }
 
-    /// At a slot boundary: steers the slot clock and plans the next boundary. Returns the time to close slots by.
+    /// Just before a slot ends: steers the slot clock and plans the next such moment. Returns the time to close slots by.
     pub(super) fn keep_time(&mut self, now: Now) -> UnixTime {
-        let (slot, before) = (self.cx.limits.slot, self.schedule_time(now));
+        let Timing { slot, close_lead, .. } = self.cx.timing;
+        let before = self.schedule_time(now) + close_lead;
         self.steer_clock(now);
-        let after = self.schedule_time(now);
+        let after = self.schedule_time(now) + close_lead;
+        if let Some(configuration) =
+            self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())
+        {
+            self.sequencer.note_clock(configuration.schedule().slot_at(self.schedule_time(now)));
+        }
         // A small step back must not put off the slot for whose end the node has just woken.
         let time = if before - after < slot / 2 { before.max(after) } else { after };
-        let phase = time
-            .0
-            .wrapping_sub(self.configuration.as_ref().map_or(0, |configuration| configuration.first_time.0))
-            as i64;
-        let rest = slot - Duration::from_nanos(phase.rem_euclid(slot.as_nanos() as i64) as u64);
+        let rest = slot - Duration::from_nanos(time.0 % slot.as_nanos() as u64);
         self.next_tick = now.monotonic + (rest + (time - after)).max(slot / 16);
         time
     }
 
     fn steer_clock(&mut self, now: Now) {
-        let (replicas, walls) = (0..self.cx.grid().replicas, self.walls(now));
-        let members: Vec<_> =
-            replicas.filter_map(|replica_set| self.slot_clock_of(replica_set, now)).collect();
-        if self.report.standing.is_member() && Bug::BeginAtRecordsTime.is_planted() {
-            return;
+        let own_shard = self.cx.replicas().iter().filter_map(|replica| self.vote_of(replica, now));
+        let mut heard: Vec<_> = own_shard.collect();
+        let estimate = |vote: &Vote| vote.reading.estimate(now.monotonic);
+        let own_shard: Vec<_> = heard.iter().filter(|vote| vote.is_member).map(estimate).collect();
+        heard.extend(&self.other_clocks);
+        heard.sort_unstable_by_key(|vote| (!vote.is_member, self.cx.grid().rank_of(vote.node)));
+        let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, VOTERS);
+        let mut voters: Vec<_> = heard.iter().take(count).map(estimate).collect();
+        let include_other_shards = heard.iter().take(count).any(|vote| self.as_peer(vote.node).is_none());
+        let walls = self.walls(now);
+        if heard.first().is_some_and(|first| !first.is_member && first.node == self.cx.config.me) {
+            self.clock.catch_up(now.monotonic, walls);
+            voters.clear();
         }
-        let is_joiner = !self.report.standing.is_member() && !members.is_empty();
-        if is_joiner && Bug::JoinerClockNeverStepsBack.is_planted() {
+        if Bug::TrustOneClock.is_planted() {
+            self.clock.set(now.monotonic, now.wall);
+        } else if !self.report.standing.is_member() && Bug::JoinerClockNeverStepsBack.is_planted() {
             let own = self.clock.time(now.monotonic);
-            return self.clock.set(now.monotonic, own.max(members[0].earliest));
+            self.clock.set(now.monotonic, voters.first().map_or(own, |first| own.max(first.earliest)));
+        } else {
+            self.clock.steer(
+                now.monotonic,
+                self.cx.timing.slot,
+                Voters { all: &voters, own_shard: &own_shard, include_other_shards },
+                walls,
+            );
         }
-        self.clock.steer(now.monotonic, self.cx.limits.slot, &members, walls);
     }
 
     /// Once a slot, for an open member: whether it may close the slots before `time`.
     pub(super) fn may_close_by(&mut self, now: Now, time: UnixTime) -> bool {
-        let is_doubted = self.is_far_behind(now, now.wall)
-            && !Bug::CloseSlotsInDoubt.is_planted()
-            && !Bug::BeginAtRecordsTime.is_planted();
+        let is_doubted = self.is_far_behind(now, now.wall) && !Bug::CloseSlotsInDoubt.is_planted();
         self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
         let is_allowed = self.is_within_limit(time);
         let needs_arbiter = is_doubted || !is_allowed || !self.replicas_agree_on_time(now);
@@ -162,7 +212,7 @@ impl Node {
 
     /// Whether at least two replicas are heard, and all their wall clocks agree with the slot clock.
     fn replicas_agree_on_time(&self, now: Now) -> bool {
-        let mut walls = (0..self.cx.grid().replicas).filter_map(|replica_set| self.wall_of(replica_set, now));
+        let mut walls = self.cx.replicas().iter().filter_map(|replica| self.wall_of(replica, now));
         let time = self.clock.time(now.monotonic);
         walls.clone().count() >= 2 && walls.all(|wall| wall.estimate(now.monotonic).agrees_with(time))
     }
@@ -174,7 +224,7 @@ impl Node {
     /// Whether the other clocks have had their say on a doubt that arose at `since`. A recent reading of the arbiter's
     /// can dismiss it at once. Otherwise it stands until each peer has either spoken again or been given up.
     fn is_overruled(&self, now: Now, since: Moment) -> bool {
-        let peers_have_spoken = self.cx.since(since) > self.failure_detector.silence_limit(&self.cx) * 2;
+        let peers_have_spoken = self.cx.since(since) > self.cx.timing.crash * 2;
         let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
         match arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR)) {
             Some(wall) => {
@@ -186,12 +236,7 @@ impl Node {
 
     /// The last slot that this node has closed, if its epoch is open and it has closed any.
     pub fn last_closed_slot(&self) -> Option<Slot> {
-        let (ShardState::Replica(_, Role::Open(open)), Some(configuration)) =
-            (&self.shard_state, &self.configuration)
-        else {
-            return None;
-        };
-        Some(open.closed()).filter(|&slot| slot >= configuration.first_slot)
+        if let ShardState::Replica(_, Role::Open(open)) = &self.shard_state { open.closed() } else { None }
     }
 
     /// The same for the entries that it has confirmed.
@@ -206,17 +251,27 @@ impl Node {
     /// Whether the slot clock has been set back so far, behind slots already closed, that a change of epoch is quicker
     /// than waiting. That change gives up the slots past the cuts.
     pub(super) fn has_closed_ahead(&self, now: Now) -> bool {
-        let (limits, closed) = (self.cx.limits, self.configuration.as_ref().zip(self.last_closed_slot()));
-        let wait = closed.map(|(configuration, slot)| configuration.time_of(slot) - self.schedule_time(now));
-        wait.is_some_and(|wait| wait > limits.settle * 2 + limits.skew * 2)
+        let (timing, closed) = (self.cx.timing, self.configuration.as_ref().zip(self.last_closed_slot()));
+        let wait = closed
+            .map(|(configuration, slot)| configuration.schedule().time_of(slot) - self.schedule_time(now));
+        wait.is_some_and(|wait| wait > timing.stall + timing.intolerable_skew * 2)
             && !Bug::WaitForClosedSlots.is_planted()
+    }
+
+    /// How many nanoseconds the farthest slot clock is ahead of this one, among its peers' and the voters' of other shards.
+    /// A reading counts only for what its time on the way cannot explain.
+    pub(super) fn worst_skew(&self, now: Now) -> i64 {
+        let (own, voters) = (self.clock_reading(now), self.other_clocks.iter().filter(|vote| vote.is_member));
+        let skews = voters.map(|vote| difference(vote.reading.estimate(now.monotonic).nearest(own).0, own.0));
+        skews.chain([self.peers.worst_skew()]).max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 
     /// How many nanoseconds ledger time is ahead of this node's own wall clock. It has come at least as far as the log.
     pub(super) fn lead_over_wall_clock(&self, now: Now) -> i64 {
         let logged = self.configuration.as_ref().zip(self.shard_state.replica());
-        let logged =
-            logged.map_or(UnixTime(0), |(configuration, replica)| configuration.time_of(replica.end().slot));
+        let logged = logged.map_or(UnixTime(0), |(configuration, replica)| {
+            configuration.schedule().time_of(replica.end().slot)
+        });
         difference(self.clock.time(now.monotonic).max(logged).0, now.wall.0)
     }
 }

@@ -1,7 +1,7 @@
 //! Calls for checkpoints, entries and the feed: who serves those that come in, and whom this node may ask.
 
 use types::planted::Bug;
-use types::{NodeId, NodeSet};
+use types::{NodeId, ReplicaId, ReplicaSet};
 
 use super::{Node, Role, ShardState};
 use crate::ordering::replica::Replica;
@@ -13,9 +13,9 @@ impl Node {
     /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
     pub fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: TransferRequest) {
         self.observe(now);
-        match (&self.shard_state, &self.configuration) {
-            (ShardState::Replica(replica, _), Some(configuration))
-                if self.cx.shard_peers().contains(from) =>
+        match (&self.shard_state, &self.configuration, self.as_peer(from)) {
+            (ShardState::Replica(replica, _), Some(configuration), Some(from))
+                if self.cx.others().contains(from) =>
             {
                 self.source.handle_call(&mut self.cx, (replica, configuration.epoch), (from, call), request);
             }
@@ -25,8 +25,11 @@ impl Node {
 
     /// Takes a backup's call. It gets exactly one [`Action::Reply`].
     pub fn handle_backup_read(&mut self, call: CallId, request: BackupReadRequest) {
+        if let BackupReadRequest::Committed { needed, .. } = request {
+            self.want_entry(needed);
+        }
         match &self.shard_state {
-            ShardState::Replica(replica, Role::Open(_) | Role::Sealed) if self.diverged.is_empty() => {
+            ShardState::Replica(replica, Role::Open(_) | Role::Sealed) if !self.has_diverged => {
                 self.backup_source.handle_call(&mut self.cx, replica, call, request);
             }
             _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
@@ -50,7 +53,7 @@ impl Node {
     ///
     /// While the configuration lists this node, its disk is one of those that the epoch's answers rest on, and the
     /// source's may be corrupt. So it keeps that disk until an epoch has left it out.
-    pub(super) fn give_up_replica(&mut self, source: NodeId) {
+    pub(super) fn give_up_replica(&mut self, source: ReplicaId) {
         let is_listed = self
             .configuration
             .as_ref()
@@ -73,15 +76,15 @@ impl Node {
     }
 
     /// The members of this node's shard that it can talk with.
-    pub(super) fn member_sources(&self) -> NodeSet {
+    pub(super) fn member_sources(&self) -> ReplicaSet {
         self.shard_peers_such_that(|standing| standing.is_member())
     }
 
     /// The nodes that a joiner may fetch from. In a cold start those are the replicas with longer logs (Rule 10).
-    pub(super) fn sources(&self) -> NodeSet {
+    pub(super) fn sources(&self) -> ReplicaSet {
         match (&self.shard_state, self.member_sources()) {
-            (ShardState::Replica(replica, _), _) if self.may_be_too_old(replica) => NodeSet::EMPTY,
-            (ShardState::Replica(replica, _), NodeSet::EMPTY) => self.shard_peers_such_that(|standing| {
+            (ShardState::Replica(replica, _), _) if self.may_be_too_old(replica) => ReplicaSet::EMPTY,
+            (ShardState::Replica(replica, _), ReplicaSet::EMPTY) => self.shard_peers_such_that(|standing| {
                 matches!(standing, Standing::Joining { durable, trusted: true, .. } if durable.slot > replica.end().slot)
             }),
             (_, members) => members,
@@ -97,13 +100,13 @@ impl Node {
             !Bug::OldDiskFetches.is_planted()
                 && configuration.members.contains_key(&self.cx.me())
                 && replica.checkpoints.born_in() < configuration.epoch
-                && replica.end().slot < configuration.last_cut(self.cx.shard()).slot
+                && replica.end().slot < configuration.last_cut().slot
         })
     }
 
-    fn shard_peers_such_that(&self, test: impl Fn(Standing) -> bool) -> NodeSet {
+    fn shard_peers_such_that(&self, test: impl Fn(Standing) -> bool) -> ReplicaSet {
         let me = self.cx.me();
-        self.peers.such_that(self.cx.shard_peers(), self.epoch(), |report| {
+        self.peers.such_that(self.cx.others(), self.epoch(), |report| {
             report.hears.contains(me) && test(report.standing)
         })
     }
@@ -111,7 +114,7 @@ impl Node {
     /// Once a slot: writes and scrubs the feed, and fills its gaps from other members.
     pub(super) fn maintain_feed(&mut self) {
         let sources =
-            if self.report.standing == Standing::Open { self.member_sources() } else { NodeSet::EMPTY };
+            if self.report.standing == Standing::Open { self.member_sources() } else { ReplicaSet::EMPTY };
         if let Some(Replica { feed: Some(feed), ledger, .. }) = self.shard_state.replica_mut() {
             feed.write(&mut self.cx, ledger);
             feed.scrub(&mut self.cx);

@@ -11,7 +11,7 @@ use types::{Request, Settings, Tuning};
 /// A request that has to wait longer than this for its frame is better refused, whoever sent it.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
 /// How long one connection's burst can make the others wait for their frames. Frames are sized for six times the
-/// peak, so this still leaves room for the backlog of a failover.
+/// peak, so this still leaves space for the backlog of a failover.
 const LONGEST_ADMITTED_QUEUE: Duration = Duration::from_millis(150);
 /// However long a slot is, this many frames may be on their way.
 const LEAST_ADMITTED_FRAMES: usize = 8;
@@ -29,8 +29,8 @@ pub fn admission_limit(settings: &Settings, tuning: &Tuning) -> usize {
     (frames * frame_cost(settings)).min(part).max(LEAST_LIMIT).min(sequencer_limit(settings, tuning))
 }
 
-/// The sequencer refuses a shard's requests while it has this much unanswered.
-pub(crate) fn sequencer_limit(settings: &Settings, tuning: &Tuning) -> usize {
+/// A router refuses a shard's requests while it has this much unanswered, and so would a sequencer.
+pub fn sequencer_limit(settings: &Settings, tuning: &Tuning) -> usize {
     let in_memory = Request::cost_within(tuning.sequencer_bytes as usize / usize::from(settings.shards));
     let in_time = frames_in(LONGEST_QUEUE, settings).max(1) * frame_cost(settings);
     if Bug::QueueBeyondASecond.is_planted() { in_memory } else { in_time.min(in_memory) }.max(LEAST_LIMIT)
@@ -39,6 +39,12 @@ pub(crate) fn sequencer_limit(settings: &Settings, tuning: &Tuning) -> usize {
 /// The most that goes into one frame, unless it is a single request.
 pub(crate) fn frame_cost(settings: &Settings) -> usize {
     Request::cost_within(settings.frame_bytes as usize).max(1)
+}
+
+/// The most that goes into one batch of a router's, unless it is a single request. A frame takes only whole batches, and
+/// this is the size of the log's smallest write.
+pub fn batch_cost(settings: &Settings) -> usize {
+    Request::cost_within(4_096).min(frame_cost(settings))
 }
 
 fn frames_in(span: Duration, settings: &Settings) -> usize {
@@ -53,8 +59,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn the_sequencer_has_room_for_all_that_is_admitted(
-            shards in 1..=64_u8,
+        fn the_sequencer_has_space_for_all_that_is_admitted(
+            shards in 1..=512_u16,
             slot_micros in 100..1_000_000_u32,
             frame_bits in 6..24_u32,
             sequencer_bits in 16..34_u64,

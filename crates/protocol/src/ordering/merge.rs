@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Entry, NodeId, NodeSet, Slot};
+use types::{Entry, ReplicaId, ReplicaSet, Slot};
 
 use crate::Disagreement;
 
-/// What has come from one sequencer. The sequencer's own room bounds it.
+/// What has come from one sequencer. The sequencer's own in-flight limit bounds it.
 struct Intake {
-    sequencer: NodeId,
+    sequencer: ReplicaId,
     closed: Slot,
     frames: VecDeque<(Slot, Vec<u8>)>,
 }
@@ -23,7 +23,7 @@ pub struct Merge {
 
 impl Merge {
     /// For an epoch in which every slot up to `closed` counts as closed and empty.
-    pub fn new(sequencers: NodeSet, closed: Slot) -> Self {
+    pub fn new(sequencers: ReplicaSet, closed: Slot) -> Self {
         Self {
             intakes: sequencers
                 .iter()
@@ -32,27 +32,27 @@ impl Merge {
         }
     }
 
-    fn intake(&mut self, sequencer: NodeId) -> &mut Intake {
+    fn intake(&mut self, sequencer: ReplicaId) -> &mut Intake {
         let index = self.intakes.binary_search_by_key(&sequencer, |intake| intake.sequencer);
         &mut self.intakes[index.expect("only members have links")]
     }
 
     pub fn handle_commands(
         &mut self,
-        sequencer: NodeId,
+        sequencer: ReplicaId,
         slot: Slot,
-        commands: &[u8],
+        commands: Vec<u8>,
     ) -> Result<(), Disagreement> {
         let intake = self.intake(sequencer);
         if slot <= intake.closed {
             return Err(Disagreement::Protocol("a sequencer sent commands for a slot that it had closed"));
         }
         intake.closed = slot;
-        intake.frames.push_back((slot, commands.to_vec()));
+        intake.frames.push_back((slot, commands));
         Ok(())
     }
 
-    pub fn handle_closed(&mut self, sequencer: NodeId, slot: Slot) {
+    pub fn handle_closed(&mut self, sequencer: ReplicaId, slot: Slot) {
         let intake = self.intake(sequencer);
         intake.closed = intake.closed.max(slot);
         if Bug::SilenceIsEmpty.is_planted() {
@@ -69,13 +69,6 @@ impl Merge {
         self.intakes.iter().all(|intake| intake.closed >= slot).then(|| (slot, bytes.sum()))
     }
 
-    /// No entry is still to come out for any slot up to this.
-    pub fn taken_through(&self) -> Slot {
-        let of_sequencer =
-            |intake: &Intake| intake.frames.front().map_or(intake.closed, |(slot, _)| Slot(slot.0 - 1));
-        self.intakes.iter().map(of_sequencer).min().expect("an epoch has sequencers")
-    }
-
     /// The body of the entry that `next` returned.
     pub fn take(&mut self, (slot, bytes): (Slot, usize)) -> Bytes {
         let mut body = Vec::with_capacity(bytes);
@@ -85,7 +78,7 @@ impl Merge {
                 Entry::push_frame(&mut body, intake.sequencer, &commands);
             }
         }
-        assert_eq!(body.len(), bytes, "an entry has the size for which the log made room");
+        assert_eq!(body.len(), bytes, "an entry has the size for which the log made space");
         body.into()
     }
 }
@@ -94,17 +87,17 @@ impl Merge {
 mod tests {
     use super::*;
 
-    const SEQUENCERS: [NodeId; 2] = [NodeId(0), NodeId(3)];
+    const SEQUENCERS: [ReplicaId; 2] = [ReplicaId(0), ReplicaId(3)];
 
     #[test]
     fn a_silent_sequencer_holds_the_slot_open() {
         let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
-        merge.handle_commands(SEQUENCERS[1], Slot(5), b"b").unwrap();
+        merge.handle_commands(SEQUENCERS[1], Slot(5), b"b".to_vec()).unwrap();
         merge.handle_closed(SEQUENCERS[1], Slot(900));
         merge.handle_closed(SEQUENCERS[0], Slot(4));
         assert_eq!(merge.next(), None);
 
-        merge.handle_commands(SEQUENCERS[0], Slot(5), b"a").unwrap();
+        merge.handle_commands(SEQUENCERS[0], Slot(5), b"a".to_vec()).unwrap();
         let body = merge.take(merge.next().unwrap());
         assert_eq!(&body[..], b"\x00\x01\0\0\0a\x03\x01\0\0\0b", "by sequencer, not by arrival");
     }
@@ -113,6 +106,6 @@ mod tests {
     fn a_closed_slot_cannot_be_reopened() {
         let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0));
         merge.handle_closed(SEQUENCERS[0], Slot(5));
-        assert!(merge.handle_commands(SEQUENCERS[0], Slot(5), b"late").is_err());
+        assert!(merge.handle_commands(SEQUENCERS[0], Slot(5), b"late".to_vec()).is_err());
     }
 }

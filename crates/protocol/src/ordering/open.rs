@@ -1,50 +1,70 @@
 //! A member's life in an open epoch: the path of every request.
 //!
-//! The sequencer closes a slot and sends its commands down the links. Each replica merges the frames into an entry,
-//! and confirms it once it is on disk. When all replicas have confirmed the same digest the entry is committed:
-//! they apply it and return the results, which the sequencer compares before it answers.
+//! Each member's sequencer closes a slot and sends its commands to the others. Each member merges the frames into an
+//! entry, and confirms it once it is on disk. When all have confirmed the same digest the entry is committed. They apply
+//! it, and tell each sequencer the digest of its commands' results, which it compares with its own before it answers.
 //!
-//! A replica with time to spare applies the entry while its disk syncs it, and returns the results together
-//! with its confirmation. The sequencer's comparison is then the commit, one hop sooner than the replicas learn of it.
+//! A member with time to spare applies the entry while its disk syncs it, and sends that digest together with its
+//! confirmation. The sequencer's comparison is then the commit, one hop sooner.
 //!
-//! A node's messages to itself take a link too, so there is one path and not two. Sealing drops this whole
-//! value, and with it every means to hold, confirm or answer anything more in the epoch.
+//! Sealing drops this whole value, and with it every means to confirm or answer anything more in the epoch.
 
 use std::collections::VecDeque;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, NodeId, NodeSet, Point, ShardId, Slot};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot};
 
 use crate::Disagreement;
 use crate::context::Context;
 use crate::ordering::merge::Merge;
-use crate::ordering::pending_results::{PendingResults, PendingResultsQueue};
+use crate::ordering::pending_results::{PendingResults, ResultsOf};
 use crate::ordering::replica::Replica;
 use crate::ordering::sequencer::Sequencer;
 use crate::transport::link::{Link, Message};
+use crate::transport::peer_window;
 
 /// A sequencer that fell behind fills at most this many of the slots that it closes at once.
 const MAX_SLOTS_FILLED: u64 = 8;
 
-/// Replicas of a shard that disagree, and about what.
-pub type Divergence = (ShardId, Disagreement);
+struct Member {
+    id: ReplicaId,
+    /// Every member has one but this one.
+    link: Option<Link>,
+    /// What it has confirmed and is not yet committed.
+    confirmed: VecDeque<Point>,
+}
+
+/// The two ends of a chain: only its head sequences, and its tail returns the answers, one hop sooner than the head could.
+#[derive(Clone, Copy)]
+pub struct Chain {
+    pub head: ReplicaId,
+    pub tail: ReplicaId,
+}
+
+impl Chain {
+    pub fn of(cx: &Context, members: ReplicaSet) -> Option<Self> {
+        let (head, tail) = (members.iter().next()?, members.iter().last()?);
+        (cx.config.tuning.chain && head != tail).then_some(Self { head, tail })
+    }
+}
 
 pub struct OpenEpoch {
-    members: NodeSet,
-    /// By node. Every member has one.
-    links: Vec<Option<Link>>,
-    /// The members whose links have something new to deliver.
-    arrived: NodeSet,
-    /// The last slot that this node's sequencer has closed.
+    chain: Option<Chain>,
+    member_set: ReplicaSet,
+    members: Vec<Member>,
+    /// The last slot that this member's sequencer has closed.
     closed: Slot,
+    has_closed_any: bool,
     merge: Merge,
-    /// Entries on their way to this node's disk.
+    /// Entries on their way to this member's disk.
     unconfirmed: VecDeque<Point>,
-    /// The last entry that this node has confirmed in this epoch.
+    /// The last entry that this member has confirmed in this epoch.
     last_confirmed: Option<Slot>,
-    /// For each replica of this node's shard, what it has confirmed and is not yet committed.
-    confirmed: Vec<(NodeId, VecDeque<Point>)>,
     pending_results: PendingResults,
+    /// A reader waits for an entry at or after this slot (Rule 15).
+    wanted: Slot,
+    /// No empty entry is made before this.
+    next_empty_entry: Moment,
 }
 
 impl OpenEpoch {
@@ -53,128 +73,132 @@ impl OpenEpoch {
             configuration.names(cx.me(), cx.incarnation),
             "only a named incarnation opens an epoch (Rule 8)"
         );
-        let (members, closed) = (configuration.member_set(), Slot(configuration.first_slot.0 - 1));
-        let window = Link::window(cx.config.receive_buffer_bytes, members.len() - 1);
-        let link = |node| members.contains(node).then(|| Link::new(window, cx.config.tuning.loss_bound));
-        let replicas = members & cx.grid().replicas_of(cx.shard());
+        let (member_set, closed) = (configuration.member_set(), Slot(configuration.first_slot.0 - 1));
+        let window = peer_window(cx.config.receive_buffer_bytes, member_set.len() - 1);
+        let member = |id| Member {
+            id,
+            link: (id != cx.me()).then(|| Link::new(window, cx.config.tuning.loss_bound)),
+            confirmed: VecDeque::new(),
+        };
+        let chain = Chain::of(cx, member_set);
         Self {
-            members,
-            links: cx.grid().nodes().iter().map(link).collect(),
-            arrived: NodeSet::EMPTY,
+            chain,
+            member_set,
+            members: member_set.iter().map(member).collect(),
             closed,
-            merge: Merge::new(members, closed),
+            has_closed_any: false,
+            merge: Merge::new(chain.map_or(member_set, |chain| ReplicaSet::only(chain.head)), closed),
             unconfirmed: VecDeque::new(),
             last_confirmed: None,
-            confirmed: replicas.iter().map(|replica| (replica, VecDeque::new())).collect(),
             pending_results: PendingResults::default(),
+            wanted: Slot(0),
+            next_empty_entry: cx.awake,
         }
     }
 
-    /// The first slot that this node's sequencer has not closed.
-    pub fn next_slot(&self) -> Slot {
-        Slot(self.closed.0 + 1)
+    /// The link to `peer`, if that is another member.
+    pub fn link(&mut self, peer: ReplicaId) -> Option<&mut Link> {
+        self.members.iter_mut().find(|member| member.id == peer)?.link.as_mut()
     }
 
-    /// The link to `node`, if that is a member.
-    pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
-        self.links.get_mut(node.index())?.as_mut()
+    fn links(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.members.iter_mut().filter_map(|member| member.link.as_mut())
     }
 
-    /// The same, for handing it what has arrived.
-    pub fn receiving_link(&mut self, node: NodeId) -> Option<&mut Link> {
-        self.arrived = self.arrived.with(node) & self.members;
-        self.link(node)
+    /// The members whose links have something that should not wait for the next slot.
+    pub fn urgent_messages_for(&self) -> ReplicaSet {
+        let is_urgent = |member: &&Member| member.link.as_ref().is_some_and(Link::has_urgent_messages);
+        self.members.iter().filter(is_urgent).map(|member| member.id).collect()
     }
 
-    /// The members whose links have news.
-    pub fn urgent_messages_for(&self) -> NodeSet {
-        self.members.filter(|node| self.links[node.index()].as_ref().is_some_and(Link::has_urgent_messages))
+    /// Asks for an entry at or after `slot`, even if no command comes.
+    pub fn want_entry(&mut self, slot: Slot) {
+        // A reader that asks for the far future gets one entry for each time that it asks.
+        self.wanted = self.wanted.max(slot.min(self.closed.next()));
     }
 
-    fn send(&mut self, to: NodeSet, message: Message<'_>) {
-        for node in to.iter() {
-            self.link(node).expect("messages go only to members").send(message);
-        }
-    }
-
-    fn replicas_of(&self, cx: &Context, shard: ShardId) -> NodeSet {
-        self.members & cx.grid().replicas_of(shard)
-    }
-
-    /// Closes every slot before `open`, for all shards together.
+    /// Closes every slot before `open`. The log so far ends at `logged`.
     pub fn close_slots(
         &mut self,
         cx: &mut Context,
         sequencer: &mut Sequencer,
         open: Slot,
-        throttle: impl Fn(ShardId) -> u8,
+        throttle: u8,
+        logged: Slot,
     ) {
         let count = open.0.saturating_sub(self.closed.0 + 1);
         if count == 0 {
             return;
         }
-        cx.counters.slots_closed += count;
-        cx.counters.slots_late += count - 1;
-        let first = open.0 - count.min(MAX_SLOTS_FILLED) - u64::from(Bug::ReopenSlot.is_planted());
-        for shard in cx.grid().shard_ids() {
-            let (replicas, throttle) = (self.replicas_of(cx, shard), throttle(shard));
-            for slot in (first..open.0).map(Slot) {
-                if let Some(commands) = sequencer.frame(shard, slot, replicas, throttle) {
-                    self.send(replicas, Message::Commands(slot, commands));
-                }
-            }
+        // The slots between two epochs were nobody's to close.
+        let counted = if std::mem::replace(&mut self.has_closed_any, true) { count } else { 1 };
+        cx.counters.slots_closed += counted;
+        cx.counters.slots_late += counted - 1;
+        let first = open.0 - count.min(MAX_SLOTS_FILLED);
+        let last = Slot(open.0 - 1);
+        if self.chain.is_some_and(|chain| chain.head != cx.me()) {
+            self.closed = last;
+            return;
         }
-        self.closed = Slot(open.0 - 1);
-        self.links.iter_mut().flatten().for_each(|link| link.close(self.closed));
+        for slot in (first..open.0).map(Slot) {
+            let is_wanted = slot == last && logged < self.wanted && cx.awake >= self.next_empty_entry;
+            let commands = sequencer.frame(slot, self.member_set, throttle).or(is_wanted.then(Vec::new));
+            let Some(commands) = commands else { continue };
+            self.next_empty_entry = cx.awake + cx.timing.empty_entry;
+            let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
+            if let Some(link) = self.chain.and_then(|chain| self.link(chain.tail)) {
+                link.send(Message::Senders(slot, &sequencer.senders_of(slot, cx.config.me)));
+            }
+            self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
+            self.merge.handle_commands(cx.me(), slot, commands).expect("a slot is closed once (Rule 2)");
+        }
+        self.closed = last;
+        self.merge.handle_closed(cx.me(), last);
+        self.links().for_each(|link| link.close(last));
     }
 
-    pub fn closed(&self) -> Slot {
-        self.closed
+    /// The last slot that it has closed, if it has closed any.
+    pub fn closed(&self) -> Option<Slot> {
+        self.has_closed_any.then_some(self.closed)
     }
 
     pub fn last_confirmed(&self) -> Option<Slot> {
         self.last_confirmed
     }
 
-    /// Hands the messages that have arrived to the replica's merge and to the sequencer.
-    pub fn deliver(&mut self, cx: &Context, sequencer: &mut Sequencer) -> Vec<Divergence> {
-        let mut found = Vec::new();
-        self.link(cx.me()).expect("a member has a link to itself").loop_back();
-        for from in std::mem::take(&mut self.arrived).with(cx.me()).iter() {
-            let (link, theirs) = (&mut self.links[from.index()], cx.grid().shard_of(from));
-            let closed = link.as_mut().expect("only members' links receive").deliver(|message| {
-                let (shard, verdict) = match message {
-                    Message::Commands(slot, bytes) => {
-                        (cx.shard(), self.merge.handle_commands(from, slot, bytes))
+    /// Hands the messages that have arrived to the merge and to the sequencer.
+    pub fn deliver(&mut self, sequencer: &mut Sequencer) -> Result<(), Disagreement> {
+        for Member { id, link, confirmed } in &mut self.members {
+            let Some(link) = link else { continue };
+            let mut verdict = Ok(());
+            let closed = link.deliver(|message| {
+                verdict = verdict.and_then(|()| match message {
+                    Message::Commands(slot, commands) => {
+                        self.merge.handle_commands(*id, slot, commands.to_vec())
                     }
+                    Message::Senders(slot, senders) => sequencer.relay(slot, self.member_set, senders),
                     Message::Durable(point) => {
-                        let replica = self.confirmed.iter_mut().find(|(replica, _)| *replica == from);
-                        let replica =
-                            replica.ok_or(Disagreement::Protocol("a node confirmed another shard's slot"));
-                        (cx.shard(), replica.map(|(_, confirmed)| confirmed.push_back(point)))
+                        confirmed.push_back(point);
+                        Ok(())
                     }
-                    Message::Results(Point { slot, digest }, bytes) => (
-                        theirs,
-                        sequencer.handle_results((from, theirs), slot, digest.then(bytes), Some(bytes)),
-                    ),
-                    Message::ResultsDigest(slot, digest) => {
-                        (theirs, sequencer.handle_results((from, theirs), slot, digest, None))
+                    Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest, None),
+                    Message::Requests(..) | Message::Reply(..) => {
+                        Err(Disagreement::Protocol("a member sent what belongs in a router's session"))
                     }
-                };
-                found.extend(verdict.err().map(|about| (shard, about)));
+                });
             });
-            match closed {
-                Ok(slot) => self.merge.handle_closed(from, slot),
-                Err(malformed) => found.push((cx.shard(), Disagreement::Protocol(malformed.0))),
+            verdict?;
+            let closed = closed.map_err(|malformed| Disagreement::Protocol(malformed.0))?;
+            if self.chain.is_none_or(|chain| chain.head == *id) {
+                self.merge.handle_closed(*id, closed);
             }
         }
-        found
+        Ok(())
     }
 
-    /// Appends each slot that all sequencers have closed to the log, and confirms those that have reached the disk.
-    /// Slots after `allowed` wait for the wall clocks (Rule 5). Returns whether time ran out before the last of the
-    /// others.
-    pub fn confirm_durable(
+    /// Appends each slot that all sequencers have closed to the log. Slots after `allowed` wait for the wall clocks
+    /// (Rule 5). Returns whether time ran out before the last of the others.
+    pub fn append(
         &mut self,
         cx: &mut Context,
         configuration: &Configuration,
@@ -182,51 +206,62 @@ impl OpenEpoch {
         allowed: Slot,
         mut has_time: impl FnMut() -> bool,
     ) -> bool {
-        let mut is_cut_short = false;
-        while !is_cut_short
-            && let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| replica.admits(bytes))
+        while let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| replica.admits(bytes))
             && slot <= allowed
         {
-            let body = self.merge.take(next);
+            let (body, time) = (self.merge.take(next), configuration.schedule().time_of(slot));
             assert!(slot >= configuration.first_slot, "an epoch logs only its own slots");
-            assert!(slot <= self.closed, "a slot is logged only once this node has closed it too (Rule 1)");
-            let entry = Entry::new(
-                replica.end().digest,
-                configuration.epoch,
-                slot,
-                configuration.time_of(slot),
-                body,
+            assert!(
+                slot <= self.closed || self.chain.is_some(),
+                "a slot is logged only once this member has closed it too (Rule 1)"
             );
+            let entry = Entry::new(replica.end().digest, configuration.epoch, slot, time, body);
             self.unconfirmed.push_back(entry.point);
+            // Whichever sequencer made it, it serves the readers of every replica.
+            self.next_empty_entry = cx.awake + cx.timing.empty_entry;
             replica.append(cx, entry);
-            is_cut_short = self.merge.next().is_some() && !has_time();
+            if self.merge.next().is_some() && !has_time() {
+                return true;
+            }
         }
-        let confirmable = replica.durable().slot.min(allowed);
+        false
+    }
+
+    /// Gives this member's word on the entries up to `confirmable`, which must be on its disk, and on their results.
+    pub fn confirm(
+        &mut self,
+        me: ReplicaId,
+        sequencer: &mut Sequencer,
+        confirmable: Slot,
+    ) -> Result<(), Disagreement> {
         while let Some(point) = self.unconfirmed.pop_front_if(|point| point.slot <= confirmable) {
-            self.send(self.replicas_of(cx, cx.shard()), Message::Durable(point));
+            for member in &mut self.members {
+                match &mut member.link {
+                    Some(link) => link.send(Message::Durable(point)),
+                    None => member.confirmed.push_back(point),
+                }
+            }
             self.last_confirmed = Some(point.slot);
         }
-        while let Some(PendingResultsQueue { sequencer, point, results }) =
+        while let Some(ResultsOf { sequencer: whose, slot, digest, results }) =
             self.pending_results.release(confirmable)
         {
-            self.send_results(cx, sequencer, point, &results);
+            self.link(whose).into_iter().for_each(|link| link.send(Message::ResultsDigest(slot, digest)));
+            if results.is_some() {
+                sequencer.handle_results(me, slot, digest, results)?;
+            }
         }
-        is_cut_short
+        Ok(())
     }
 
-    /// Every entry of this epoch up to this slot is in the log.
-    pub fn logged_through(&self) -> Slot {
-        self.merge.taken_through()
-    }
-
-    /// Commits each entry that every replica has confirmed with the same digest.
-    pub fn commit(&mut self, replica: &mut Replica) -> Result<(), Disagreement> {
+    /// Commits each entry that every member has confirmed with the same digest.
+    pub fn commit(&mut self, replica: &mut Replica, sequencer: &mut Sequencer) -> Result<(), Disagreement> {
         if Bug::AnswerBeforeCommit.is_planted() {
             replica.commit(replica.end().slot);
         }
-        while self.confirmed.iter().all(|(_, points)| !points.is_empty()) {
-            let point = self.confirmed[0].1[0];
-            let agree = self.confirmed.iter().all(|(_, points)| points[0] == point);
+        while self.members.iter().all(|member| !member.confirmed.is_empty()) {
+            let point = self.members[0].confirmed[0];
+            let agree = self.members.iter().all(|member| member.confirmed[0] == point);
             if !agree && !Bug::IgnoreDigests.is_planted() {
                 return Err(Disagreement::Log(point.slot));
             }
@@ -234,26 +269,20 @@ impl OpenEpoch {
                 point.slot <= replica.durable().slot,
                 "a member commits only what is durable on its own disk"
             );
-            self.confirmed.iter_mut().for_each(|(_, points)| _ = points.pop_front());
+            self.members.iter_mut().for_each(|member| _ = member.confirmed.pop_front());
             replica.commit(point.slot);
+            sequencer.note_committed(point.slot);
         }
         Ok(())
     }
 
-    /// Takes what the ledger made of `sequencer`'s commands in an entry of this epoch. `confirm_durable` sends it.
-    pub fn return_results(&mut self, sequencer: NodeId, point: Point, results: &[u8]) {
-        self.pending_results.push(sequencer, point, results);
-    }
-
-    /// The replica in the sequencer's own replica, or else the first, sends the results, and the others send a digest.
-    fn send_results(&mut self, cx: &Context, sequencer: NodeId, point: Point, results: &[u8]) {
-        let replicas = self.replicas_of(cx, cx.shard());
-        let nearest = cx.grid().node(cx.grid().replica_set_of(sequencer), cx.shard());
-        let sender = if replicas.contains(nearest) { Some(nearest) } else { replicas.iter().next() };
-        let message = match sender == Some(cx.me()) {
-            true => Message::Results(point, results),
-            false => Message::ResultsDigest(point.slot, point.digest.then(results)),
-        };
-        self.send(NodeSet::only(sequencer), message);
+    /// Takes what the ledger made of `sequencer`'s commands in an entry of this epoch. `confirm` passes it on.
+    pub fn return_results(&mut self, me: ReplicaId, sequencer: ReplicaId, point: Point, results: &[u8]) {
+        self.pending_results.push(
+            sequencer,
+            point,
+            results,
+            sequencer == me || self.chain.is_some_and(|chain| chain.tail == me),
+        );
     }
 }

@@ -1,37 +1,43 @@
-//! Results on their way out. Those that were worked out on an entry's arrival wait for it to reach the disk.
+//! Results on their way to their sequencers. Those that were worked out speculatively wait for their entry to be durable.
 //!
 //! To return a result is to confirm its entry, so it must wait for the same thing as a confirmation does
 //! (Rule 3). These belong to the open epoch, and a seal drops them with it (Rule 7).
 
 use std::collections::VecDeque;
 
-use types::{NodeId, Point, Slot};
+use bytes::Bytes;
+use types::{Digest, Point, ReplicaId, Slot};
 
 /// What the ledger made of one sequencer's commands in one entry.
-pub struct PendingResultsQueue {
-    pub sequencer: NodeId,
-    pub point: Point,
-    pub results: Vec<u8>,
+pub struct ResultsOf {
+    pub sequencer: ReplicaId,
+    pub slot: Slot,
+    /// Covers the log up to that entry, and then the results.
+    pub digest: Digest,
+    /// The results themselves, for this member's own sequencer. Every other has its own.
+    pub results: Option<Bytes>,
 }
 
-/// It is bounded by the entries that a replica applies ahead, or at one go.
+/// It is bounded by the entries that a replica applies speculatively, or at one go.
 #[derive(Default)]
 pub struct PendingResults {
-    waiting: VecDeque<PendingResultsQueue>,
-    newest: (Slot, NodeId),
+    waiting: VecDeque<ResultsOf>,
+    newest: (Slot, ReplicaId),
 }
 
 impl PendingResults {
     /// An entry that was undone for a checkpoint is applied twice, and its results count only once.
-    pub fn push(&mut self, sequencer: NodeId, point: Point, results: &[u8]) {
+    pub fn push(&mut self, sequencer: ReplicaId, point: Point, results: &[u8], is_own: bool) {
         if (point.slot, sequencer) > self.newest {
             self.newest = (point.slot, sequencer);
-            self.waiting.push_back(PendingResultsQueue { sequencer, point, results: results.to_vec() });
+            let (digest, results) =
+                (point.digest.then(results), is_own.then(|| Bytes::copy_from_slice(results)));
+            self.waiting.push_back(ResultsOf { sequencer, slot: point.slot, digest, results });
         }
     }
 
     /// The next results whose entry is no later than `confirmable`.
-    pub fn release(&mut self, confirmable: Slot) -> Option<PendingResultsQueue> {
-        self.waiting.pop_front_if(|oldest| oldest.point.slot <= confirmable)
+    pub fn release(&mut self, confirmable: Slot) -> Option<ResultsOf> {
+        self.waiting.pop_front_if(|oldest| oldest.slot <= confirmable)
     }
 }

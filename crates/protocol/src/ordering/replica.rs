@@ -1,7 +1,7 @@
 //! A replica of one shard: its log, its ledger, and the entries between the two.
 //!
 //! ```text
-//!          applied          committed            held              end
+//!          applied             committed                 durable               end
 //!   ledger ---|-- may be applied --|-- on disk, fate open --|-- being written --|
 //!             `------------------------------ tail -----------------------------'
 //! ```
@@ -9,7 +9,7 @@
 //! Only what is known to be committed is applied for good, so a cut only ever shortens the tail. Members and
 //! joiners differ in where entries come from, not in what happens to them.
 //!
-//! A member with time to spare also applies the first entries of the tail *ahead*. The ledger keeps each
+//! A member with time to spare also applies the first entries of the tail *speculatively*. The ledger keeps each
 //! when it is committed, and undoes those that a cut drops. Until then they count as applied for nothing else.
 
 use std::collections::VecDeque;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use ledger::Ledger;
 use storage::{Done, Job, Log, LogPosition, Recovered};
 use types::planted::Bug;
-use types::{Configuration, Entry, Epoch, Moment, NodeId, Point, Slot};
+use types::{Configuration, Entry, Epoch, Moment, Point, ReplicaId, Slot};
 
 use crate::context::Context;
 use crate::feed::Feed;
@@ -28,9 +28,12 @@ use crate::{Event, Fatal};
 
 /// Small entries are applied about this many bytes at a time, so that their results leave promptly.
 const APPLY_BYTES: usize = 96 * 1024;
-/// How far a replica applies ahead, which bounds the undo records. Beyond it, entries wait for the commit.
-const SPECULATIVE_ENTRIES: usize = 16;
+/// How far speculative execution may go, which bounds the undo records. Beyond it, entries wait for the commit.
+/// That takes a round trip more, so the bound should outlast the queue of a slow link.
+const SPECULATIVE_ENTRIES: usize = 128;
 const SPECULATIVE_BYTES: usize = 2 << 20;
+/// A replica behind routers speculates at this many times the usual rate. Its thread forwards nothing, and so has the time.
+const SPECULATION_BEHIND_ROUTERS: u64 = 4;
 /// A log that is fuller than this asks the sequencers to slow down.
 const THROTTLE_FROM: f64 = 0.7;
 /// The most times that a replica asks the sequencers to halve their frames.
@@ -50,7 +53,7 @@ pub struct Replica {
     log_moved: Moment,
     /// When it was last seen not to be waiting for this node's own disk.
     disk_moved: Moment,
-    /// Whether an entry is waiting for room in the log.
+    /// Whether an entry is waiting for space in the log.
     is_blocked: bool,
 }
 
@@ -90,7 +93,7 @@ impl Replica {
 
     /// Whether an entry of this size can be appended now. If not, the replica counts as blocked until one is.
     pub fn admits(&mut self, body_bytes: usize) -> bool {
-        self.is_blocked = !self.log.has_room_for(body_bytes) || Feed::is_backed_up(&self.ledger);
+        self.is_blocked = !self.log.has_space_for(body_bytes) || Feed::is_backed_up(&self.ledger);
         !self.is_blocked
     }
 
@@ -111,13 +114,13 @@ impl Replica {
         self.tail.front().is_some_and(|entry| entry.point.slot <= self.committed)
     }
 
-    /// Applies committed entries while `has_time`, and hands over each sequencer's results unless that was done ahead.
+    /// Applies committed entries while `has_time`, and hands over each sequencer's results unless speculation did.
     /// An entry that is left unfinished stays in the tail.
     pub fn apply(
         &mut self,
         cx: &Context,
         mut has_time: impl FnMut() -> bool,
-        mut results: impl FnMut(&Entry, NodeId, &[u8]),
+        mut results: impl FnMut(&Entry, ReplicaId, &[u8]),
     ) {
         let mut bytes = 0;
         while bytes < APPLY_BYTES
@@ -146,20 +149,22 @@ impl Replica {
         }
     }
 
-    /// Applies one more entry ahead of its commit, if there is one within the bounds. Returns whether it began one.
+    /// Applies one more entry before its commit, if there is one within the bounds. Returns whether it began one.
     ///
     /// If time runs out within the entry, the replica has none to spare, and the rest waits for the commit.
     pub fn apply_speculatively(
         &mut self,
         cx: &Context,
         mut has_time: impl FnMut() -> bool,
-        mut results: impl FnMut(&Entry, NodeId, &[u8]),
+        mut results: impl FnMut(&Entry, ReplicaId, &[u8]),
     ) -> bool {
         let speculative = self.ledger.speculative();
         let bytes: usize = self.tail.iter().take(speculative + 1).map(|entry| entry.body.len()).sum();
         let is_within_bounds =
             speculative < SPECULATIVE_ENTRIES && bytes <= SPECULATIVE_BYTES && !self.ledger.is_within_entry();
-        let longest = cx.config.tuning.speculation_bytes_per_s as f64 * cx.limits.slot.as_secs_f64();
+        let factor = if cx.grid().routers > 0 { SPECULATION_BEHIND_ROUTERS } else { 1 };
+        let longest = cx.config.tuning.speculation_bytes_per_s.saturating_mul(factor) as f64
+            * cx.timing.slot.as_secs_f64();
         let next =
             self.tail.get(speculative).filter(|entry| is_within_bounds && entry.body.len() as f64 <= longest);
         let Some(entry) = next.filter(|_| has_time()) else { return false };
@@ -175,7 +180,7 @@ impl Replica {
         self.checkpoints.work(cx, &mut self.ledger, configuration, fed)
     }
 
-    /// Once the log is synced, what it holds is final for `epoch`.
+    /// Once the log is synced, what it contains is final for `epoch`.
     pub fn seal(&mut self, epoch: Epoch) {
         self.log.append_seal(epoch);
         self.is_blocked = false;
@@ -190,7 +195,7 @@ impl Replica {
         self.is_blocked = false;
         let applied = Mark { epoch: self.ledger.applied_epoch(), point: self.ledger.applied() };
         let tail = self.tail.iter().map(|entry| Mark { epoch: entry.epoch, point: entry.point });
-        let Trimmed { keep, committed } = trim(configuration, cx.shard(), applied, self.committed, tail)?;
+        let Trimmed { keep, committed } = trim(configuration, applied, self.committed, tail)?;
         let kept = self.tail.partition_point(|entry| entry.point.slot <= keep.slot);
         if kept < self.tail.len() {
             assert!(self.tail[kept].point.slot > self.committed, "a cut never drops a committed entry");
@@ -215,7 +220,7 @@ impl Replica {
         let has_own_cause = self.checkpoints.is_under_way()
             || Feed::is_backed_up(&self.ledger)
             || Bug::FullLogIsHungDisk.is_planted();
-        if !(self.log.is_writing() || self.is_out_of_room() && has_own_cause) {
+        if !(self.log.is_writing() || self.is_out_of_space() && has_own_cause) {
             self.disk_moved = cx.awake;
         }
         if let Some(batch) = self.log.poll_batch() {
@@ -229,7 +234,7 @@ impl Replica {
         let applied = self.ledger.applied();
         assert!(self.checkpoints.fingerprint().slot <= applied.slot, "a checkpoint has only applied entries");
         assert!(applied.slot <= self.committed, "only committed entries are applied for good");
-        assert!(self.ledger.speculative() <= self.tail.len(), "what is applied ahead is still in the log");
+        assert!(self.ledger.speculative() <= self.tail.len(), "speculative entries are still in the log");
         let first = self.tail.front().map(|entry| entry.point);
         assert!(first.is_none_or(|first| first.slot > applied.slot), "no entry waits to be applied twice");
         let last = self.tail.back().map_or(applied, |entry| entry.point);
@@ -250,18 +255,18 @@ impl Replica {
         }
     }
 
-    /// For how long the log has had work and made no progress, be it for a sync or for lack of room.
+    /// For how long the log has had work and made no progress, be it for a sync or for lack of space.
     pub fn stalled_for(&self, cx: &Context) -> Duration {
         cx.since(self.log_moved)
     }
 
     /// Whether the log has long waited for this node's own disk, to sync or to finish a checkpoint.
     pub fn disk_is_hung(&self, cx: &Context) -> bool {
-        cx.since(self.disk_moved) > cx.limits.hung
+        cx.since(self.disk_moved) > cx.timing.hung
     }
 
-    /// Whether the log waits for room, and not for the disk.
-    pub fn is_out_of_room(&self) -> bool {
+    /// Whether the log waits for space, and not for the disk.
+    pub fn is_out_of_space(&self) -> bool {
         !self.log.is_writing() && (self.is_blocked || !self.log.is_synced())
     }
 

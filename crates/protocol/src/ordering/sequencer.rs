@@ -1,378 +1,407 @@
-//! The sequencer: takes requests from gateways, frames them in slots, and answers them from the replicas' results.
+//! The sequencer: takes batches of requests from routers, gives them their places in slots, and answers them.
 //!
-//! A request waits in its shard's queue until a slot closes. From then on it may have landed, so it is
-//! either decided, framed again in the next epoch, or given up as unknown. It is never refused (Rule 3).
+//! A batch waits in its router's queue until a slot closes. From then on it may have landed, so it is either decided,
+//! framed again in the next epoch, or given up as unknown. It is never refused (Rule 3).
 //!
-//! Queues and frames are measured in [cost](Request::cost), so a frame bounds its results as well as its commands.
+//! Queues and frames are measured in [cost](types::Request::cost), so a frame bounds its results as well as its commands.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use types::planted::Bug;
-use types::{
-    Answer, Class, Digest, NodeId, NodeSet, Outcome, Position, Request, Requests, Results, ShardId, Slot,
-    Ticket,
-};
+use types::{Digest, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, ShardId, Slot};
 
 use crate::Disagreement;
 use crate::context::Context;
-use crate::ordering::in_flight::{frame_cost, sequencer_limit};
+use crate::ordering::in_flight::{batch_cost, frame_cost};
+use crate::ordering::open::Chain;
+use crate::transport::session::SessionId;
 
-/// A throttled shard gets frames of this size less often rather than still smaller ones, because the log
-/// spends a whole block on even the smallest.
-const SMALLEST_QUOTA_BYTES: usize = 4096;
+/// A throttled shard gets a frame in at least one of this many slots.
 const LONGEST_SPACING: u64 = 64;
 
-/// Requests for one shard, oldest first.
-#[derive(Default)]
-struct Batch {
-    commands: Vec<u8>,
-    tickets: Vec<Ticket>,
-    /// Of them all. In a queue, of those that have not been framed.
-    cost: usize,
-    /// How many of the first were framed in an earlier epoch.
-    resent: usize,
+/// The session on which a batch came, and on which its reply goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// The router in the replica's own process.
+    #[default]
+    Local,
+    Remote(NodeId, SessionId),
+    /// A router that sent the batch to the head of this replica's chain.
+    Relayed(NodeId),
 }
 
-/// The requests that wait for a slot. Those before the two starts have been framed.
+/// Requests for one shard that a router sends together. They are sequenced together, and answered together.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// The router's number for this attempt.
+    pub attempt: u64,
+    /// The encoded requests.
+    pub commands: Bytes,
+    /// How many they are.
+    pub count: u32,
+    /// What they [cost](types::Request::cost) together.
+    pub cost: usize,
+}
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply<R = Bytes> {
+    /// It was committed and applied.
+    Applied {
+        /// Where its first command stands.
+        first: Position,
+        /// The ledger's answers, for [`Results`] to read.
+        results: R,
+        /// Whether it had been framed in an earlier epoch too, and may have landed there.
+        was_framed_before: bool,
+    },
+    /// It was refused, or its fate is unknown.
+    Undecided(Outcome),
+}
+
+impl<R: AsRef<[u8]>> Reply<R> {
+    /// The same reply, with its results in another container.
+    pub fn with_results<'a, T>(&'a self, convert: impl FnOnce(&'a [u8]) -> T) -> Reply<T> {
+        match *self {
+            Self::Applied { first, ref results, was_framed_before } => {
+                Reply::Applied { first, results: convert(results.as_ref()), was_framed_before }
+            }
+            Self::Undecided(outcome) => Reply::Undecided(outcome),
+        }
+    }
+}
+
+struct Queued {
+    origin: Origin,
+    batch: Batch,
+    /// The earliest slot that the clock has shown since it arrived (Rule 14).
+    not_before: Slot,
+    was_framed: bool,
+}
+
+/// What one router has here.
 #[derive(Default)]
 struct Queue {
-    batch: Batch,
-    command_start: usize,
-    ticket_start: usize,
+    waiting: VecDeque<Queued>,
+    /// Of its batches that have no reply yet, framed or not.
+    cost: usize,
 }
 
-impl Queue {
-    fn is_empty(&self) -> bool {
-        self.batch.tickets.is_empty()
-    }
-
-    /// Takes as many requests as cost no more than `quota`, and at least one.
-    fn take(&mut self, quota: usize) -> Batch {
-        let waiting = &self.batch.commands[self.command_start..];
-        if self.command_start == 0 && self.batch.cost <= quota {
-            let next = Batch {
-                commands: Vec::with_capacity(waiting.len() * 5 / 4),
-                tickets: Vec::with_capacity(self.batch.tickets.len() * 5 / 4),
-                ..Batch::default()
-            };
-            return std::mem::replace(&mut self.batch, next);
-        }
-        let (mut bytes, mut count, mut cost) = (0, 0, 0);
-        for request in Requests::new(waiting) {
-            if count > 0 && cost + request.cost() > quota {
-                break;
-            }
-            (bytes, count, cost) = (bytes + request.encoded_len(), count + 1, cost + request.cost());
-        }
-        let taken = Batch {
-            commands: waiting[..bytes].to_vec(),
-            tickets: self.batch.tickets[self.ticket_start..][..count].to_vec(),
-            cost,
-            resent: self.batch.resent.min(count),
-        };
-        self.batch.cost -= cost;
-        self.batch.resent -= taken.resent;
-        self.command_start += bytes;
-        self.ticket_start += count;
-        if self.command_start * 2 >= self.batch.commands.len() {
-            self.batch.commands.drain(..std::mem::take(&mut self.command_start));
-            self.batch.tickets.drain(..std::mem::take(&mut self.ticket_start));
-        }
-        taken
-    }
-}
-
-/// One slot's commands for one shard, waiting for every replica's word.
+/// One slot's batches, waiting for every member's word.
 struct Frame {
     slot: Slot,
-    batch: Batch,
-    awaited: NodeSet,
-    digest: Option<Digest>,
-    results: Vec<u8>,
-}
-
-/// Everything that the sequencer has for one shard. Shards share nothing, so a slow one holds up no other.
-#[derive(Default)]
-struct Route {
-    queue: Queue,
-    frames: VecDeque<Frame>,
-    /// Of the requests in both.
+    batches: Vec<Queued>,
     cost: usize,
-    /// While resending is held back, the most that the frames may cost together. See [`Route::take_back_frames`].
-    resend_window: Option<usize>,
-    /// The throttle lets no frame go before this slot.
-    next_frame: Slot,
-}
-
-impl Route {
-    #[inline]
-    fn accept(&mut self, ticket: Ticket, request: Request<'_>) {
-        let (batch, cost) = (&mut self.queue.batch, request.cost());
-        self.cost += cost;
-        batch.cost += cost;
-        request.encode(&mut batch.commands);
-        batch.tickets.push(ticket);
-    }
-
-    fn framed_cost(&self) -> usize {
-        self.cost - self.queue.batch.cost
-    }
-
-    /// Moves the oldest requests into a frame, as far as `quota` and the resend window allow.
-    fn frame(&mut self, slot: Slot, replicas: NodeSet, quota: usize) -> Option<&[u8]> {
-        let open = self.resend_window.map_or(quota, |window| window.saturating_sub(self.framed_cost()));
-        if open == 0 {
-            return None;
-        }
-        let batch = self.queue.take(quota.min(open));
-        assert!(!batch.tickets.is_empty(), "a frame has at least one request");
-        let previous = self.frames.back().map(|frame| frame.slot);
-        assert!(previous < Some(slot), "slots are framed once each, in order (Rule 2)");
-        assert!(!replicas.is_empty(), "an answer needs the word of at least one replica (Rule 3)");
-        self.frames.push_back(Frame { slot, batch, awaited: replicas, digest: None, results: Vec::new() });
-        self.frames.back().map(|frame| &frame.batch.commands[..])
-    }
-
-    /// The oldest frame, once every replica has given its word on it.
-    fn take_decided(&mut self) -> Option<Frame> {
-        let frame = self.frames.pop_front_if(|frame| frame.awaited.is_empty())?;
-        let Batch { cost, resent, .. } = frame.batch;
-        self.cost -= cost;
-        self.resend_window = self.resend_window.filter(|_| resent > 0).map(|window| window + cost);
-        Some(frame)
-    }
-
-    /// Puts every unanswered command back at the front of the queue, and returns how many those are.
-    ///
-    /// The replicas must still apply what the last epoch logged, for nobody, before they come to the same commands
-    /// again. If epochs were shorter than that takes, each would add to their backlog and none would bring an answer.
-    /// So an epoch that ends while commands are being resent halves how much may be in flight. The work that all
-    /// further epochs can waste then adds up to that of the first, and a command each. Answers open the window
-    /// again, as in TCP's slow start.
-    fn take_back_frames(&mut self) -> usize {
-        if self.frames.front().is_some_and(|oldest| oldest.batch.resent > 0) {
-            self.resend_window = Some(self.framed_cost().div_ceil(2));
-        }
-        let waiting = self.queue.take(usize::MAX);
-        let mut all = Batch { cost: self.cost, ..Batch::default() };
-        for frame in self.frames.drain(..) {
-            all.commands.extend_from_slice(&frame.batch.commands);
-            all.tickets.extend_from_slice(&frame.batch.tickets);
-        }
-        let taken_back = all.tickets.len();
-        all.resent = taken_back + waiting.resent;
-        all.commands.extend_from_slice(&waiting.commands);
-        all.tickets.extend_from_slice(&waiting.tickets);
-        self.queue.batch = all;
-        self.next_frame = Slot(0);
-        taken_back
-    }
+    awaited: ReplicaSet,
+    digest: Option<Digest>,
+    results: Bytes,
 }
 
 pub struct Sequencer {
-    me: NodeId,
-    routes: Vec<Route>,
-    route_limit: usize,
+    chain: Option<Chain>,
+    me: ReplicaId,
+    shard: ShardId,
+    /// Only routers with unanswered batches have one.
+    queues: BTreeMap<Origin, Queue>,
+    /// The router whose batch was last framed. Routers are served round-robin, so that one with a backlog delays no other.
+    last_served: Origin,
+    /// Batches that an earlier epoch framed and did not answer. They go first.
+    resends: VecDeque<Queued>,
+    /// While resending is throttled, the most that the frames may cost together. See [`Self::begin_epoch`].
+    resend_window: Option<usize>,
+    frames: VecDeque<Frame>,
+    framed_cost: usize,
     frame_cost: usize,
-    decided: Vec<(ShardId, Frame)>,
-    undecided: Vec<(Ticket, Outcome)>,
+    batch_cost: usize,
+    /// No batch has a later `not_before`.
+    latest_arrival: Slot,
+    /// The throttle lets no frame go before this slot.
+    next_frame: Slot,
+    replies: VecDeque<(Origin, u64, Reply)>,
 }
 
 impl Sequencer {
     pub fn new(cx: &Context) -> Self {
         Self {
+            chain: None,
             me: cx.me(),
-            routes: cx.grid().shard_ids().map(|_| Route::default()).collect(),
-            route_limit: sequencer_limit(&cx.config.settings, &cx.config.tuning),
+            shard: cx.shard(),
+            queues: BTreeMap::new(),
+            last_served: Origin::Local,
+            resends: VecDeque::new(),
+            resend_window: None,
+            frames: VecDeque::new(),
+            framed_cost: 0,
             frame_cost: frame_cost(&cx.config.settings),
-            decided: Vec::new(),
-            undecided: Vec::new(),
+            batch_cost: batch_cost(&cx.config.settings),
+            latest_arrival: Slot(0),
+            next_frame: Slot(0),
+            replies: VecDeque::new(),
         }
     }
 
-    #[inline]
-    pub fn accept(&mut self, shard: ShardId, ticket: Ticket, request: Request<'_>) {
-        let route = &mut self.routes[shard.index()];
-        if route.cost >= self.route_limit {
-            return self.refuse(ticket, Outcome::OVERLOADED);
+    /// Queues a batch that arrived while the clock showed `slot`, unless its router has `limit` here already.
+    pub fn accept(&mut self, origin: Origin, batch: Batch, slot: Slot, limit: usize) {
+        if self.chain.is_some_and(|chain| chain.head != self.me) {
+            return self.refuse(origin, &batch, Outcome::UNAVAILABLE);
         }
-        route.accept(ticket, request);
+        if self.queues.get(&origin).is_some_and(|queue| queue.cost >= limit) {
+            return self.refuse(origin, &batch, Outcome::OVERLOADED);
+        }
+        let queue = self.queues.entry(origin).or_default();
+        queue.cost += batch.cost;
+        self.latest_arrival = self.latest_arrival.max(slot);
+        let not_before = if Bug::PlaceBeforeArrival.is_planted() { Slot(0) } else { slot };
+        queue.waiting.push_back(Queued { origin, batch, not_before, was_framed: false });
     }
 
-    /// Whether every request that it took has its answer.
+    /// Once a slot. If the clock has been set back to `slot`, no batch waits for a time that it showed only in error.
+    pub fn note_clock(&mut self, slot: Slot) {
+        if slot >= self.latest_arrival {
+            return;
+        }
+        self.latest_arrival = slot;
+        let waiting = self.queues.values_mut().flat_map(|queue| &mut queue.waiting);
+        let framed = self.frames.iter_mut().flat_map(|frame| &mut frame.batches);
+        for queued in waiting.chain(framed).chain(&mut self.resends) {
+            queued.not_before = queued.not_before.min(slot);
+        }
+    }
+
+    pub fn refuse(&mut self, origin: Origin, batch: &Batch, outcome: Outcome) {
+        self.replies.push_back((origin, batch.attempt, Reply::Undecided(outcome)));
+    }
+
+    /// Drops what a session that has ended still had waiting. Its router takes those attempts to be unanswered.
+    pub fn forget(&mut self, origin: Origin) {
+        self.queues.remove(&origin);
+        self.resends.retain(|queued| queued.origin != origin);
+    }
+
+    /// Whether every batch that it took has its reply.
     pub fn is_idle(&self) -> bool {
-        self.routes.iter().all(|route| route.cost == 0)
+        self.queues.is_empty()
     }
 
-    pub fn refuse(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.undecided.push((ticket, outcome));
-    }
-
-    /// Fixes the shard's commands for `slot`, for good (Rule 2), and returns them unless there are none.
-    pub fn frame(&mut self, shard: ShardId, slot: Slot, replicas: NodeSet, throttle: u8) -> Option<&[u8]> {
-        let route = &mut self.routes[shard.index()];
-        if route.queue.is_empty() || slot < route.next_frame {
+    /// Fixes this sequencer's commands for `slot`, for good (Rule 2), and returns them unless there are none.
+    ///
+    /// Each step of `throttle` halves the frames. The log spends a whole block on even the smallest entry, so below the
+    /// size of a batch they come less often instead.
+    pub fn frame(&mut self, slot: Slot, members: ReplicaSet, throttle: u8) -> Option<Vec<u8>> {
+        let share = (self.frame_cost >> throttle.min(31)).max(1);
+        let window = self.resend_window.map_or(usize::MAX, |window| window.saturating_sub(self.framed_cost));
+        if slot < self.next_frame || window == 0 {
             return None;
         }
-        let share = (self.frame_cost >> throttle.min(31)).max(1);
-        let quota = share.max(Request::cost_within(SMALLEST_QUOTA_BYTES).min(self.frame_cost));
-        route.next_frame = Slot(slot.0 + ((quota / share) as u64).min(LONGEST_SPACING));
-        route.frame(slot, replicas, quota)
+        let (quota, mut batches, mut cost) = (share.max(self.batch_cost).min(window), Vec::new(), 0);
+        // A frame takes at least one batch, however large.
+        while let Some(next) =
+            self.take_next(slot, if cost == 0 { usize::MAX } else { quota.saturating_sub(cost) })
+        {
+            cost += next.batch.cost;
+            batches.push(next);
+        }
+        if batches.is_empty() {
+            return None;
+        }
+        let previous = self.frames.back().map(|frame| frame.slot);
+        assert!(previous < Some(slot), "slots are framed once each, in order (Rule 2)");
+        assert!(members.contains(self.me), "only a member sequences (Rule 8)");
+        self.next_frame = Slot(slot.0 + ((self.batch_cost / share) as u64).clamp(1, LONGEST_SPACING));
+        let mut commands = Vec::with_capacity(batches.iter().map(|queued| queued.batch.commands.len()).sum());
+        batches.iter().for_each(|queued| commands.extend_from_slice(&queued.batch.commands));
+        self.framed_cost += cost;
+        self.frames.push_back(Frame {
+            slot,
+            batches,
+            cost,
+            awaited: members,
+            digest: None,
+            results: Bytes::new(),
+        });
+        Some(commands)
     }
 
-    /// Takes one replica's word on a frame. Exactly one of the replicas sends the `results` themselves.
+    /// The next batch that may go into `slot`, if it costs no more than `space`.
+    fn take_next(&mut self, slot: Slot, space: usize) -> Option<Queued> {
+        if !self.resends.is_empty() {
+            return self.resends.pop_front_if(|next| next.batch.cost <= space && next.not_before <= slot);
+        }
+        let is_ready =
+            |(_, queue): &(&Origin, &Queue)| queue.waiting.front().is_some_and(|it| it.not_before <= slot);
+        let later = self.queues.range(self.last_served..).filter(|(origin, _)| **origin != self.last_served);
+        let (&origin, _) = later.chain(&self.queues).find(is_ready)?;
+        let next = self.queues.get_mut(&origin)?.waiting.pop_front_if(|next| next.batch.cost <= space)?;
+        self.last_served = origin;
+        Some(next)
+    }
+
+    /// Takes one member's word that the entry of `slot` is on its disk, with the digest of its log and of its results
+    /// for this sequencer's commands. This replica's own word comes with the `results` themselves.
     pub fn handle_results(
         &mut self,
-        (from, shard): (NodeId, ShardId),
+        from: ReplicaId,
         slot: Slot,
         digest: Digest,
-        results: Option<&[u8]>,
+        results: Option<Bytes>,
     ) -> Result<(), Disagreement> {
-        let route = &mut self.routes[shard.index()];
-        let Ok(index) = route.frames.binary_search_by_key(&slot, |frame| frame.slot) else {
-            // The sequencer has given the frame up.
+        let Ok(index) = self.frames.binary_search_by_key(&slot, |frame| frame.slot) else {
+            // The frame was empty, or has been given up.
             return Ok(());
         };
-        let frame = &mut route.frames[index];
+        let frame = &mut self.frames[index];
         if *frame.digest.get_or_insert(digest) != digest && !Bug::IgnoreDigests.is_planted() {
             return Err(Disagreement::Results(slot));
         }
         frame.awaited = frame.awaited.without(from);
         if let Some(results) = results {
-            frame.results = results.to_vec();
+            frame.results = results;
             if Bug::AnswerBeforeCommit.is_planted() {
-                frame.awaited = NodeSet::EMPTY;
+                frame.awaited = ReplicaSet::EMPTY;
             }
         }
-        while let Some(frame) = route.take_decided() {
-            self.decided.push((shard, frame));
-        }
-        let is_idle = route.frames.is_empty() && route.queue.is_empty();
-        assert_eq!(is_idle, route.cost == 0, "a route's cost counts just its unanswered requests");
         Ok(())
     }
 
-    /// For a new epoch: puts every unanswered command back at the front of its queue. Those that did land
-    /// will be retries, and get their first answer.
-    pub fn take_back_frames(&mut self, cx: &mut Context) {
-        cx.counters.resent += self.routes.iter_mut().map(Route::take_back_frames).sum::<usize>() as u64;
+    /// For a chain's tail: the router, attempt and size of each batch in the frame of `slot`.
+    pub fn senders_of(&self, slot: Slot, own_router: NodeId) -> Vec<u8> {
+        let mut senders = Vec::new();
+        for Queued { origin, batch, .. } in
+            self.frames.back().iter().filter(|it| it.slot == slot).flat_map(|it| &it.batches)
+        {
+            let router = if let Origin::Remote(router, _) = origin { *router } else { own_router };
+            senders.extend_from_slice(&router.0.to_le_bytes());
+            senders.extend_from_slice(&batch.attempt.to_le_bytes());
+            senders.extend_from_slice(&batch.count.to_le_bytes());
+        }
+        senders
     }
 
-    /// The sequencers that are left carry the gateways of those that are gone, so they get their part of a slot too.
-    /// An entry is then no larger than with every sequencer there.
-    pub fn share_frames_among(&mut self, cx: &Context, members: NodeSet) {
-        self.frame_cost = frame_cost(&cx.config.settings) * cx.grid().size() / members.len();
+    /// Takes on the answering of a frame of the chain's head.
+    pub fn relay(&mut self, slot: Slot, members: ReplicaSet, senders: &[u8]) -> Result<(), Disagreement> {
+        let mut reader = types::Reader::new(senders);
+        let batches: Vec<_> = std::iter::from_fn(|| {
+            let (router, attempt, count) = (reader.u16().ok()?, reader.u64().ok()?, reader.u32().ok()?);
+            let batch = Batch { attempt, commands: Bytes::new(), count, cost: 0 };
+            Some(Queued {
+                origin: Origin::Relayed(NodeId(router)),
+                batch,
+                not_before: slot,
+                was_framed: false,
+            })
+        })
+        .collect();
+        if self.chain.is_none_or(|chain| chain.tail != self.me) {
+            return Err(Disagreement::Protocol("a member takes the shard for a chain"));
+        }
+        if !batches.is_empty() {
+            self.frames.push_back(Frame {
+                slot,
+                batches,
+                cost: 0,
+                awaited: members,
+                digest: None,
+                results: Bytes::new(),
+            });
+        }
+        Ok(())
     }
 
-    /// Ends every request for the shard: refused if it was never framed, or else unknown.
-    pub fn give_up(&mut self, shard: ShardId) {
-        let mut route = std::mem::take(&mut self.routes[shard.index()]);
-        let waiting = route.queue.take(usize::MAX);
-        let (resent, fresh) = waiting.tickets.split_at(waiting.resent);
-        let framed = route.frames.iter().flat_map(|frame| &frame.batch.tickets).chain(resent);
-        self.undecided.extend(framed.map(|&ticket| (ticket, Outcome::UNKNOWN)));
-        self.undecided.extend(fresh.iter().map(|&ticket| (ticket, Outcome::UNAVAILABLE)));
+    /// A chain's tail needs only the others' confirmations. The head compares the results afterwards.
+    pub fn note_committed(&mut self, slot: Slot) {
+        if self.chain.is_some_and(|chain| chain.tail == self.me)
+            && let Ok(index) = self.frames.binary_search_by_key(&slot, |frame| frame.slot)
+        {
+            self.frames[index].awaited = self.frames[index].awaited & ReplicaSet::only(self.me);
+        }
     }
 
-    pub fn poll_answers(&mut self, cx: &mut Context, mut sink: impl FnMut(Ticket, Answer<'_>)) {
-        let counters = &mut cx.counters;
-        let mut give = |ticket, answer: Answer<'_>| {
-            match answer.outcome.class() {
-                Class::Decided => counters.decided += 1,
-                Class::Refused => counters.refused += 1,
-                Class::Unknown => counters.unknown += 1,
-            }
-            sink(ticket, answer);
-        };
-        for (shard, frame) in self.decided.drain(..) {
-            let mut results = Results::new(Position::new(frame.slot, self.me, shard, 0), &frame.results);
-            for (index, &ticket) in frame.batch.tickets.iter().enumerate() {
-                // If the horizon has passed a resent command, nobody can tell whether its first frame landed.
-                let is_known =
-                    |answer: &Answer| index >= frame.batch.resent || answer.outcome != Outcome::TOO_OLD;
-                give(
-                    ticket,
-                    results.take().ok().filter(is_known).unwrap_or(Answer::undecided(Outcome::UNKNOWN)),
-                );
+    /// The slot of the oldest frame, if every member has given its word on it and it waits only for the clock.
+    pub fn next_to_release(&self) -> Option<Slot> {
+        self.frames.front().filter(|frame| frame.awaited.is_empty()).map(|frame| frame.slot)
+    }
+
+    /// Answers the frames that have every member's word, and whose slots come before `slot` (Rule 14).
+    pub fn release_before(&mut self, cx: &mut Context, slot: Slot) {
+        while let Some(frame) =
+            self.frames.pop_front_if(|frame| frame.awaited.is_empty() && frame.slot < slot)
+        {
+            self.framed_cost -= frame.cost;
+            let is_resend = frame.batches[0].was_framed;
+            self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
+            let mut first =
+                Position::new(frame.slot, self.shard, self.chain.map_or(self.me, |chain| chain.head), 0);
+            let mut rest = Results::new(first, &frame.results);
+            for queued in frame.batches {
+                let before = rest.rest();
+                for _ in 0..queued.batch.count {
+                    rest.take().expect("the ledger returns a result for each command");
+                }
+                let results = frame.results.slice_ref(&before[..before.len() - rest.rest().len()]);
+                cx.counters.applied += u64::from(queued.batch.count);
+                self.end(&queued, Reply::Applied { first, results, was_framed_before: queued.was_framed });
+                first.place += u64::from(queued.batch.count);
             }
         }
-        self.undecided.drain(..).for_each(|(ticket, outcome)| give(ticket, Answer::undecided(outcome)));
+    }
+
+    /// For a new epoch: queues every unanswered frame again. Commands that did land will be retries, and get their first
+    /// answer. The members that are left share the slot of those that are gone.
+    ///
+    /// The replicas must still apply what the last epoch logged, for nobody, before they come to the same commands
+    /// again. If epochs were shorter than that takes, each would add to their backlog and none would bring an answer.
+    /// So an epoch that ends while commands are being resent halves how much may be in flight. The work that all
+    /// further epochs can waste then adds up to that of the first, and a batch each. Answers open the window again, as
+    /// in TCP's slow start.
+    pub fn begin_epoch(&mut self, cx: &mut Context, members: ReplicaSet) {
+        // Routers send everything again when a chain changes, as its old tail may have had their replies.
+        if std::mem::replace(&mut self.chain, Chain::of(cx, members)).or(self.chain).is_some() {
+            self.give_up();
+        }
+        if self.frames.front().is_some_and(|oldest| oldest.batches[0].was_framed) {
+            self.resend_window = Some(self.framed_cost.div_ceil(2));
+        }
+        let framed = self.frames.drain(..).flat_map(|frame| frame.batches);
+        for queued in framed.filter(|queued| self.queues.contains_key(&queued.origin)).rev() {
+            cx.counters.resent += u64::from(queued.batch.count);
+            self.resends.push_front(Queued { was_framed: true, ..queued });
+        }
+        (self.framed_cost, self.next_frame) = (0, Slot(0));
+        self.frame_cost =
+            frame_cost(&cx.config.settings) * cx.replicas().len() / self.chain.map_or(members.len(), |_| 1);
+    }
+
+    /// Ends every batch: refused if it was never framed, or else unknown.
+    pub fn give_up(&mut self) {
+        let framed = self.frames.drain(..).flat_map(|frame| frame.batches).chain(self.resends.drain(..));
+        let waiting = std::mem::take(&mut self.queues).into_values().flat_map(|queue| queue.waiting);
+        let ends =
+            framed.map(|it| (it, Outcome::UNKNOWN)).chain(waiting.map(|it| (it, Outcome::UNAVAILABLE)));
+        self.replies
+            .extend(ends.map(|(it, outcome)| (it.origin, it.batch.attempt, Reply::Undecided(outcome))));
+        (self.framed_cost, self.resend_window) = (0, None);
+    }
+
+    fn end(&mut self, queued: &Queued, reply: Reply) {
+        if let Origin::Relayed(_) = queued.origin {
+            return self.replies.push_back((queued.origin, queued.batch.attempt, reply));
+        }
+        let Some(queue) = self.queues.get_mut(&queued.origin) else { return };
+        queue.cost -= queued.batch.cost;
+        if queue.cost == 0 {
+            self.queues.remove(&queued.origin);
+        }
+        if self.chain.is_none() {
+            self.replies.push_back((queued.origin, queued.batch.attempt, reply));
+        }
+    }
+
+    /// The next reply, with the session and the attempt that it is for.
+    pub fn poll_reply(&mut self) -> Option<(Origin, u64, Reply)> {
+        self.replies.pop_front()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use types::{AccountId, Kind, RequestId};
-
-    use super::*;
-
-    fn route_with(count: u64, kind: Kind) -> Route {
-        let mut route = Route::default();
-        for number in 0..count {
-            let (id, account) = (RequestId(number.into()), AccountId(1));
-            route.accept(Ticket(number), Request { kind, id, account, amount: 1, payload: &[] });
-        }
-        route
-    }
-
-    #[test]
-    fn a_frame_bounds_its_results_and_not_only_its_commands() {
-        let frame_bytes = 512 << 10;
-        let mut route = route_with(10_000, Kind::READ_PROFILE);
-        let commands =
-            route.frame(Slot(1), NodeSet::only(NodeId(0)), Request::cost_within(frame_bytes)).unwrap();
-        let result_bytes = Requests::new(commands).count() * Request::MAX_PROFILE_BYTES;
-        assert!((frame_bytes * 9 / 10..=frame_bytes).contains(&result_bytes), "{result_bytes}");
-    }
-
-    #[test]
-    fn resent_commands_are_answered_although_no_epoch_lasts_long_enough_for_all() {
-        const REQUESTS: u64 = 10_000;
-        let mut route = route_with(REQUESTS, Kind::AUTHORIZE);
-        // The replica's log: each frame's epoch, and how many of its commands are still to be applied.
-        let (mut log, mut answered) = (VecDeque::new(), Vec::new());
-        // In each slot the replica applies a tenth of what a frame can carry. An epoch lasts for ten slots.
-        for slot in 0..1_000 {
-            let epoch = slot / 10;
-            if slot % 10 == 0 {
-                route.take_back_frames();
-            }
-            if !route.queue.is_empty() {
-                log.extend(
-                    route
-                        .frame(Slot(slot), NodeSet::only(NodeId(0)), 1_000)
-                        .map(|it| (epoch, Requests::new(it).count())),
-                );
-            }
-            for _ in 0..100 {
-                log.front_mut().into_iter().for_each(|(_, left)| *left -= 1);
-                if log.pop_front_if(|(_, left)| *left == 0).is_some_and(|(logged_in, _)| logged_in == epoch) {
-                    route.frames[0].awaited = NodeSet::EMPTY;
-                    answered.extend(route.take_decided().unwrap().batch.tickets);
-                }
-            }
-        }
-        assert!(answered.iter().copied().eq((0..REQUESTS).map(Ticket)), "{} were answered", answered.len());
-    }
-
-    #[test]
-    fn one_change_of_epoch_resends_at_full_speed_and_new_requests_lift_the_window_of_a_second() {
-        let mut route = route_with(1_000, Kind::AUTHORIZE);
-        let frame = |route: &mut Route| {
-            route.frame(Slot(1), NodeSet::only(NodeId(0)), 800).map(|it| Requests::new(it).count())
-        };
-        for expected in [800, 800, 400] {
-            route.take_back_frames();
-            assert_eq!(frame(&mut route), Some(expected));
-        }
-        assert_eq!(frame(&mut route), None);
-        while let Some(oldest) = route.frames.front_mut() {
-            oldest.awaited = NodeSet::EMPTY;
-            route.take_decided();
-            if !route.queue.is_empty() {
-                route.frame(Slot(2 + route.frames.len() as u64), NodeSet::only(NodeId(0)), 400);
-            }
-        }
-        assert_eq!((route.cost, route.resend_window), (0, None));
-    }
-}
+mod tests;

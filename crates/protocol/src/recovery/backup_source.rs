@@ -1,6 +1,6 @@
-//! Lending this node's checkpoint and committed log to a backup.
+//! Serving this node's checkpoint and committed log to a backup.
 //!
-//! A joiner may hold the log back and slow the sequencers down, because the shard is short of a replica until it is
+//! A joiner may pin the log and slow the sequencers down, because the shard is short of a replica until it is
 //! done. A backup may do neither. Its checkpoint's parts are kept only while the ring still reaches back to that
 //! checkpoint, which also bounds the disk that they take. One that is slower is told so, and asks again.
 
@@ -46,8 +46,8 @@ impl BackupSource {
             }
             BackupReadRequest::HashKey => TransferReply::HashKey(replica.ledger.hash_key()),
             BackupReadRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
-            BackupReadRequest::Committed { after } => {
-                match replica.log.plan_read(after, cx.stretch_bytes()) {
+            BackupReadRequest::Committed { after, .. } => {
+                match replica.log.plan_read(after, cx.log_range_bytes()) {
                     None => TransferReply::Gone,
                     Some(read) if read.is_empty() => {
                         TransferReply::Committed { entries: Vec::new(), is_level: true }

@@ -71,7 +71,7 @@ pub struct Checkpoints {
     scrub: Scrub,
 }
 
-/// The scrub reads one thing at a time: a part, then a stretch of the log, and the manifest once a round.
+/// The scrub reads one thing at a time: a part, then a range of the log, and the manifest once a round.
 #[derive(Default)]
 struct Scrub {
     turn: usize,
@@ -302,7 +302,7 @@ impl Checkpoints {
         }
     }
 
-    /// A part could not be read. That is no news if it has been replaced since.
+    /// A part could not be read. That does not matter if it has been replaced since.
     pub fn handle_corrupt_part(&mut self, cx: &mut Context, ledger: &mut Ledger, id: PartId) {
         let parts = self.published.image.parts.iter().zip(&self.published.parts);
         let keys: Vec<PartKey> = parts.filter(|(_, file)| **file == id).map(|(key, _)| *key).collect();

@@ -1,20 +1,21 @@
-//! What nodes send each other in every slot.
+//! What a shard's replicas send each other in every slot.
 //!
 //! A frame is one or more datagrams. Each may carry a piece of the sender's [link](crate::transport::link) to the
 //! receiver, and the last carries a [`Heartbeat`]. A heartbeat states the sender's whole situation afresh, so nothing
-//! in it ever needs repair: the next one replaces it.
+//! in it ever needs retransmission: the next one replaces it.
 //!
 //! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
 
 use serde::{Deserialize, Serialize};
 use types::{
-    ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, NodeId, NodeSet, Point, ShardSet, UnixTime,
+    ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, Point, ReplicaId, ReplicaSet, UnixTime,
 };
 
 use crate::transport::link::LinkState;
+use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 10;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 64;
@@ -23,11 +24,20 @@ pub const HEARTBEAT_OVERHEAD: usize = 448;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Header {
+pub enum Header {
+    /// From a replica to another of its shard.
+    Frame(FrameHeader),
+    /// From a router to a replica.
+    ToReplica(SessionHeader),
+    /// From a replica to a router.
+    ToRouter(SessionHeader),
+}
+
+/// The start of a datagram between two replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FrameHeader {
     /// The sender's cluster.
     pub cluster: ClusterId,
-    /// The sender.
-    pub from: NodeId,
     /// The sender's incarnation.
     pub incarnation: Incarnation,
     /// The newest epoch that the sender knows. The piece and the heartbeat count in that epoch alone.
@@ -43,7 +53,7 @@ pub struct Header {
 /// The sender's situation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// What it tells every node.
+    /// What it tells all its peers.
     pub report: Report,
     /// Its clocks.
     pub clocks: Clocks,
@@ -55,25 +65,27 @@ pub struct Heartbeat {
     pub is_padded: bool,
 }
 
-/// What a node tells every other.
+/// What a replica tells the others of its shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     /// Its part in the epoch.
     pub standing: Standing,
     /// The nodes whose frames reach it, itself included.
-    pub hears: NodeSet,
+    pub hears: ReplicaSet,
     /// Why it should be left out.
     pub unhealthy: Option<Unhealthy>,
     /// What made it seal the epoch, if it has.
     pub cause: Option<Cause>,
+    /// Whether its epoch is ending, and it has no sign that any router hears it.
+    pub may_be_unreachable: bool,
     /// Whether it has been asked to leave.
     pub is_draining: bool,
-    /// The shards whose copies it knows to disagree.
-    pub diverged: ShardSet,
+    /// Whether it knows the shard's replicas to disagree.
+    pub has_diverged: bool,
     /// How many times the sequencers should halve their frames to its shard.
     pub throttle: u8,
     /// The node that should keep its checkpoint and log for this one.
-    pub source: Option<NodeId>,
+    pub source: Option<ReplicaId>,
     /// Its latest checkpoint's slot, and the digest of the whole state there.
     pub checkpoint: Option<Point>,
 }
@@ -84,7 +96,7 @@ pub enum Standing {
     /// It is reading its disk, and cannot yet say what is there.
     #[default]
     Recovering,
-    /// No member, and its disk holds nothing that can be used.
+    /// No member, and its disk has nothing that can be used.
     Empty,
     /// No member, but with a log that it has trimmed by every cut so far.
     Joining {
@@ -128,8 +140,8 @@ pub struct Clocks {
     pub monotonic: Moment,
     /// Its wall clock.
     pub wall: UnixTime,
-    /// Its slot clock as steered.
-    pub steered: UnixTime,
+    /// Its slot clock as steered, once that rests on more than its own machine's word.
+    pub steered: Option<UnixTime>,
     /// Its slot clock as the schedule sees it, behind the clock layer.
     pub reading: UnixTime,
     /// Over recent frames from this incarnation of the receiver, the least of (arrival by the sender's
@@ -170,33 +182,36 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use types::{Grid, Slot};
+    use types::{HashKey, ShardId, ShardMap, Slot};
 
     use super::*;
-    use crate::{Config, Names, Reason};
+    use crate::transport::MIN_DATAGRAM_BYTES;
+    use crate::transport::session::{DialId, SessionHeartbeat, SessionId, ShardView, Wait};
+    use crate::{Names, Reason};
 
-    fn largest() -> Header {
+    fn largest() -> FrameHeader {
         let (most, point) = (u64::MAX, Point { slot: Slot(u64::MAX), digest: Digest(u64::MAX) });
-        let everybody = Names::all(Grid { replicas: 8, shards: 8 }, NodeSet(most));
+        let all: ReplicaSet = (0..64).map(ReplicaId).collect();
+        let everybody = Names::all(ShardId(u16::MAX), all);
         let report = Report {
             standing: Standing::Joining { durable: point, ready: true, trusted: true },
-            hears: NodeSet(most),
+            hears: all,
             unhealthy: Some(Unhealthy::Arbiter),
             cause: Some(Cause {
-                seen_by: NodeId(63),
+                seen_by: ReplicaId(63),
                 reason: Reason::Unhealthy(everybody, Unhealthy::Arbiter),
             }),
+            may_be_unreachable: true,
             is_draining: true,
-            diverged: ShardSet(most),
+            has_diverged: true,
             throttle: u8::MAX,
-            source: Some(NodeId(63)),
+            source: Some(ReplicaId(63)),
             checkpoint: Some(point),
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
-        let clocks = Clocks { monotonic: Moment(most), wall: time, steered: time, reading: time, lag };
-        Header {
+        let clocks = Clocks { monotonic: Moment(most), wall: time, steered: Some(time), reading: time, lag };
+        FrameHeader {
             cluster: ClusterId(most),
-            from: NodeId(63),
             incarnation: Incarnation(most),
             epoch: Epoch(most),
             number: most,
@@ -211,20 +226,48 @@ mod tests {
         }
     }
 
+    fn largest_of_a_session() -> SessionHeader {
+        let (most, Heartbeat { report, clocks, .. }) = (u64::MAX, largest().heartbeat.unwrap());
+        let shard_map = Some(ShardMap::new(HashKey::new([u8::MAX; 16]), u16::MAX));
+        let view = Some(ShardView {
+            epoch: Epoch(most),
+            members: report.hears,
+            is_member: true,
+            is_serving: true,
+            shard_map,
+        });
+        let heartbeat =
+            Some(SessionHeartbeat { link: LinkState::largest(), wait: Wait::Insistent, clocks, view });
+        SessionHeader {
+            dial: DialId(most),
+            session: Some(SessionId(most)),
+            number: most,
+            offset: most,
+            heartbeat,
+        }
+    }
+
     #[test]
     fn the_largest_headers_fit_their_allowances() {
-        let mut out = Vec::new();
-        largest().encode([&[], &[]], &mut out);
-        assert!(out.len() <= HEARTBEAT_OVERHEAD.min(Config::MIN_DATAGRAM_BYTES), "{} bytes", out.len());
-        Header { heartbeat: None, ..largest() }.encode([&[], &[]], &mut out);
-        assert!(out.len() <= PIECE_OVERHEAD, "{} bytes", out.len());
+        let size = |header: Header| {
+            let mut out = Vec::new();
+            header.encode([&[], &[]], &mut out);
+            out.len()
+        };
+        assert!(size(Header::Frame(largest())) <= HEARTBEAT_OVERHEAD.min(MIN_DATAGRAM_BYTES));
+        assert!(size(Header::ToRouter(largest_of_a_session())) <= HEARTBEAT_OVERHEAD);
+        assert!(size(Header::Frame(FrameHeader { heartbeat: None, ..largest() })) <= PIECE_OVERHEAD);
+        assert!(
+            size(Header::ToRouter(SessionHeader { heartbeat: None, ..largest_of_a_session() }))
+                <= PIECE_OVERHEAD
+        );
     }
 
     #[test]
     fn any_flipped_bit_is_noticed() {
         let mut out = Vec::new();
-        largest().encode([b"pie", b"ce"], &mut out);
-        assert_eq!(Header::decode(&out), Ok((largest(), &b"piece"[..])));
+        Header::Frame(largest()).encode([b"pie", b"ce"], &mut out);
+        assert_eq!(Header::decode(&out), Ok((Header::Frame(largest()), &b"piece"[..])));
         for bit in 0..out.len() * 8 {
             let mut damaged = out.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);

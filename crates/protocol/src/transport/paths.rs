@@ -1,12 +1,12 @@
-//! The datagrams that a node sends each other node, and whether full-sized ones get there.
+//! The datagrams that a node sends each of its peers, and whether full-sized ones get there.
 //!
 //! Behind a wrong MTU, short datagrams pass and long ones vanish. The sender then looks alive while its commands
-//! never arrive, and the link alone cannot show which of its ends is at fault. So a node whose repairs keep being
-//! lost doubts all its paths: it pads every heartbeat to full size until the receiver says that it got one. A bad
-//! sender thus falls silent, a bad receiver becomes deaf, and both are cases that a change of epoch handles.
+//! never arrive, and the link alone cannot show which of its ends is at fault. So a node whose retransmissions keep
+//! being lost doubts all its paths: it pads every heartbeat to full size until the receiver says that it got one. A bad
+//! sender thus falls silent, a bad receiver hears nobody, and the ordinary failure detector handles both.
 
 use types::planted::Bug;
-use types::{Grid, NodeId, NodeSet};
+use types::{Grid, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Copy, Default)]
 struct Path {
@@ -18,16 +18,16 @@ struct Path {
 pub struct Paths {
     paths: Vec<Path>,
     /// The nodes that are due a frame.
-    pub due: NodeSet,
+    pub due: ReplicaSet,
 }
 
 impl Paths {
     pub fn new() -> Self {
-        Self { paths: vec![Path::default(); Grid::MAX_NODES], due: NodeSet::EMPTY }
+        Self { paths: vec![Path::default(); Grid::MAX_REPLICAS], due: ReplicaSet::EMPTY }
     }
 
     /// Numbers the next datagram to `node`.
-    pub fn next_number(&mut self, node: NodeId) -> u64 {
+    pub fn next_number(&mut self, node: ReplicaId) -> u64 {
         let path = &mut self.paths[node.index()];
         path.sent += 1;
         path.sent
@@ -37,12 +37,12 @@ impl Paths {
         self.paths.iter_mut().for_each(|path| _ = path.doubted_from.get_or_insert(path.sent + 1));
     }
 
-    pub fn is_doubted(&self, node: NodeId) -> bool {
+    pub fn is_doubted(&self, node: ReplicaId) -> bool {
         self.paths[node.index()].doubted_from.is_some()
     }
 
     /// Takes `node`'s word on the newest heartbeat that reached it.
-    pub fn handle_receipt(&mut self, node: NodeId, newest_heartbeat: u64) {
+    pub fn handle_receipt(&mut self, node: ReplicaId, newest_heartbeat: u64) {
         let (path, may_lapse) = (&mut self.paths[node.index()], !Bug::PathVerdictNeverLapses.is_planted());
         path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_heartbeat));
     }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use config::{Address, Cluster};
 use net::metrics::Histogram;
 use net::{Link, NetError, Service, Terms};
-use protocol::Status;
 use protocol::recover::{Consent, Testimony};
-use router::RouterStats;
+use protocol::{State, Status};
+use router::{ForwarderStatus, RouterStats};
 use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use tls::{Role, TrustError};
@@ -25,8 +25,13 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, timeout: CALL_TIMEOUT };
 
 /// A running node's account of itself.
+pub type NodeReport = Report<Status>;
+/// The same for any process. A router that runs on its own has no replica to give a status.
+pub type ProcessReport = Report<Option<Status>>;
+
+/// A running process's account of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeReport {
+pub struct Report<S> {
     /// The release that it runs.
     pub version: String,
     /// Its process.
@@ -35,11 +40,15 @@ pub struct NodeReport {
     pub uptime: Duration,
     /// Whether gateways should use it.
     pub is_serving: bool,
-    /// What the protocol says.
-    pub status: Status,
+    /// Whether it is a router on its own that has been asked to leave.
+    pub is_draining_router: bool,
+    /// What its replica says.
+    pub status: S,
+    /// How its router's requests fare with the shards.
+    pub forwarder: ForwarderStatus,
     /// Commands that it has replayed from its own log since it started.
     pub replayed_commands: u64,
-    /// How many answers its sequencer has given, by the number of their outcome.
+    /// How many answers its router has had from the shards, by the number of their outcome.
     pub outcomes: Vec<u64>,
     /// Its gateways' traffic.
     pub router: RouterStats,
@@ -49,6 +58,58 @@ pub struct NodeReport {
     pub timings: Timings,
     /// What its clock and network layers inject.
     pub faults: Faults,
+}
+
+impl ProcessReport {
+    /// What it is doing, in a word. A router on its own that is `stalled` reaches no shard.
+    pub fn state_name(&self) -> &'static str {
+        match &self.status {
+            Some(status) => status.state.name(),
+            None if self.is_draining_router => "draining",
+            None if self.is_serving => State::Serving.name(),
+            None => State::Stalled.name(),
+        }
+    }
+
+    /// Whether it has been asked to leave.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining_router || self.status.as_ref().is_some_and(|status| status.drain.is_some())
+    }
+
+    /// The report of a node, if that is what this is.
+    pub fn of_node(self) -> Option<NodeReport> {
+        let Self {
+            version,
+            pid,
+            uptime,
+            is_serving,
+            is_draining_router,
+            status,
+            forwarder,
+            replayed_commands,
+            outcomes,
+            router,
+            datagrams,
+            timings,
+            faults,
+        } = self;
+        let status = status?;
+        Some(Report {
+            version,
+            pid,
+            uptime,
+            is_serving,
+            is_draining_router,
+            status,
+            forwarder,
+            replayed_commands,
+            outcomes,
+            router,
+            datagrams,
+            timings,
+            faults,
+        })
+    }
 }
 
 /// The times that decide whether a node keeps its schedule.
@@ -80,7 +141,7 @@ pub enum AdminError {
     #[error(transparent)]
     Certificate(#[from] TrustError),
     /// The call failed.
-    #[error("cannot reach {name} at {address}: {cause}; see that `clockwork node` runs there")]
+    #[error("cannot reach {name} at {address}: {cause}; see that it runs there")]
     Unreachable {
         /// The node.
         name: String,
@@ -111,7 +172,7 @@ pub enum AdminError {
 enum Request {
     Status,
     Configuration,
-    SetFaults(Faults),
+    SetFaults(Box<Faults>),
     SetDiskFault(DiskFault),
     AcceptLoss(Consent),
     Drain(AfterDrain),
@@ -120,7 +181,7 @@ enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Reply {
-    Status(Box<NodeReport>),
+    Status(Box<ProcessReport>),
     Configuration(Option<Configuration>),
     Done,
     Refused(String),
@@ -130,6 +191,11 @@ enum Reply {
 /// What the node is doing.
 pub fn status(cluster: &Cluster, node: NodeId) -> Result<NodeReport, AdminError> {
     Line::to(cluster, node)?.status()
+}
+
+/// What a node or a router is doing.
+pub fn process_status(cluster: &Cluster, process: NodeId) -> Result<ProcessReport, AdminError> {
+    Line::to(cluster, process)?.process_status()
 }
 
 /// The newest configuration that the node has seen.
@@ -150,7 +216,7 @@ pub fn testify(cluster: &Cluster, node: NodeId) -> Result<Testimony, AdminError>
 
 /// Replaces what the node's clock and network layers inject, if its cluster file allows faults.
 pub fn set_faults(cluster: &Cluster, node: NodeId, faults: Faults) -> Result<(), AdminError> {
-    order(cluster, node, &Request::SetFaults(faults))
+    order(cluster, node, &Request::SetFaults(Box::new(faults)))
 }
 
 /// Makes the node's disk misbehave, or behave again, if its cluster file allows faults.
@@ -194,6 +260,14 @@ impl Line {
 
     /// What the node is doing.
     pub fn status(&mut self) -> Result<NodeReport, AdminError> {
+        self.call(&Request::Status, |reply| match reply {
+            Reply::Status(report) => report.of_node(),
+            _ => None,
+        })
+    }
+
+    /// What the process is doing, be it a node or a router.
+    pub fn process_status(&mut self) -> Result<ProcessReport, AdminError> {
         self.call(&Request::Status, |reply| match reply {
             Reply::Status(report) => Some(*report),
             _ => None,

@@ -20,7 +20,8 @@ const MAX_CONNECTIONS: usize = 32;
 struct AdminService {
     cluster: Cluster,
     me: Identity,
-    disk_faults: DiskFaults,
+    /// A router on its own has no disk.
+    disk_faults: Option<DiskFaults>,
     inbox: Inbox,
 }
 
@@ -28,13 +29,15 @@ pub(crate) fn serve(
     listener: TcpListener,
     cluster: &Cluster,
     credentials: Credentials,
-    disk_faults: DiskFaults,
-    store: Arc<Store<FileDisk>>,
+    disk: Option<(DiskFaults, Arc<Store<FileDisk>>)>,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
     let me = credentials.identity().clone();
     let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
-    let server = feed::add_to(server, store, inbox.clone());
+    let (server, disk_faults) = match disk {
+        Some((faults, store)) => (feed::add_to(server, store, inbox.clone()), Some(faults)),
+        None => (server, None),
+    };
     let admin_service = AdminService { cluster: cluster.clone(), me, disk_faults, inbox };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| admin_service.answer(session.peer().identity(), request))
@@ -57,7 +60,7 @@ impl AdminService {
             }
             Request::SetDiskFault(fault) => {
                 tracing::warn!("{operator} sets the disk's fault to {fault:?}");
-                self.disk_faults.set(fault);
+                self.disk_faults.as_ref()?.set(fault);
                 Some(Reply::Done)
             }
             Request::Drain(afterward) => {
@@ -78,10 +81,14 @@ impl AdminService {
 
     fn check(&self, request: &Request) -> Result<(), String> {
         match request {
-            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => Err(
-                "faults are off; set allow_faults = true in [testing] of its cluster file, and restart it"
-                    .into(),
-            ),
+            Request::Configuration | Request::Testify | Request::SetDiskFault(_) | Request::AcceptLoss(_)
+                if self.disk_faults.is_none() =>
+            {
+                Err("a router has no replica; name a node".into())
+            }
+            Request::SetFaults(_) | Request::SetDiskFault(_) if !self.cluster.allow_faults => {
+                Err("faults are off; set allow_faults = true in [testing] of its cluster file, and start it again".into())
+            }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
             Request::Drain(AfterDrain::Restart) => {
                 self.check_files().map_err(|error| format!("it would not start again: {error}"))

@@ -26,7 +26,7 @@ use net::metrics::Histogram;
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas, Wakeup, descriptor_limit};
 use router::{ConnectionLimits, Controller, MAX_IO_THREADS, RouterConfig, RouterStats, Shared};
 use tls::Credentials;
-use types::{Answer, Moment, Request, ShardMap, Ticket};
+use types::{Answer, Moment, Request, ShardId, ShardMap, Ticket};
 
 use self::acceptor::{Acceptor, IoThreadInbox};
 use self::handoff::{BatchReceiver, BatchSender};
@@ -51,7 +51,7 @@ impl Default for Limits {
         Self {
             handshake_queue: HandshakeQueueLimits {
                 places: (descriptors / 8).min(4_096),
-                patience: Duration::from_secs(5),
+                timeout: Duration::from_secs(5),
             },
             connected: ConnectionLimits {
                 connections: (descriptors / 4 * 3).min(usual.connections),
@@ -169,11 +169,11 @@ struct IoThreadChannels {
 
 impl RouterHandle {
     /// Passes on the requests that have been admitted. Each ticket must come back to `answer` exactly once.
-    pub fn take_requests(&mut self, mut sink: impl FnMut(Ticket, Request<'_>)) {
+    pub fn take_requests(&mut self, mut sink: impl FnMut(ShardId, Ticket, Request<'_>)) {
         for io_thread in &self.io_threads {
             io_thread.requests.take(|mut batch| {
                 while let Some((ticket, request)) = batch.next_item() {
-                    sink(ticket, request);
+                    sink(router::shard_of(ticket), ticket, request);
                 }
             });
         }

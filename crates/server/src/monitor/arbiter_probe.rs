@@ -1,6 +1,6 @@
 //! Whether the arbiter would answer, were it needed.
 //!
-//! An open epoch never calls the arbiter, so its loss would first show when a failover fails. The lookout reads
+//! An open epoch never calls the arbiter, so its loss would first show when a failover fails. The probe reads
 //! the configuration on a connection of its own, and only while somebody reads the metrics. It tells the protocol
 //! nothing.
 
@@ -12,7 +12,7 @@ use config::Cluster;
 use crossbeam_channel::{Sender, bounded};
 use net::host::Priority;
 use tls::Credentials;
-use types::Epoch;
+use types::{Epoch, ShardId};
 
 use crate::{NodeError, threads};
 
@@ -25,13 +25,17 @@ pub(super) struct ArbiterProbe {
 }
 
 impl ArbiterProbe {
-    pub(super) fn start(cluster: &Cluster, credentials: Credentials) -> Result<Self, NodeError> {
+    pub(super) fn start(
+        cluster: &Cluster,
+        shard: ShardId,
+        credentials: Credentials,
+    ) -> Result<Self, NodeError> {
         let (look_for, wanted) = bounded(1);
         let arbiter_probe = Self { look_for, is_up: Arc::default() };
         let (mut arbiter, is_up) = (arbiter::connect(cluster, credentials), Arc::clone(&arbiter_probe.is_up));
-        threads::spawn("arbiter-lookout", Priority::Normal, move || {
+        threads::spawn("arbiter-probe", Priority::Normal, move || {
             for seen in wanted {
-                let configuration = arbiter.report().ok().and_then(|report| report.configuration);
+                let configuration = arbiter.report(shard).ok().and_then(|report| report.configuration);
                 let has_configuration =
                     configuration.is_some_and(|configuration| configuration.epoch >= seen);
                 *is_up.lock().expect("a panic stops the process") = Some(has_configuration);

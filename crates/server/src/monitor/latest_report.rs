@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use types::Moment;
 
-use crate::admin::{CALL_TIMEOUT, NodeReport};
+use crate::admin::{CALL_TIMEOUT, ProcessReport};
 
 const POST_EVERY: Duration = Duration::from_millis(100);
 
 struct PublishedReport {
     at: Instant,
-    report: NodeReport,
+    report: ProcessReport,
 }
 
 /// The readers' end.
@@ -36,7 +36,7 @@ impl ReportReader {
     }
 
     /// `None` if the core thread has stopped posting, or has yet to start.
-    pub(super) fn read(&self) -> Option<NodeReport> {
+    pub(super) fn read(&self) -> Option<ProcessReport> {
         let posted = self.0.lock().expect("a panic stops the process");
         posted
             .as_ref()
@@ -52,7 +52,7 @@ impl ReportPublisher {
     }
 
     /// Never blocks. If a reader is in the way, a report stays due.
-    pub(crate) fn post(&mut self, report: NodeReport) {
+    pub(crate) fn post(&mut self, report: ProcessReport) {
         if let Ok(mut posted) = self.report_reader.0.try_lock() {
             (self.next, self.was_serving) = (Moment(0) + report.uptime + POST_EVERY, report.is_serving);
             *posted = Some(PublishedReport { at: Instant::now(), report });

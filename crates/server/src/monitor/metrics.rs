@@ -7,10 +7,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use config::Cluster;
 use net::metrics::{Exposition, Resolution};
 use protocol::{State, Status};
+use router::ForwarderStatus;
 use storage::DiskFault;
 use types::{Class, Grid, NodeId, NodeSet, Outcome};
 
-use crate::admin::NodeReport;
+use crate::admin::ProcessReport;
 
 const STATES: [State; 5] = [State::Joining, State::Serving, State::Sealed, State::Stalled, State::Diverged];
 
@@ -18,7 +19,7 @@ const STATES: [State; 5] = [State::Joining, State::Serving, State::Sealed, State
 pub(super) struct Subject<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) me: NodeId,
-    pub(super) report: &'a NodeReport,
+    pub(super) report: &'a ProcessReport,
     pub(super) disk_fault: DiskFault,
     pub(super) certificate_expires: SystemTime,
     pub(super) arbiter_is_up: Option<bool>,
@@ -28,31 +29,41 @@ impl Subject<'_> {
     pub(super) fn render(&self) -> String {
         let mut page = Exposition::default();
         self.process(&mut page);
-        self.membership(&mut page);
         self.answers(&mut page);
-        self.schedule(&mut page);
+        self.forwarding(&mut page);
+        self.core_thread(&mut page);
         self.router(&mut page);
-        self.links(&mut page);
-        self.memory(&mut page);
-        self.disk(&mut page);
-        self.catching_up(&mut page);
+        self.datagrams(&mut page);
+        if let Some(status) = &self.report.status {
+            self.membership(status, &mut page);
+            self.schedule(status, &mut page);
+            Self::links(status, &mut page);
+            self.memory(status, &mut page);
+            self.disk(status, &mut page);
+            self.catching_up(status, &mut page);
+        }
         page.finish()
-    }
-
-    fn status(&self) -> &Status {
-        &self.report.status
     }
 
     fn process(&self, page: &mut Exposition) {
         let (cluster, name) = (self.cluster.id.to_string(), self.cluster.grid.name(self.me));
-        let labels = [("cluster", &*cluster), ("node", &name), ("version", &self.report.version)];
-        page.gauges("node_info", "Which node this is").sample(&labels, 1);
+        let grid = self.cluster.grid;
+        let shard = if self.me.is_router() { String::new() } else { grid.shard_of(self.me).0.to_string() };
+        let labels =
+            [("cluster", &*cluster), ("node", &name), ("shard", &shard), ("version", &self.report.version)];
+        page.gauges("node_info", "Which process this is; a router on its own has no shard")
+            .sample(&labels, 1);
+        page.flag(
+            "entry_point",
+            "1 if gateways connect to this process",
+            grid.entry_points().contains(self.me),
+        );
         page.gauge("uptime_seconds", "How long the process has run", self.report.uptime.as_secs_f64());
         page.gauges("state", "1 for what the node is doing");
-        for state in STATES {
-            page.sample(&[("state", state.name())], u8::from(state == self.status().state));
+        for state in STATES.map(State::name).into_iter().chain(self.me.is_router().then_some("draining")) {
+            page.sample(&[("state", state)], u8::from(state == self.report.state_name()));
         }
-        page.flag("ready", "1 if gateways should use this node", self.report.is_serving);
+        page.flag("ready", "1 if the process takes requests", self.report.is_serving);
         page.flag(
             "faults_injected",
             "1 if clock, network or disk faults are injected",
@@ -62,22 +73,19 @@ impl Subject<'_> {
         page.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires", expires);
     }
 
-    fn membership(&self, page: &mut Exposition) {
-        let status = self.status();
+    fn membership(&self, status: &Status, page: &mut Exposition) {
         let grid = Grid { replicas: status.replicas, ..self.cluster.grid };
-        page.gauge("epoch", "The newest epoch known", status.epoch);
+        page.gauge("epoch", "The newest epoch of its shard that the node knows", status.epoch);
         page.gauges("epoch_info", "Why that epoch began").sample(&[("reason", &status.reason)], 1);
         page.gauge("members", "Members of that epoch", status.members.len());
-        page.gauge("replicas", "How many copies each shard should have", grid.replicas);
+        page.gauge("replicas", "How many replicas each shard should have", grid.replicas);
         page.gauges("shard_replicas", "The shard's replicas that are members, and that this node hears");
         // The configuration that a joiner knows may still list the very processes that have since restarted.
         let members = if status.state == State::Joining { NodeSet::EMPTY } else { status.members };
-        for shard in grid.shard_ids() {
-            let replicas = grid.replicas_of(shard) & members & status.hears;
-            page.sample(&[("shard", &shard.0.to_string())], replicas.len());
-        }
+        let shard = grid.shard_of(self.me);
+        page.sample(&[("shard", &shard.0.to_string())], (members & status.hears).len());
         page.gauges("peer_heard", "1 if the peer's frames arrive");
-        for peer in grid.nodes().without(self.me).iter() {
+        for peer in grid.replicas_of(shard).without(self.me).iter() {
             page.sample(&[("peer", &grid.name(peer))], u8::from(status.hears.contains(peer)));
         }
         page.gauges("unhealthy", "1 if the others should do without this node").sample(
@@ -97,7 +105,7 @@ impl Subject<'_> {
     }
 
     fn answers(&self, page: &mut Exposition) {
-        let NodeReport { status, router, outcomes, timings, .. } = self.report;
+        let ProcessReport { router, outcomes, timings, .. } = self.report;
         page.counter("requests", "Requests received, the refused included", router.requests);
         page.gauge(
             "requests_in_flight",
@@ -105,7 +113,7 @@ impl Subject<'_> {
             router.in_flight,
         );
         page.counters("answers", "Answers given to gateways");
-        for (outcome, from_sequencer) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
+        for (outcome, from_shards) in (0..=u8::MAX).map(Outcome).zip(outcomes) {
             let Some(name) = outcome.name() else { continue };
             let from_router = match outcome {
                 Outcome::OVERLOADED => router.overloaded,
@@ -119,28 +127,38 @@ impl Subject<'_> {
                 Class::Refused => "refused",
                 Class::Unknown => "unknown",
             };
-            page.sample(&[("class", class), ("outcome", name)], from_sequencer + from_router);
+            page.sample(&[("class", class), ("outcome", name)], from_shards + from_router);
         }
         let help = "From reading a request until its batch is answered";
         page.histogram("answer_seconds", help, &timings.answer, Resolution::Fine);
-        page.counter("commands_resent", "Commands framed again in a new epoch", status.counters.resent);
-        page.gauge(
-            "throttle",
-            "How many times the sequencers are asked to halve their frames",
-            status.throttle,
+    }
+
+    fn forwarding(&self, page: &mut Exposition) {
+        let ForwarderStatus { unreachable_shards, counters } = &self.report.forwarder;
+        let help = "Shards for which this router has no serving replica";
+        page.gauge("router_unreachable_shards", help, unreachable_shards.len());
+        // A series for every shard in every process would be too many for a large cluster.
+        page.gauges("router_shard_unreachable", "1 for each of those shards");
+        for shard in unreachable_shards {
+            page.sample(&[("shard", &shard.0.to_string())], 1);
+        }
+        if unreachable_shards.is_empty() {
+            page.sample(&[("shard", "")], 0);
+        }
+        page.counter(
+            "router_requests_resent",
+            "Requests sent again, to the same replica or another",
+            counters.resent,
+        );
+        page.counter(
+            "router_sessions_lost",
+            "Sessions with replicas that were given up",
+            counters.sessions_lost,
         );
     }
 
-    fn schedule(&self, page: &mut Exposition) {
-        let NodeReport { status, timings, .. } = self.report;
-        page.gauge("applied_slot", "The slot of the last entry applied", status.applied.slot);
-        page.gauge("durable_slot", "The slot of the last entry on disk", status.durable.slot);
-        page.counter("slots_closed", "Slots that the sequencer closed", status.counters.slots_closed);
-        page.counter(
-            "slots_late",
-            "Slots closed only after the next had ended too",
-            status.counters.slots_late,
-        );
+    fn core_thread(&self, page: &mut Exposition) {
+        let timings = &self.report.timings;
         let help = "How long after a deadline the core thread woke";
         page.histogram("lateness_seconds", help, &timings.lateness, Resolution::Coarse);
         page.histogram(
@@ -149,12 +167,35 @@ impl Subject<'_> {
             &timings.iteration,
             Resolution::Coarse,
         );
+    }
+
+    fn schedule(&self, status: &Status, page: &mut Exposition) {
+        page.counter(
+            "commands_applied",
+            "Commands that the sequencer took and answered",
+            status.counters.applied,
+        );
+        page.counter("commands_resent", "Commands framed again in a new epoch", status.counters.resent);
+        page.gauge(
+            "throttle",
+            "How many times the sequencers are asked to halve their frames",
+            status.throttle,
+        );
+        page.gauge("applied_slot", "The slot of the last entry applied", status.applied.slot);
+        page.gauge("durable_slot", "The slot of the last entry on disk", status.durable.slot);
+        page.counter("slots_closed", "Slots that the sequencer closed", status.counters.slots_closed);
+        page.counter(
+            "slots_late",
+            "Slots closed only after the next had ended too",
+            status.counters.slots_late,
+        );
         page.gauge("ledger_time_seconds", "The slot clock, as Unix time", status.ledger_time.0 as f64 / 1e9);
         let help = "How far ledger time is ahead of this node's wall clock";
         page.gauge("ledger_time_lead_seconds", help, status.lead_nanos as f64 / 1e9);
         let (skew, bound) =
             (status.skew_nanos as f64 / 1e9, self.cluster.tuning.skew_bound_micros as f64 / 1e6);
-        page.gauge("skew_seconds", "How far the farthest member's slot clock is ahead", skew);
+        let help = "How far the farthest slot clock is ahead, of a peer or a voter of another shard";
+        page.gauge("skew_seconds", help, skew);
         page.gauge("skew_bound_seconds", "How far two slot clocks may differ", bound);
     }
 
@@ -186,8 +227,8 @@ impl Subject<'_> {
         page.counter("gateway_fallbacks", "Times that a gateway gave up on datagrams", router.fallbacks);
     }
 
-    fn links(&self, page: &mut Exposition) {
-        let (datagrams, counters) = (&self.report.datagrams, &self.status().counters);
+    fn datagrams(&self, page: &mut Exposition) {
+        let datagrams = &self.report.datagrams;
         page.counter("frame_keys", "Keys taken up for sending frames", datagrams.keys);
         page.counter("datagrams_sent", "Datagrams to peers", datagrams.sent);
         page.counter("datagram_sent_bytes", "The size of datagrams to peers", datagrams.sent_bytes);
@@ -199,6 +240,9 @@ impl Subject<'_> {
             .sample(&[("reason", "stranger")], datagrams.from_strangers)
             .sample(&[("reason", "forged")], datagrams.forged)
             .sample(&[("reason", "replayed")], datagrams.replayed);
+    }
+
+    fn links(Status { counters, .. }: &Status, page: &mut Exposition) {
         page.counter(
             "datagrams_lost",
             "Peers' datagrams that were lost or overtaken",
@@ -216,8 +260,8 @@ impl Subject<'_> {
         );
     }
 
-    fn memory(&self, page: &mut Exposition) {
-        let (status, settings) = (self.status(), &self.cluster.settings);
+    fn memory(&self, status: &Status, page: &mut Exposition) {
+        let settings = &self.cluster.settings;
         page.gauge("account_memory_limit_bytes", "The setting account_memory", settings.account_memory);
         page.gauge("id_memory_limit_bytes", "The setting id_memory", settings.id_memory);
         let window = Duration::from_millis(settings.retry_window_millis);
@@ -243,8 +287,8 @@ impl Subject<'_> {
         );
     }
 
-    fn disk(&self, page: &mut Exposition) {
-        let NodeReport { status, timings, .. } = self.report;
+    fn disk(&self, status: &Status, page: &mut Exposition) {
+        let timings = &self.report.timings;
         let counters = &status.counters;
         page.histogram(
             "sync_seconds",
@@ -276,8 +320,8 @@ impl Subject<'_> {
         }
     }
 
-    fn catching_up(&self, page: &mut Exposition) {
-        let Status { counters, progress, .. } = self.status();
+    fn catching_up(&self, status: &Status, page: &mut Exposition) {
+        let Status { counters, progress, .. } = status;
         page.counter("copied_bytes", "Checkpoints copied from other nodes", counters.copied_bytes);
         page.counter("fetched_bytes", "Log fetched from other nodes", counters.fetched_bytes);
         let Some(progress) = progress else { return };

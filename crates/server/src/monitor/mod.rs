@@ -14,7 +14,7 @@ use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
-use storage::DiskFaults;
+use storage::{DiskFault, DiskFaults};
 use tls::Credentials;
 use types::NodeId;
 
@@ -22,7 +22,7 @@ use self::arbiter_probe::ArbiterProbe;
 pub(crate) use self::latest_report::ReportPublisher;
 use self::latest_report::ReportReader;
 use self::metrics::Subject;
-use crate::admin::NodeReport;
+use crate::admin::ProcessReport;
 use crate::directory::Directory;
 use crate::{NodeError, threads};
 
@@ -32,9 +32,10 @@ struct Monitor {
     directory: Directory,
     me: NodeId,
     credentials: Credentials,
-    disk_faults: DiskFaults,
+    disk_faults: Option<DiskFaults>,
     report_reader: ReportReader,
-    arbiter_probe: ArbiterProbe,
+    /// A router has no business with the arbiter.
+    arbiter_probe: Option<ArbiterProbe>,
 }
 
 /// Starts serving, and returns what the core thread posts its reports with.
@@ -44,10 +45,12 @@ pub(crate) fn serve(
     directory: Directory,
     me: NodeId,
     credentials: &Credentials,
-    disk_faults: DiskFaults,
+    disk_faults: Option<DiskFaults>,
 ) -> Result<ReportPublisher, NodeError> {
     let (report_reader, report_publisher) = ReportReader::new();
-    let arbiter_probe = ArbiterProbe::start(cluster, credentials.clone())?;
+    let arbiter_probe = (!me.is_router())
+        .then(|| ArbiterProbe::start(cluster, cluster.grid.shard_of(me), credentials.clone()))
+        .transpose()?;
     let monitor = Monitor {
         cluster: cluster.clone(),
         directory,
@@ -77,19 +80,23 @@ impl Monitor {
         }
     }
 
-    fn metrics(&self, report: &NodeReport) -> Response {
+    fn metrics(&self, report: &ProcessReport) -> Response {
         let subject = Subject {
             cluster: &self.cluster,
             me: self.me,
             report,
-            disk_fault: self.disk_faults.get(),
+            disk_fault: self.disk_faults.as_ref().map_or(DiskFault::None, DiskFaults::get),
             certificate_expires: self.credentials.certificate().expires,
-            arbiter_is_up: self.arbiter_probe.arbiter_is_up(report.status.epoch),
+            arbiter_is_up: self
+                .arbiter_probe
+                .as_ref()
+                .zip(report.status.as_ref())
+                .and_then(|(probe, it)| probe.arbiter_is_up(it.epoch)),
         };
         Response { status: Response::OK, content_type: Exposition::CONTENT_TYPE, body: subject.render() }
     }
 }
 
-fn check(passes: bool, report: &NodeReport) -> Response {
-    Response::text(if passes { Response::OK } else { Response::UNAVAILABLE }, report.status.state.name())
+fn check(passes: bool, report: &ProcessReport) -> Response {
+    Response::text(if passes { Response::OK } else { Response::UNAVAILABLE }, report.state_name())
 }

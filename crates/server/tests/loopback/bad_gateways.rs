@@ -92,8 +92,8 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
 }
 
 #[test]
-fn a_caller_that_never_shakes_hands_is_closed_and_never_had_a_seat() {
-    let handshake_queue = HandshakeQueueLimits { places: 8, patience: Duration::from_millis(50) };
+fn a_caller_that_never_shakes_hands_is_closed_and_never_had_a_connection() {
+    let handshake_queue = HandshakeQueueLimits { places: 8, timeout: Duration::from_millis(50) };
     let node = Node::start_with(0, 100, Limits { handshake_queue, ..Limits::default() });
     let mut idle = TcpStream::connect(node.address).unwrap();
     idle.set_read_timeout(Some(LONG)).unwrap();
@@ -166,7 +166,7 @@ fn a_gateway_that_reads_late_loses_nothing() {
 }
 
 #[test]
-fn a_flood_is_refused_at_once_and_leaves_room_for_the_modest() {
+fn a_flood_is_refused_at_once_and_leaves_space_for_the_modest() {
     let node = Node::start_with(0, 1_000, Limits::default());
     node.core().is_answering = false;
     let (mut flood, mut modest) = (Raw::greet(&node), Raw::greet(&node));
@@ -203,7 +203,7 @@ fn a_flood_of_long_requests_or_long_answers_gets_no_more_than_its_share_of_the_c
 }
 
 #[test]
-fn invalid_requests_are_refused_before_they_take_any_room() {
+fn invalid_requests_are_refused_before_they_take_any_of_the_in_flight_limit() {
     let node = Node::start_with(0, 1_000, Limits::default());
     let mut gateway = Raw::greet(&node);
     let padded = |kind| Request { payload: &[0; Request::MAX_PAYLOAD_BYTES], ..request(kind, 1) };

@@ -153,7 +153,7 @@ fn a_wrong_certificate_or_address_is_an_error_that_says_so() {
         (error(holder("operator"), &[&first, &second]), "may not send requests"),
         (error(holder("gateway"), &[&second, &first]), "only valid for"),
         (error(holder("gateway"), &[&first, "no-port"]), "cannot resolve \"no-port\", the address of r1s0"),
-        (error(holder("gateway"), &[&first]), "the grid has 2 nodes"),
+        (error(holder("gateway"), &[&first]), "the grid needs 2"),
     ] {
         assert!(error.contains(expected), "{error}");
     }

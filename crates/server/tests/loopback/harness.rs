@@ -56,7 +56,7 @@ impl Core {
         if self.is_frozen {
             return;
         }
-        self.router.take_requests(|ticket, request| {
+        self.router.take_requests(|_, ticket, request| {
             request.encode(&mut self.seen);
             if self.stalled != Some(request.account) {
                 self.in_flight.push_back((ticket, request.kind, request.amount));
@@ -109,14 +109,14 @@ impl Node {
         let config = RouterConfig {
             cluster: CLUSTER,
             grid,
-            me: NodeId(me),
+            me: NodeId(me.into()),
             threads: 2,
             in_flight_limit,
             slot,
             send_windows: SendWindows::default(),
         };
         let fixture = fixture();
-        let credentials = fixture.credentials(&GRID.name(NodeId(me)));
+        let credentials = fixture.credentials(&GRID.name(NodeId(me.into())));
         let mut router =
             open_with_limits(listener, config, credentials.clone(), limits, Arc::new(|| {})).unwrap();
         router.flush(Some(shard_map(grid)));

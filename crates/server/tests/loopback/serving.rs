@@ -66,7 +66,7 @@ fn answers_that_are_ready_together_leave_in_one_write() {
 
 #[test]
 fn a_shard_that_does_not_answer_gets_no_request_for_another_refused() {
-    let grid = Grid { replicas: 2, shards: 2 };
+    let grid = Grid::new(2, 2);
     let [slow, healthy] = [0, 1].map(|shard| {
         let account = shard_map(grid).accounts_of(types::ShardId(shard), 1).next().unwrap();
         Request { account, ..request(Kind::AUTHORIZE, 1) }

@@ -222,7 +222,7 @@ impl MemoryDisk {
         let mut state = self.state();
         let (offset, bit) = (state.random.random_range(range), state.random.random_range(0..8));
         let file = state.named(&name);
-        // The live stretch of the log may wrap around, short of the page that labels it.
+        // The live range of the log may wrap around, short of the page that labels it.
         let lap = file.bytes() - if kind == FileKind::Log { PAGE } else { 0 };
         let offset = offset as usize % lap;
         file.corrupt(offset..offset + 1, |byte| byte ^ (1 << bit));

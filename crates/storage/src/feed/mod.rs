@@ -129,7 +129,7 @@ impl<D: Disk> Feed<D> {
         folder.sync_directory(FEED)
     }
 
-    /// Closes the `old` segment, and opens one that has room for at least `least_bytes`.
+    /// Closes the `old` segment, and opens one that has space for at least `least_bytes`.
     fn roll(
         &self,
         folder: &Folder<D>,
@@ -143,7 +143,7 @@ impl<D: Disk> Feed<D> {
             self.close(folder, old.segment)?;
         }
         let bytes = self.segment_bytes().max(least_bytes);
-        self.make_room(folder, bytes, None)?;
+        self.make_space(folder, bytes, None)?;
         let segment = Segment { after, through: after, is_open: true, filled: 0, bytes };
         folder.remove(&segment.name())?;
         let file = folder.create(&segment.name(), bytes, Access::Buffered)?;
@@ -169,7 +169,7 @@ impl<D: Disk> Feed<D> {
     }
 
     /// Removes the oldest segments until `bytes` more are within the budget. The one named `tip` stays.
-    fn make_room(&self, folder: &Folder<D>, bytes: u64, tip: Option<String>) -> Result<(), StoreError> {
+    fn make_space(&self, folder: &Folder<D>, bytes: u64, tip: Option<String>) -> Result<(), StoreError> {
         loop {
             let mut segment_set = self.segment_set();
             let is_over = segment_set.bytes() + bytes > self.budget;

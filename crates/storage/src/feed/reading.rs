@@ -1,8 +1,8 @@
-//! Serving the feed's files to readers, and to a replica that has a gap. Neither can hold up the writer.
+//! Serving the feed's files to readers, and to a replica that has a gap. Neither can delay the writer.
 
 use bytes::Bytes;
 use types::Slot;
-use types::feed::{Block, Call, Frontier, Page, Reach, Reply, Stamp};
+use types::feed::{Block, Call, Frontier, Page, Reach, Reply};
 
 use super::Feed;
 use super::segment::{Mark, Segment, read_window};
@@ -18,12 +18,8 @@ impl<D: Disk> Feed<D> {
     pub fn answer(&self, folder: &Folder<D>, call: Call, frontier: Frontier) -> Result<Reply, StoreError> {
         Ok(match call {
             Call::Reach => Reply::Reach(self.reach(folder, frontier)?),
-            Call::Read(after) => match self.read(folder, after)? {
-                Found::Page(blocks, through) => {
-                    let is_level = through >= frontier.applied;
-                    let idle_through = if is_level { frontier.idle_through } else { Stamp::default() };
-                    Reply::Page(Page { blocks, idle_through })
-                }
+            Call::Read { after, .. } => match self.read(folder, after)? {
+                Found::Page(blocks) => Reply::Page(Page { blocks }),
                 Found::Gap => Reply::Gone(self.whole_after(frontier).max(after).next()),
                 Found::Damage => Reply::NotServing,
             },
@@ -39,14 +35,16 @@ impl<D: Disk> Feed<D> {
     }
 
     fn reach(&self, folder: &Folder<D>, frontier: Frontier) -> Result<Reach, StoreError> {
-        let since = match self.read(folder, self.whole_after(frontier))? {
-            Found::Page(mut blocks, _) => Block::take(&mut blocks).ok().map(|block| block.head.time),
+        let first = match self.read(folder, self.whole_after(frontier))? {
+            Found::Page(mut blocks) => Block::take(&mut blocks).ok().map(|block| block.head),
             Found::Gap | Found::Damage => None,
         };
         let segment_set = self.segment_set();
+        let oldest = segment_set.whole_after().unwrap_or(frontier.applied).next();
         Ok(Reach {
-            oldest: segment_set.whole_after().unwrap_or(frontier.applied).next(),
-            since,
+            oldest,
+            first_entry: first.map_or(oldest, |head| head.point.slot),
+            since: first.map(|head| head.time),
             bytes: segment_set.bytes(),
             stranded_bytes: segment_set.stranded_bytes(),
             has_gap: segment_set.has_gap(self.budget),
@@ -59,7 +57,7 @@ impl<D: Disk> Feed<D> {
         let segment_set = self.segment_set();
         let Some(segment) = segment_set.following(after) else {
             let is_gap = segment_set.runs().any(|begins| begins > after);
-            return Ok(if is_gap { Found::Gap } else { Found::Page(Bytes::new(), after) });
+            return Ok(if is_gap { Found::Gap } else { Found::Page(Bytes::new()) });
         };
         let (file, mut mark) =
             (folder.open(&segment.name(), Access::Buffered), segment_set.mark_before(&segment, after));
@@ -67,7 +65,7 @@ impl<D: Disk> Feed<D> {
         Ok(match survive(file.and_then(|file| read_page(&file, &segment, &mut mark, after)))? {
             Ok(blocks) => {
                 self.segment_set().bookmark(&segment, mark);
-                Found::Page(blocks, mark.slot)
+                Found::Page(blocks)
             }
             Err(reason) => {
                 self.segment_set().damage.insert(segment.after, reason);
@@ -86,8 +84,8 @@ impl<D: Disk> Feed<D> {
 
 /// What follows a slot.
 enum Found {
-    /// Blocks, of which there may be none yet, and the slot that they reach.
-    Page(Bytes, Slot),
+    /// Blocks, of which there may be none yet.
+    Page(Bytes),
     /// Entries that this replica lacks.
     Gap,
     /// A damaged file. Until its sound blocks are salvaged, nobody knows whether those entries are among them.

@@ -18,11 +18,11 @@ use crate::{Access, Disk, StoreError};
 /// What one step of repairing the feed found.
 #[derive(Debug)]
 pub struct FeedRepair {
-    /// The last entry that the next older gap lacks, unless there is none that the budget has room for.
+    /// The last entry that the next older gap lacks, unless there is none that the budget has space for.
     pub next_gap: Option<Slot>,
     /// What was wrong with each damaged file that it replaced.
     pub damage: Vec<String>,
-    /// Whether the feed still lacks entries that it has room for, with older ones before them.
+    /// Whether the feed still lacks entries that it has space for, with older ones before them.
     pub has_gap: bool,
 }
 
@@ -69,9 +69,9 @@ impl<D: Disk> Feed<D> {
         if let Some((segment, blocks)) = fetched.filter(|(segment, _)| segment.through == gap) {
             self.store(folder, segment, &blocks)?;
             let tip = self.tip.lock().unwrap();
-            self.make_room(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
+            self.make_space(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
         }
-        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is room for it.
+        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is space for it.
         let segment_set = self.segment_set();
         let is_full = segment_set.bytes() + self.segment_bytes() > self.budget;
         let next_gap =

@@ -6,7 +6,7 @@ use types::Slot;
 
 use super::segment::{Mark, Segment};
 
-/// Enough for every reader that a node seats.
+/// Enough for every reader that a node admits.
 const BOOKMARKS: usize = 256;
 
 /// Segments may overlap, as replicas end theirs at different slots and get some from each other.
@@ -70,10 +70,10 @@ impl SegmentSet {
         stranded.map(|segment| segment.bytes).sum()
     }
 
-    /// Whether entries are missing that `budget` has room for, with older ones before them.
+    /// Whether entries are missing that `budget` has space for, with older ones before them.
     ///
     /// After a long absence a replica may have older files that nobody's feed reaches back to. That is no gap, as
-    /// what follows them is then about as much as the budget holds.
+    /// what follows them is then about as much as the budget allows.
     pub fn has_gap(&self, budget: u64) -> bool {
         let stranded = self.stranded_bytes();
         stranded > 0 && self.bytes() - stranded < budget / 4 * 3

@@ -1,6 +1,6 @@
-//! What one write to the log holds.
+//! What one write to the log contains.
 //!
-//! A batch counts wholly or not at all, so the order of the calls that built it need not be kept. It holds
+//! A batch counts wholly or not at all, so the order of the calls that built it need not be kept. It contains
 //! at most one trim, one configuration and one seal, which bounds it however long it waits.
 
 use std::ops::Range;

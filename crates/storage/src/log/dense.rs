@@ -2,17 +2,17 @@
 //!
 //! A disk that keeps up for seconds may not for minutes, so every byte of the log counts. Of a payment's 35,
 //! only the ten random ones of its ID cannot be told in fewer. The dense form is a run of pieces. Each begins
-//! with a head, whose top two bits say what follows:
+//! with a header, whose top two bits say what follows:
 //!
 //! | Form | Then | Stands for |
 //! | --- | --- | --- |
 //! | 0 | fields | A command of the same kind and millisecond as the last |
 //! | 1 | `step i8`, fields | One of the same kind, and so many milliseconds later |
 //! | 2 | `millis u48`, `kind u8`, fields | Any command without a payload |
-//! | 3 | `length u32`, bytes | Those bytes: a frame's head, or whatever else |
+//! | 3 | `length u32`, bytes | Those bytes: a frame's header, or whatever else |
 //!
 //! The fields are the ID's low 80 bits, the account and the amount. The last two go without their leading zero
-//! bytes, and the head's low six bits say how many are left.
+//! bytes, and the header's low six bits say how many are left.
 
 use types::{AccountId, Entry, Kind, Malformed, Reader, Request, RequestId, Requests};
 
@@ -162,7 +162,7 @@ pub(super) fn decode(dense: &[u8]) -> Result<Vec<u8>, Malformed> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use types::{Digest, Epoch, NodeId, Slot, UnixTime};
+    use types::{Digest, Epoch, ReplicaId, Slot, UnixTime};
 
     use super::*;
 
@@ -190,7 +190,7 @@ mod tests {
         ) {
             let mut body = Vec::new();
             for (commands, rest) in frames {
-                Entry::push_frame(&mut body, NodeId(1), &[commands.concat(), rest].concat());
+                Entry::push_frame(&mut body, ReplicaId(1), &[commands.concat(), rest].concat());
             }
             body.extend(tail);
             let entry = Entry::new(Digest(0), Epoch(1), Slot(1), UnixTime(0), body.into());

@@ -27,7 +27,7 @@ const NEAR_BYTES: u64 = 32 << 20;
 /// How many pages are sampled from the rest of the ring.
 const PROBES: u64 = 256;
 
-/// Examines `free`, which runs from the end of the last whole batch to where the ring holds live data again.
+/// Examines `free`, which runs from the end of the last whole batch to where the ring contains live data again.
 /// Returns the place of a torn batch, if there is one.
 pub(crate) fn examine_end<F: DiskFile>(
     log: &LogFile<F>,
@@ -57,12 +57,8 @@ struct Evidence {
 impl Evidence {
     const SECTORS_IN_PAGE: usize = PAGE / SECTOR;
 
-    fn gather<F: DiskFile>(
-        &mut self,
-        log: &LogFile<F>,
-        stretch: Range<LogPosition>,
-    ) -> Result<(), ReadError> {
-        let mut sectors = Sectors::new(log, stretch);
+    fn gather<F: DiskFile>(&mut self, log: &LogFile<F>, range: Range<LogPosition>) -> Result<(), ReadError> {
+        let mut sectors = Sectors::new(log, range);
         while let Some((position, found, _)) = sectors.next()? {
             match found {
                 Found::Stale => self.first_stale = self.first_stale.or(Some(position)),

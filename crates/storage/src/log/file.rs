@@ -24,7 +24,7 @@ fn label(ring: Ring) -> Buffer {
 }
 
 impl<F: DiskFile> LogFile<F> {
-    /// Makes an empty log. It is a new file, so it holds nothing of an earlier one.
+    /// Makes an empty log. It is a new file, so it contains nothing of an earlier one.
     ///
     /// One page follows the ring, as a label: empty sectors, stamped for position 0. Without it a file that
     /// was zeroed, or another log's, could pass for an empty log.
@@ -112,7 +112,7 @@ impl<F: DiskFile> LogFile<F> {
     }
 }
 
-/// The sectors of a stretch of the log, in order.
+/// The sectors of a range of the log, in order.
 pub(super) struct Sectors<'a, F> {
     log: &'a LogFile<F>,
     left: Range<LogPosition>,
@@ -122,8 +122,8 @@ pub(super) struct Sectors<'a, F> {
 }
 
 impl<'a, F: DiskFile> Sectors<'a, F> {
-    pub fn new(log: &'a LogFile<F>, stretch: Range<LogPosition>) -> Self {
-        Self { log, left: stretch, window: Buffer::default(), taken: 0 }
+    pub fn new(log: &'a LogFile<F>, range: Range<LogPosition>) -> Self {
+        Self { log, left: range, window: Buffer::default(), taken: 0 }
     }
 
     pub fn next(&mut self) -> Result<Option<(LogPosition, Found, &Sector)>, ReadError> {
@@ -153,15 +153,15 @@ pub(crate) struct Stored {
     pub contents: Contents,
 }
 
-/// The batches of a stretch of the log, up to the first that is not whole, for whatever reason.
+/// The batches of a range of the log, up to the first that is not whole, for whatever reason.
 pub(crate) struct Batches<'a, F> {
     sectors: Sectors<'a, F>,
     position: LogPosition,
 }
 
 impl<'a, F: DiskFile> Batches<'a, F> {
-    pub fn new(log: &'a LogFile<F>, stretch: Range<LogPosition>) -> Self {
-        Self { position: stretch.start, sectors: Sectors::new(log, stretch) }
+    pub fn new(log: &'a LogFile<F>, range: Range<LogPosition>) -> Self {
+        Self { position: range.start, sectors: Sectors::new(log, range) }
     }
 
     /// The end of the last whole batch.

@@ -1,4 +1,4 @@
-//! Which batch holds which slots: one small span for each batch with live entries that is still in the ring.
+//! Which batch contains which slots: one small span for each batch with live entries that is still in the ring.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -71,7 +71,7 @@ impl LogRead {
     }
 }
 
-/// A stretch of the log to check. Made by [`Log::plan_scrub`].
+/// A range of the log to check. Made by [`Log::plan_scrub`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogScrub(pub(crate) Range<LogPosition>);
 
@@ -101,9 +101,9 @@ impl Log {
         }
     }
 
-    /// Adds an entry after [`Self::end`]. There must be room for it.
+    /// Adds an entry after [`Self::end`]. There must be space for it.
     pub fn append_entry(&mut self, entry: &Entry) {
-        assert!(self.has_room_for(entry.body.len()), "an entry is appended only when there is room");
+        assert!(self.has_space_for(entry.body.len()), "an entry is appended only when there is room");
         assert!(entry.point.slot > self.end().slot, "entries go in the order of their slots");
         self.pending_bytes += batch::stored_bytes(entry);
         self.pending.entries.push(entry.clone());
@@ -211,8 +211,8 @@ impl Log {
     }
 
     /// Whether an entry with such a body may be appended now. Entries leave the last of the ring to trims,
-    /// records and seals, so that a full log cannot hold up a change of epoch.
-    pub fn has_room_for(&self, body_bytes: usize) -> bool {
+    /// configurations and seals, so that a full log cannot block a change of epoch.
+    pub fn has_space_for(&self, body_bytes: usize) -> bool {
         let capacity = self.ring.bytes();
         let entry_bytes = self.pending_bytes + batch::entry_bytes(body_bytes);
         let fits_batch = self.pending_bytes == 0 || entry_bytes as u64 <= BATCH_BYTES.min(capacity / 8);
@@ -280,7 +280,7 @@ impl Log {
         std::iter::successors(end_of_read(&after), end_of_read)
     }
 
-    /// Plans to check the next stretch of what is kept and synced, round and round. `None` if there is none.
+    /// Plans to check the next range of what is kept and synced, round and round. `None` if there is none.
     pub fn plan_scrub(&mut self, max_bytes: usize) -> Option<LogScrub> {
         let kept = self.kept_from..self.synced_head;
         let start = if kept.contains(&self.scrubbed_to) { self.scrubbed_to } else { kept.start };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledger::Memory;
 use storage::{Checkpoint, Disk, Done, FeedRepair, Job, MemoryDisk, Store, StoreError};
-use types::feed::{Block, Call, Frontier, Reach, Reply, Stamp};
+use types::feed::{Block, Call, Frontier, Reach, Reply};
 use types::{Slot, Tuning};
 
 use crate::rig::{IDENTITY, Rig, configuration, intact, recovery, settings};
@@ -28,7 +28,7 @@ fn feed_and_checkpoint(rig: &mut Rig) -> Result<(), StoreError> {
 }
 
 fn ask(rig: &Rig, call: Call) -> Reply {
-    let frontier = Frontier { applied: rig.state.ledger.applied().slot, idle_through: Stamp::default() };
+    let frontier = Frontier { applied: rig.state.ledger.applied().slot };
     rig.store.answer_reader(call, Some(frontier)).unwrap()
 }
 
@@ -43,7 +43,7 @@ fn read_whole(rig: &Rig) -> Slot {
     let reach = reach(rig);
     let mut after = Slot(reach.oldest.0 - 1);
     while after < applied {
-        let Reply::Page(mut page) = ask(rig, Call::Read(after)) else {
+        let Reply::Page(mut page) = ask(rig, Call::Read { after, needed: after }) else {
             panic!("nothing follows slot {after}")
         };
         let block = Block::take(&mut page.blocks).unwrap();
@@ -159,7 +159,7 @@ fn replicas_with_different_damage_in_the_same_file_repair_each_other_even_after_
 fn a_reader_that_meets_damage_is_not_told_that_the_sound_blocks_behind_it_are_gone() {
     let (disk, rig) = copy_with_feed(0);
     flip(&disk, 0, 100);
-    assert_eq!(ask(&rig, Call::Read(Slot(10))), Reply::NotServing);
+    assert_eq!(ask(&rig, Call::Read { after: Slot(10), needed: Slot(0) }), Reply::NotServing);
     assert!(reach(&rig).has_gap);
     repair(&rig, Slot::NEVER, Bytes::new()).unwrap();
     assert_eq!(read_whole(&rig), Slot(5), "only the second block is lost");

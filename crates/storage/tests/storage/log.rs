@@ -105,9 +105,9 @@ fn the_ring_goes_round_for_ever_in_bounded_space() {
 }
 
 #[test]
-fn a_log_too_full_for_entries_still_takes_a_seal_and_then_waits_for_room() {
+fn a_log_too_full_for_entries_still_takes_a_seal_and_then_waits_for_space() {
     let (disk, mut rig) = Rig::new();
-    while rig.state.log.has_room_for(100) {
+    while rig.state.log.has_space_for(100) {
         rig.write(1);
     }
     let mut seals = 0;

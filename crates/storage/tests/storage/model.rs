@@ -122,7 +122,7 @@ impl World {
     }
 
     fn append(&mut self, commands: u64) {
-        if self.rig.state.log.has_room_for(entry_after(Point::default(), 1, commands).body.len()) {
+        if self.rig.state.log.has_space_for(entry_after(Point::default(), 1, commands).body.len()) {
             self.now.entries.push(self.rig.append(self.now.epoch, commands));
         }
     }

@@ -24,7 +24,7 @@ pub fn settings() -> Settings {
 pub fn configuration(epoch: u64) -> Configuration {
     Configuration {
         epoch: Epoch(epoch),
-        ..Configuration::genesis(IDENTITY.cluster, settings(), types::HashKey::new([1; 16]))
+        ..Configuration::genesis(IDENTITY.cluster, IDENTITY.shard, settings(), types::HashKey::new([1; 16]))
     }
 }
 
@@ -57,7 +57,7 @@ pub fn entry_after(previous: Point, epoch: u64, commands: u64) -> Entry {
         Request { kind: Kind::OPEN, id, account, amount: epoch, payload: &[0; 8] }.encode(&mut frame);
     }
     let mut body = Vec::new();
-    Entry::push_frame(&mut body, NodeId(0), &frame);
+    Entry::push_frame(&mut body, types::ReplicaId(0), &frame);
     Entry::new(previous.digest, Epoch(epoch), slot, UnixTime(slot.0 * 1_000_000), body.into())
 }
 

@@ -1,6 +1,6 @@
 //! The built-in authority: it issues and revokes certificates by writing files, and never runs as a process.
 //!
-//! Its folder holds `signers.pem`, its keys with the newest last, and `issued.pem`, every certificate that it
+//! Its folder contains `signers.pem`, its keys with the newest last, and `issued.pem`, every certificate that it
 //! has made. It has more than one key only while one replaces another. Authorities and lists that an operator
 //! has added to the shared files are left as they are.
 
@@ -61,7 +61,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Makes a new cluster's authority, and a certificate for each node and for each other role.
+    /// Makes a new cluster's authority, and a certificate for each node, each router and each other role.
     pub fn create(folder: &Folder, cluster: ClusterId, grid: Grid) -> Result<Self, TrustError> {
         if folder.authorities().exists() {
             return Err(TrustError::Exists(folder.0.clone()));
@@ -74,7 +74,7 @@ impl Authority {
         replace(&folder.authorities(), "", Readers::Anyone)?;
         authority.add_signer()?;
 
-        let nodes = grid.nodes().iter().map(|node| Identity::node(cluster, grid, node));
+        let nodes = grid.processes().iter().map(|node| Identity::node(cluster, grid, node));
         let others =
             [Role::Arbiter, Role::Operator, Role::Issuer, Role::Gateway, Role::Backup, Role::Settlement];
         let holders: Vec<_> = nodes.chain(others.map(|role| Identity::named_after(cluster, role))).collect();

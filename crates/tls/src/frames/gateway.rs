@@ -1,6 +1,6 @@
 //! The same envelope, for the datagrams between a gateway and a node.
 //!
-//! A node holds thousands of these keys, so they are small, and it chooses their number itself: that tells it
+//! A router has thousands of these keys, so they are small, and it chooses their number itself: that tells it
 //! where the connection is without a search. They last as long as their session.
 
 use rustls::{Connection, Side};
@@ -25,9 +25,9 @@ pub struct GatewayKeys {
 /// An authentic datagram that has not come before.
 #[derive(Debug)]
 pub struct Decrypted<'a> {
-    /// What was sealed.
+    /// What was encrypted.
     pub note: &'a [u8],
-    /// Whether it was sealed after all others that have come.
+    /// Whether it was encrypted after all others that have come.
     pub is_newest: bool,
 }
 
@@ -37,7 +37,7 @@ impl GatewayKeys {
         Self { own, theirs, dismissal, counter: 0, encrypted_bytes: 0, newest: 0, seen: 0 }
     }
 
-    /// The number of the keys that an envelope claims to be sealed with.
+    /// The number of the keys that an envelope claims to be encrypted with.
     #[inline]
     pub fn number_in(envelope: &[u8]) -> Option<u64> {
         envelope.first_chunk().copied().map(u64::from_le_bytes)

@@ -1,6 +1,6 @@
-//! The keys under which a node receives. The key that opens a datagram says who sent it; its address does not.
+//! The keys under which a node receives. The key that decrypts a datagram says who sent it; its address does not.
 //!
-//! A sender's keys overlap, so that a change loses nothing in flight. Keys that have opened a datagram are
+//! A sender's keys overlap, so that a change loses nothing in flight. Keys that have decrypted a datagram are
 //! counted apart from those that have not. An exchange that fails halfway leaves one of the second kind, and no
 //! number of those may push out the key that works.
 
@@ -41,7 +41,7 @@ impl Keyring {
         keep(number, &mut self.senders.entry(sender).or_default().unused, &mut self.decryptors);
     }
 
-    /// Decrypts a datagram where it lies, and says who sealed it.
+    /// Decrypts a datagram where it lies, and says who encrypted it.
     pub fn decrypt<'a>(&mut self, envelope: &'a mut [u8]) -> Result<(NodeId, &'a [u8]), Rejection> {
         let (header, body) = Header::split(envelope).ok_or(Rejection::UnknownKey)?;
         let entry = self.decryptors.get_mut(&header.key).ok_or(Rejection::UnknownKey)?;

@@ -23,7 +23,7 @@ const HEADER_BYTES: usize = 2 * NUMBER_BYTES;
 const TAG_BYTES: usize = 16;
 const KEY_BYTES: usize = 32;
 
-/// How much longer a datagram is for being sealed.
+/// How much longer a datagram is for being encrypted.
 pub const ENVELOPE_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// At 2^36 blocks an attacker's advantage is 2^-57, the margin that TLS 1.3 keeps. Keys are replaced long before.
@@ -137,7 +137,7 @@ impl Encryptor {
     }
 }
 
-/// Decrypts what one [`Encryptor`] has sealed, once. It works from within a [`Keyring`].
+/// Decrypts what one [`Encryptor`] has encrypted, once. It works from within a [`Keyring`].
 pub struct Decryptor {
     key: Key,
     peer: Peer,
@@ -158,9 +158,9 @@ impl Decryptor {
 /// Why a datagram is dropped unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
-    /// It names no key that is in force: it is a stranger's, or meant for this node's former self.
+    /// It names no key that is in force: it is an outsider's, or meant for this node's former self.
     UnknownKey,
-    /// It names a key, but was not sealed with it, or has been altered.
+    /// It names a key, but was not encrypted with it, or has been altered.
     Forged,
     /// It has been delivered before, or is too old to tell.
     Replayed,

@@ -1,4 +1,4 @@
-//! Sealing and opening datagrams.
+//! Encrypting and decrypting datagrams.
 
 use clockwork_tls::fixture::{Fixture, pair};
 use clockwork_tls::{ENVELOPE_BYTES, Encryptor, Keyring, Rejection};

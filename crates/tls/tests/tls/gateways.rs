@@ -1,4 +1,4 @@
-//! Sealing and opening gateways' datagrams.
+//! Encrypting and decrypting gateways' datagrams.
 
 use clockwork_tls::fixture::{Fixture, pair};
 use clockwork_tls::{Credentials, GatewayKeys, Rejection};

@@ -35,16 +35,16 @@ fn a_holder_of_another_cluster_under_the_same_authority_is_a_stranger() {
     assert!(pair(&fixture.credentials("neighbour"), &fixture.credentials("r0s0")).is_err());
 }
 
-/// Takes a few bytes, and then has no room until the next write.
+/// Takes a few bytes, and then has no space until the next write.
 struct Narrow {
     taken: Vec<u8>,
-    room: usize,
+    space: usize,
 }
 
 impl Write for Narrow {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count @ 1.. = bytes.len().min(self.room) else { return Err(ErrorKind::WouldBlock.into()) };
-        self.room -= count;
+        let count @ 1.. = bytes.len().min(self.space) else { return Err(ErrorKind::WouldBlock.into()) };
+        self.space -= count;
         self.taken.write(&bytes[..count])
     }
 
@@ -61,9 +61,9 @@ fn bytes_arrive_whole_and_once_however_the_socket_cuts_them() {
     proptest!(ProptestConfig::with_cases(40), |(steps in prop::collection::vec((size(), size()), 1..12))| {
         let [mut client, mut server] = pair(&gateway, &node).unwrap();
         let (mut offered, mut sent, mut arrived) = (Vec::new(), 0, Vec::new());
-        for (more, room) in steps.into_iter().chain([(0, usize::MAX)]) {
+        for (more, space) in steps.into_iter().chain([(0, usize::MAX)]) {
             offered.extend((0..more).map(|index| (index % 251) as u8));
-            let mut socket = Narrow { taken: Vec::new(), room };
+            let mut socket = Narrow { taken: Vec::new(), space };
             sent += client.send(&offered[sent..], &mut socket).unwrap();
             server.receive(&socket.taken, |bytes| arrived.extend_from_slice(bytes)).unwrap();
             prop_assert!(arrived.len() >= sent, "what is reported as sent has wholly left");

@@ -11,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::Moment;
 use crate::fault_injection::ClockFaults;
 
-/// How long one draw of jitter holds. If every reading drew afresh, a node that read its clock often would
+/// How long one draw of jitter lasts. If every reading drew afresh, a node that read its clock often would
 /// close each slot on the luckiest draw, and jitter would be just a skew.
 const JITTER_HOLDS: Duration = Duration::from_millis(1);
 

@@ -87,37 +87,18 @@ pub struct NetworkFaults {
     pub burst_every_millis: u32,
     /// The share of datagrams sent twice.
     pub duplicate_percent: f64,
-    /// The share of datagrams held back for a few slots, so that others pass them.
+    /// The share of datagrams delayed by a few slots, so that others pass them.
     pub reorder_percent: f64,
     /// The nodes that nothing from this one reaches.
-    #[serde(with = "node_list")]
+    #[serde(with = "crate::node_list")]
     pub cut_to: NodeSet,
     /// The nodes that this one does not hear.
-    #[serde(with = "node_list")]
+    #[serde(with = "crate::node_list")]
     pub cut_from: NodeSet,
     /// Whether the arbiter is out of reach.
     pub cut_arbiter: bool,
-    /// All traffic is held for this long, once, from when the faults are set.
+    /// All traffic is delayed for this long, once, from when the faults are set.
     pub pause_millis: u32,
-}
-
-/// Writes a set as a list of node numbers, which a person can read.
-mod node_list {
-    use crate::{Grid, NodeId, NodeSet};
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(nodes: &NodeSet, serializer: S) -> Result<S::Ok, S::Error> {
-        nodes.iter().collect::<Vec<_>>().serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeSet, D::Error> {
-        let nodes = Vec::<NodeId>::deserialize(deserializer)?;
-        if nodes.iter().any(|node| node.index() >= Grid::MAX_NODES) {
-            return Err(D::Error::custom("a node's number is replica * shards + shard, and below 64"));
-        }
-        Ok(nodes.into_iter().collect())
-    }
 }
 
 #[cfg(test)]
@@ -137,7 +118,8 @@ mod tests {
 
     #[test]
     fn mistakes_in_a_file_are_errors() {
-        assert!(toml::from_str::<Faults>("network.cut_to = [64]").is_err());
+        assert!(toml::from_str::<Faults>("network.cut_to = [1535]").is_ok());
+        assert!(toml::from_str::<Faults>("network.cut_to = [1536]").is_err());
         assert!(toml::from_str::<Faults>("network.los_percent = 1").is_err());
         let faults: Faults = toml::from_str("network.loss_percent = 101").unwrap();
         assert!(faults.validate().unwrap_err().to_string().starts_with("loss_percent is 101"));

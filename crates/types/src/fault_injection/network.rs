@@ -7,12 +7,12 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::fault_injection::NetworkFaults;
-use crate::{Grid, Moment, NodeId};
+use crate::{Moment, NodeId};
 
-/// Datagrams beyond this many bytes on hold are lost, as at a switch whose buffer is full.
+/// Datagrams beyond this many delayed bytes are lost, as at a switch whose buffer is full.
 const MAX_DELAYED_BYTES: usize = 64 << 20;
 
-/// How long a datagram is held so that others pass it.
+/// How long a datagram is delayed so that others pass it.
 const REORDER_DELAY: Duration = Duration::from_millis(3);
 
 /// Where one link is in its cycle of bursts.
@@ -30,7 +30,7 @@ pub struct NetworkLayer {
     faults: NetworkFaults,
     is_faultless: bool,
     pause_ends: Moment,
-    bursts: [Burst; Grid::MAX_NODES],
+    bursts: Vec<Burst>,
     /// By when they are due, and then in the order in which they were sent.
     delayed: BTreeMap<(Moment, u64), (NodeId, Vec<u8>)>,
     delayed_bytes: usize,
@@ -45,7 +45,7 @@ impl NetworkLayer {
             faults: NetworkFaults::default(),
             is_faultless: true,
             pause_ends: Moment(0),
-            bursts: [Burst::Lost(0); Grid::MAX_NODES],
+            bursts: Vec::new(),
             delayed: BTreeMap::new(),
             delayed_bytes: 0,
             ever_delayed: 0,
@@ -53,12 +53,12 @@ impl NetworkLayer {
         }
     }
 
-    /// Replaces the faults. Datagrams on hold are already on their way, and still arrive when they were due.
+    /// Replaces the faults. Delayed datagrams are already on their way, and still arrive when they were due.
     pub fn set(&mut self, faults: NetworkFaults, now: Moment) {
         self.faults = faults;
         self.is_faultless = faults == NetworkFaults::default();
         self.pause_ends = now + Duration::from_millis(faults.pause_millis.into());
-        self.bursts = [self.between_bursts(now); Grid::MAX_NODES];
+        self.bursts = vec![self.between_bursts(now); NodeId::LIMIT];
     }
 
     /// Whether to send the datagram now. If not, it is lost, or [`Self::poll_delayed`] returns it later.
@@ -95,7 +95,7 @@ impl NetworkLayer {
         !self.faults.cut_arbiter && !self.is_paused(now)
     }
 
-    /// Whether all traffic is on hold. A driver that can should keep what arrives meanwhile for later.
+    /// Whether all traffic is being delayed. A driver that can should keep what arrives meanwhile for later.
     #[inline]
     pub fn is_paused(&self, now: Moment) -> bool {
         now < self.pause_ends

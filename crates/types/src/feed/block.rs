@@ -2,16 +2,16 @@
 //!
 //! ```text
 //! length u32 | XXH3-64 of the rest u64 | last slot, digest | slot, digest | epoch | time | changes
-//! change:  head u16 | ID's low 80 bits | ID's age, account, amount, balance | what the head's flags add
+//! change:  header u16 | ID's low 80 bits | ID's age, account, amount, balance | what the header's flags add
 //! ```
 //!
-//! The head has the widths of the four numbers, and flags for whatever is not as usual. A payment takes about 22
+//! The header has the widths of the four numbers, and flags for whatever is not as usual. A payment takes about 22
 //! bytes. Each block names the entry before its own, so that a reader sees for itself that none is missing.
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Change, FeedPosition, Stamp};
+use super::{Change, FeedPosition};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::{AccountId, Digest, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId, Slot, UnixTime};
 
@@ -46,13 +46,6 @@ pub struct BlockHeader {
     pub time: UnixTime,
 }
 
-impl BlockHeader {
-    /// Its place among the entries of all shards.
-    pub fn stamp(&self) -> Stamp {
-        Stamp { epoch: self.epoch, slot: self.point.slot }
-    }
-}
-
 /// Appends one block to a buffer.
 #[derive(Debug)]
 pub struct BlockWriter<'a> {
@@ -71,7 +64,7 @@ impl<'a> BlockWriter<'a> {
         Self { out, start, next_place: 0 }
     }
 
-    /// Adds a change of the head's slot and time.
+    /// Adds a change of the header's slot and time.
     #[inline]
     pub fn push(&mut self, change: &Change) {
         const FIELDS: usize = 2 + UNIQUE_BYTES;
@@ -153,6 +146,11 @@ impl Block {
         let head = BlockHeader { after, point, epoch: Epoch(reader.u64()?), time: UnixTime(reader.u64()?) };
         let (end, changes) = (bytes.len() - outer.rest().len(), reader.rest().len());
         Ok(Self { head, changes: bytes.split_to(end).split_off(end - changes) })
+    }
+
+    /// Whether its entry changed anything. One that is empty, or has only reads and retries, did not.
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
     }
 
     /// Appends its changes to `out`, in order.

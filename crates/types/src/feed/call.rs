@@ -3,27 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Slot, UnixTime};
-
-/// A slot of one epoch. Committed entries have the same order by stamp as by slot.
-///
-/// A slot alone would not do to say that a shard was idle: an epoch starts just after the highest cut, so it may
-/// use again, and fill, the slots that the last one closed empty.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// The slot.
-    pub slot: Slot,
-}
+use crate::{Slot, UnixTime};
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frontier {
     /// The last committed entry that it has applied.
     pub applied: Slot,
-    /// The shard will never have an entry after that one and up to here.
-    pub idle_through: Stamp,
 }
 
 /// How much of the feed a replica has.
@@ -31,13 +17,15 @@ pub struct Frontier {
 pub struct Reach {
     /// From this slot on it has everything.
     pub oldest: Slot,
-    /// The ledger time of its first entry from there, if it has one.
+    /// The slot of its first entry from there, or `oldest` if it has none. Slots count from 1970, so that can be far later.
+    pub first_entry: Slot,
+    /// The ledger time of that entry.
     pub since: Option<UnixTime>,
-    /// The room that its files take.
+    /// The space that its files take.
     pub bytes: u64,
     /// How much of that lies before `oldest`: files that are damaged, or that a gap cuts off from the present.
     pub stranded_bytes: u64,
-    /// Whether changes are missing that it has room for, with older ones before them.
+    /// Whether changes are missing that it has space for, with older ones before them.
     pub has_gap: bool,
     /// Where it stands.
     pub frontier: Frontier,
@@ -59,21 +47,25 @@ pub struct Scrubbed {
 pub enum Call {
     /// How much do you have?
     Reach,
-    /// Which blocks come after this slot?
-    Read(Slot),
+    /// Which blocks come next?
+    Read {
+        /// The last slot that the reader has.
+        after: Slot,
+        /// The reader holds changes back until this shard has an entry in this slot or a later one, so an idle shard
+        /// should commit an empty one (Rule 15). A slot up to `after` asks for nothing.
+        needed: Slot,
+    },
     /// Put a read through the shard's log, and say in which slot it was committed.
     Barrier,
     /// Read the newest file that has entries up to this slot from the disk. [`Slot::NEVER`] begins a round.
     Scrub(Slot),
 }
 
-/// The next blocks of one shard.
+/// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// Whole blocks, in order. There may be none.
     pub blocks: Bytes,
-    /// The shard has no further entry up to here. It is zero if more blocks are known to follow.
-    pub idle_through: Stamp,
 }
 
 /// A replica's answer.

@@ -8,7 +8,7 @@ use crate::{AccountId, Kind, Malformed, Outcome, Position, RequestId, ShardId, S
 /// Where a change stands in the one total order, written `SLOT.PLACE`.
 ///
 /// A request has the position that its answer had. Holds expire at the start of a slot, before any of its
-/// requests, so their places are negative.
+/// requests on any shard, so their places are negative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FeedPosition {
     /// The slot.
@@ -25,8 +25,8 @@ impl FeedPosition {
 
     /// The position of a shard's expiry number `index` in `slot`.
     pub fn of_expiry(slot: Slot, shard: ShardId, index: usize) -> Self {
-        // A shard's number takes 8 bits above the index's 40, so the sum stays negative, and above `start_of`.
-        Self { slot, place: -(1 << 48) + (i64::from(shard.0) << 40) + index as i64 }
+        // A shard's number takes 16 bits above the index's 32, so the sum stays negative, and above `start_of`.
+        Self { slot, place: -(1 << 48) + (i64::from(shard.0) << 32) + index as i64 }
     }
 
     /// Where a reader that has this change goes on.
@@ -131,16 +131,16 @@ impl Change {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeId;
+    use crate::ReplicaId;
 
     #[test]
     fn expiries_come_between_one_slots_requests_and_the_next_and_every_position_can_be_written_down() {
         let ordered = [
-            Position::new(Slot(6), NodeId(63), ShardId(63), 9).into(),
+            Position::new(Slot(6), ShardId(999), ReplicaId(7), 9).into(),
             FeedPosition::start_of(Slot(7)),
             FeedPosition::of_expiry(Slot(7), ShardId(0), 1 << 30),
-            FeedPosition::of_expiry(Slot(7), ShardId(63), 0),
-            Position::new(Slot(7), NodeId(0), ShardId(0), 0).into(),
+            FeedPosition::of_expiry(Slot(7), ShardId(999), 0),
+            Position::new(Slot(7), ShardId(0), ReplicaId(0), 0).into(),
         ];
         assert!(ordered.is_sorted());
         assert_eq!(ordered.map(|position| position.to_string().parse()), ordered.map(Ok));

@@ -5,5 +5,5 @@ mod call;
 mod change;
 
 pub use block::{Block, BlockHeader, BlockWriter};
-pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed, Stamp};
+pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed};
 pub use change::{Change, FeedPosition};

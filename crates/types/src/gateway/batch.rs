@@ -9,7 +9,7 @@ use crate::{Answer, Malformed, Outcome, Position, Reader, Request, Slot};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag(pub u32);
 
-/// What a batch can hold: requests or answers.
+/// What a batch can contain: requests or answers.
 pub trait Item<'a>: Sized {
     /// The type of the message that carries such items.
     const MESSAGE: u8;

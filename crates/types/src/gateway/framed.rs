@@ -44,7 +44,7 @@ impl<'a> Framed<'a> {
         &self.0[Self::OVERHEAD_BYTES..]
     }
 
-    /// Whether it holds requests or answers.
+    /// Whether it contains requests or answers.
     #[inline]
     pub fn is_batch(self) -> bool {
         matches!(self.kind(), REQUESTS | ANSWERS)

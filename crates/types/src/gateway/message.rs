@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Batch, Outbox};
-use crate::{Answer, ClusterId, Malformed, NodeId, Reader, Request};
+use crate::{Answer, ClusterId, Malformed, Reader, Request};
 
 const MAGIC: [u8; 8] = *b"CLOCKWRK";
 
@@ -89,8 +89,8 @@ pub enum ToGateway<'a> {
         /// For people.
         text: &'a str,
     },
-    /// Accepts a hello. The node counts as not serving until it says otherwise.
-    Welcome(NodeId),
+    /// Accepts a hello, with the low eight bits of the process's number. The node counts as not serving until it says otherwise.
+    Welcome(u8),
     /// Answers, in any order.
     Answers(Batch<'a, Answer<'a>>),
     /// A sign of life. One may stand for several pings.
@@ -115,7 +115,7 @@ impl<'a> ToGateway<'a> {
                 reason: Reason(reader.u8()?),
                 text: str::from_utf8(reader.rest()).map_err(|_| Malformed("a goodbye is not UTF-8"))?,
             },
-            WELCOME => Self::Welcome(NodeId(reader.u8()?)),
+            WELCOME => Self::Welcome(reader.u8()?),
             ANSWERS => Self::Answers(Batch::new(reader.rest())?),
             PONG => Self::Pong,
             SERVING => Self::Serving(reader.u8()? != 0),
@@ -134,7 +134,7 @@ impl<'a> ToGateway<'a> {
         };
         match self {
             Self::Goodbye { reason, text } => out.push_message(GOODBYE, &[&[reason.0], text.as_bytes()]),
-            Self::Welcome(node) => out.push_message(WELCOME, &[&[node.0]]),
+            Self::Welcome(node) => out.push_message(WELCOME, &[&[*node]]),
             Self::Answers(batch) => out.push_message(ANSWERS, &[batch.bytes()]),
             Self::Pong => out.push_message(PONG, &[]),
             Self::Serving(serving) => out.push_message(SERVING, &[&[u8::from(*serving)]]),

@@ -26,8 +26,8 @@ fn main() -> Result<()> {
     let (number, rate, replicas) = (number.parse()?, rate.parse()?, replicas.parse()?);
     let folder = Folder(certificates.into());
     let credentials = Credentials::load(&folder, &folder.holder("issuer"))?.watch()?;
-    let shards = u8::try_from(addresses.len())? / replicas;
-    let endpoints = Endpoints::resolve(credentials, Grid { replicas, shards }, addresses)?;
+    let shards = u16::try_from(addresses.len())? / u16::from(replicas);
+    let endpoints = Endpoints::resolve(credentials, Grid::new(replicas, shards), addresses)?;
     let options = Options { number, ..Options::default() };
     let client = Client::connect(endpoints, options)?;
     let ballast = ballast::start(&client, number, rate);

@@ -68,7 +68,7 @@ pub struct Args {
     /// Where the data goes, and so which disk it uses
     #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
-    /// Set a key of every peer's cluster file. Routers have 2 threads and turns of up to 3 ms unless this says
+    /// Set a key of every peer's cluster file. Routers have 2 threads and send windows up to 3 ms apart unless this says
     /// otherwise
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
@@ -84,7 +84,7 @@ pub struct Args {
     replicas: u8,
     /// Its shards. One is the like of one Raft group
     #[arg(long, value_name = "P", default_value_t = 1, help_heading = "Clockwork")]
-    shards: u8,
+    shards: u16,
 
     /// How many transactions run at once [default: 8 on etcd, 16 on PostgreSQL]
     #[arg(long, value_name = "N", help_heading = "Tuning a database")]

@@ -33,9 +33,9 @@ pub struct System {
 impl System {
     pub fn start(peer: Peer, args: &Args, folder: &Path, interrupt: Arc<AtomicBool>) -> anyhow::Result<Self> {
         let (binary, grid) = match peer {
-            Peer::Clockwork => (args.clockwork.clone(), config::grid(args.replicas, args.shards)?),
-            Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1)?),
-            Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1)?),
+            Peer::Clockwork => (args.clockwork.clone(), config::grid(args.replicas, args.shards, 0)?),
+            Peer::Raft => (env::current_exe()?, config::grid(RAFT_MEMBERS, 1, 0)?),
+            Peer::Etcd | Peer::Postgres => (env::current_exe()?, config::grid(1, 1, 0)?),
         };
         let layout = Layout::filling(grid, net::host::usable_memory(), folder)?
             .set("router_threads", ROUTER_THREADS)
@@ -77,7 +77,9 @@ impl System {
             Peer::Raft => *self.leaders().last_key_value().context("no member was elected")?.1,
             _ => NodeId(0),
         };
-        self.harness.kill_together(grid.nodes().filter(|node| grid.replica_set_of(node) == leader.0).iter());
+        self.harness.kill_together(
+            grid.nodes().filter(|node| grid.replica_of(node) == grid.replica_of(leader)).iter(),
+        );
         Ok(())
     }
 

@@ -85,5 +85,5 @@ async fn transact(database: &mut impl Database, requests: &[Request<'_>]) -> any
     let known = database.read(&Keys::of(requests)).await?;
     let (verdicts, changed) = rules::decide(requests, known);
     let slot = database.commit(&changed).await?;
-    Ok(Decided { slot, sequencer: NodeId(0), results: rules::encode(&verdicts, slot).into() })
+    Ok(Decided { slot, sequencer: types::ReplicaId(0), results: rules::encode(&verdicts, slot).into() })
 }

@@ -11,7 +11,7 @@ use types::{AccountId, Outcome, RequestId, Slot};
 use super::Database;
 use super::rules::{Account, Keys, RequestKey, Rows, StoredResponse, Verdict};
 
-/// Pages of accounts keep room, so that an update touches no index. An ID begins with its time, so new stored
+/// Pages of accounts keep space, so that an update touches no index. An ID begins with its time, so new stored
 /// responses go to one end of theirs.
 pub const SCHEMA: &str = "
     CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, lowest bigint NOT NULL)

@@ -25,7 +25,7 @@ use types::{Entry, Epoch, Point, Slot, UnixTime};
 
 use super::Types;
 
-const WAIT_FOR_ROOM: Duration = Duration::from_millis(1);
+const WAIT_FOR_SPACE: Duration = Duration::from_millis(1);
 /// More than half a second of the peak. A cache that kept growing would pay for fresh pages all through a trial.
 const CACHE_BYTES: usize = 64 << 20;
 const READ_BYTES: usize = 4 << 20;
@@ -79,7 +79,7 @@ fn bytes_of(entry: &EntryOf<Types>) -> usize {
 /// The commands come first and as they are, so that the ring stores them as densely as Clockwork's own. The rest
 /// of the entry follows, and then where that begins.
 fn encode(mut entry: EntryOf<Types>) -> Vec<u8> {
-    /// Room for the rest of an ordinary entry.
+    /// Space for the rest of an ordinary entry.
     const REST_BYTES: usize = 64;
     let commands = match &mut entry.payload {
         EntryPayload::Normal(proposal) => mem::take(&mut proposal.body),
@@ -247,9 +247,9 @@ impl Writer {
 
     fn append(&self, entry: &EntryOf<Types>) {
         let body = encode(entry.clone());
-        while !self.log.disk.lock().has_room_for(body.len()) {
+        while !self.log.disk.lock().has_space_for(body.len()) {
             if self.log.disk.lock().is_synced() {
-                thread::sleep(WAIT_FOR_ROOM);
+                thread::sleep(WAIT_FOR_SPACE);
             }
             self.sync();
         }
@@ -267,7 +267,7 @@ impl Writer {
         while !self.log.disk.lock().is_synced() {
             let batch = self.log.disk.lock().poll_batch();
             match batch.map(|batch| self.log.store.run(Job::Append(batch))) {
-                None => thread::sleep(WAIT_FOR_ROOM),
+                None => thread::sleep(WAIT_FOR_SPACE),
                 Some(Ok(Done::Synced(synced))) => self.log.disk.lock().handle_synced(synced),
                 Some(other) => panic!("the log was not written: {other:?}"),
             }

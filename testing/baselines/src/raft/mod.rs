@@ -64,7 +64,7 @@ pub struct Tuning {
     /// How many entries the leader has in flight. What arrives meanwhile joins the next
     #[arg(long, value_name = "N", default_value_t = 8)]
     entries_in_flight: usize,
-    /// Propose as soon as there is room, instead of once a millisecond
+    /// Propose as soon as there is space, instead of once a millisecond
     #[arg(long)]
     unpaced: bool,
     /// Each member's threads for openraft and its links
@@ -111,13 +111,14 @@ pub fn run(cluster: &Cluster, me: NodeId, tuning: Tuning) -> anyhow::Result<()> 
         (unbounded_channel(), crossbeam_channel::unbounded());
     runtime.block_on(async {
         let listener = TcpListener::bind(cluster.node(me).transfer.listen_on()?).await?;
-        let raft = Raft::new(me.0, Arc::new(tuning.config()?), network.clone(), log, machine).await?;
+        let raft =
+            Raft::new(me.0.try_into()?, Arc::new(tuning.config()?), network.clone(), log, machine).await?;
         let proposer = Proposer::start(raft.clone(), tuning.entries_in_flight, !tuning.unpaced);
         tokio::spawn(server::serve(listener, credentials.clone(), raft.clone(), proposer.clone()));
         tokio::spawn(checkpoints::purge_behind(published, raft.clone()));
         tokio::spawn(announce_elections(raft.clone()));
         if me == NodeId(0) {
-            raft.initialize(cluster.grid.nodes().iter().map(|node| node.0).collect::<BTreeSet<_>>()).await?;
+            raft.initialize((0..cluster.grid.replicas).collect::<BTreeSet<_>>()).await?;
         }
         tokio::spawn(Sequencer::new(me, network, proposer, batches, to_front).run(raft));
         anyhow::Ok(())
@@ -146,7 +147,8 @@ fn open_store(cluster: &Cluster, me: NodeId) -> anyhow::Result<(Arc<Store<FileDi
     let Done::Recovered(Recovery::Blank) = store.run(Job::Recover)? else {
         bail!("a member cannot come back; start it on an empty folder")
     };
-    let configuration = Configuration::genesis(cluster.id, cluster.settings, types::HashKey::new([1; 16]));
+    let configuration =
+        Configuration::genesis(cluster.id, ShardId(0), cluster.settings, types::HashKey::new([1; 16]));
     match store.run(Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration })? {
         Done::Recovered(Recovery::Intact(empty)) => Ok((Arc::new(store), *empty)),
         other => bail!("cannot start a log: {other:?}"),

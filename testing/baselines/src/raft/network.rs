@@ -29,7 +29,7 @@ use crate::front::Decided;
 /// As many as a follower takes on at once.
 pub const APPENDS_IN_FLIGHT: usize = 64;
 /// A link that owes a reply for this long is dialled again.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
@@ -62,7 +62,7 @@ impl Network {
     pub async fn dial(&self, member: NodeId) -> anyhow::Result<Pipe<Call, Reply>> {
         let socket = TcpStream::connect(self.cluster.node(member).transfer.resolve()?).await?;
         let session = Session::connect(&self.credentials, &self.cluster.identity_of(member))?;
-        timeout(PATIENCE, Pipe::shake_hands(socket, session)).await?
+        timeout(TIMEOUT, Pipe::shake_hands(socket, session)).await?
     }
 }
 
@@ -70,7 +70,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, member: u8, _: &EmptyNode) -> Link {
-        Link { network: self.clone(), member: NodeId(member), idle: None }
+        Link { network: self.clone(), member: NodeId(member.into()), idle: None }
     }
 }
 
@@ -192,7 +192,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Appends<'_, S> {
 }
 
 async fn reply(pipe: &mut Pipe<Call, Reply>) -> Result<Reply, Unreachable<Types>> {
-    let reply = timeout(PATIENCE, pipe.receive()).await;
+    let reply = timeout(TIMEOUT, pipe.receive()).await;
     reply.unwrap_or_else(|_| Err(anyhow!("the member is silent"))).map_err(unreachable)
 }
 

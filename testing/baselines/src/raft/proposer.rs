@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
-use types::{Entry, NodeId, UnixTime};
+use types::{Entry, ReplicaId, UnixTime};
 
 use super::Raft;
 use super::machine::Proposal;
@@ -19,7 +19,7 @@ use crate::front::Decided;
 /// The most requests in a member's batch.
 pub const BATCH_SIZE: usize = 4_096;
 /// Each batch is a sequencer of its entry, which gives its commands their positions.
-const BATCHES_IN_AN_ENTRY: usize = types::Grid::MAX_NODES;
+const BATCHES_IN_AN_ENTRY: usize = 64;
 /// An entry takes no more batches once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;
 /// Clockwork's slot, and the shortest time that tokio can wait.
@@ -40,13 +40,13 @@ impl Proposer {
             let mut in_flight = FuturesUnordered::new();
             let mut pace = tokio::time::interval(PACE);
             pace.set_missed_tick_behavior(MissedTickBehavior::Skip);
-            let mut has_turn = true;
+            let mut may_propose = true;
             loop {
                 tokio::select! {
                     Some(()) = in_flight.next() => {}
-                    _ = pace.tick(), if !has_turn => has_turn = true,
-                    Some(first) = waiting.recv(), if has_turn && in_flight.len() < entries_in_flight => {
-                        has_turn = !is_paced;
+                    _ = pace.tick(), if !may_propose => may_propose = true,
+                    Some(first) = waiting.recv(), if may_propose && in_flight.len() < entries_in_flight => {
+                        may_propose = !is_paced;
                         let (proposal, listeners) = gather(first, &mut waiting);
                         in_flight.push(propose(&raft, proposal, listeners));
                     }
@@ -71,10 +71,10 @@ fn gather(
 ) -> (Proposal, Vec<oneshot::Sender<Decided>>) {
     let (mut body, mut listeners, mut next) = (Vec::new(), Vec::new(), Some(first));
     while let Some(Submitted { commands, tell }) = next {
-        Entry::push_frame(&mut body, NodeId(listeners.len() as u8), &commands);
+        Entry::push_frame(&mut body, ReplicaId(listeners.len() as u8), &commands);
         listeners.push(tell);
-        let has_room = listeners.len() < BATCHES_IN_AN_ENTRY && body.len() < ENTRY_BYTES;
-        next = has_room.then(|| waiting.try_recv().ok()).flatten();
+        let has_space = listeners.len() < BATCHES_IN_AN_ENTRY && body.len() < ENTRY_BYTES;
+        next = has_space.then(|| waiting.try_recv().ok()).flatten();
     }
     let now = SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970");
     (Proposal { time: UnixTime(0) + now, body: body.into() }, listeners)

@@ -54,7 +54,7 @@ impl Sequencer {
             };
             tokio::select! {
                 () = change => {}
-                _ = self.follow(leader.map(NodeId)) => tokio::time::sleep(BETWEEN_TRIES).await,
+                _ = self.follow(leader.map(|leader| NodeId(leader.into()))) => tokio::time::sleep(BETWEEN_TRIES).await,
             }
         }
     }

@@ -69,7 +69,7 @@ impl Book {
         }
     }
 
-    /// The start of each stretch of time, up to `latest`, in which `record` would find the book otherwise.
+    /// The start of each span of time, up to `latest`, in which `record` would find the book otherwise.
     pub fn moments(&self, record: &Record, earliest: u64, latest: u64) -> Vec<u64> {
         let first = earliest.max(self.now_millis);
         let own = match record.kind {
@@ -251,14 +251,14 @@ impl Contents {
     }
 
     /// Takes `amount` off an open hold, and returns it.
-    fn release(&mut self, id: u128, amount: i128, makes_room: bool) -> i128 {
+    fn release(&mut self, id: u128, amount: i128, frees_cap: bool) -> i128 {
         let hold = self.holds.remove(&id).expect("the hold is open");
-        let room = if makes_room { amount.min(hold.spent_today) } else { 0 };
-        self.count(-room);
+        let freed = if frees_cap { amount.min(hold.spent_today) } else { 0 };
+        self.count(-freed);
         if hold.remaining > amount {
             self.holds.insert(
                 id,
-                Hold { remaining: hold.remaining - amount, spent_today: hold.spent_today - room, ..hold },
+                Hold { remaining: hold.remaining - amount, spent_today: hold.spent_today - freed, ..hold },
             );
         }
         amount
@@ -267,7 +267,7 @@ impl Contents {
     fn reverse(&mut self, original: &Record) -> Decided {
         let (amount, counts_today) =
             self.reversible.remove(&original.id()).ok_or(Outcome::NOTHING_TO_REVERSE)?;
-        let (id, most, makes_room) = match original.kind {
+        let (id, most, frees_cap) = match original.kind {
             Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO => (original.id(), i128::MAX, true),
             Kind::INCREASE_HOLD => (original.hold(), amount, counts_today),
             _ => {
@@ -277,6 +277,6 @@ impl Contents {
             }
         };
         let remaining = self.holds.get(&id).ok_or(Outcome::NOTHING_TO_REVERSE)?.remaining;
-        Ok(self.release(id, most.min(remaining), makes_room))
+        Ok(self.release(id, most.min(remaining), frees_cap))
     }
 }

@@ -31,7 +31,7 @@ impl<'a> Cards<'a> {
         Self { terms, books, doubt_begins_ns: account.unsettled.first_sent_ns, floor, previous: None }
     }
 
-    /// Judges the account's next request.
+    /// Checks the account's next request.
     pub fn take(&mut self, step: &Step, report: &mut Report) {
         let record = step.placed.record;
         if self.doubt_begins_ns.is_some_and(|doubt| !self.terms.surely_before(step.placed.answered_ns, doubt))

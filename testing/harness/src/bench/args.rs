@@ -10,16 +10,16 @@ use crate::bench::scenario::Scenario;
 /// What to measure. Whatever is not given is Kestrel's peak, scaled down to this machine.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// What happens to the cluster. A fault comes a third of the way in, to a whole replica
+    /// What happens to the cluster. A fault comes a third of the way in, to a whole replica set
     #[arg(long, value_enum, default_value_t)]
     pub(crate) scenario: Scenario,
-    /// For `pause`: how long the replica is stopped
+    /// For `pause`: how long the replica set is stopped
     #[arg(long, value_name = "MS", default_value_t = 40)]
     pub(crate) pause_ms: u64,
-    /// For `kill` and `freeze`: etcd's leader goes together with the replica
+    /// For `kill` and `freeze`: etcd's leader goes together with the replica set
     #[arg(long, requires = "etcd")]
     pub(crate) with_etcd_leader: bool,
-    /// For `kill` and `freeze`: how many replicas go at once
+    /// For `kill` and `freeze`: how many replica sets go at once
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub(crate) replicas_lost: u8,
     /// For `loss`: the share of datagrams between nodes that is lost
@@ -29,13 +29,16 @@ pub struct Args {
     #[arg(long, value_name = "R", value_parser = count)]
     pub(crate) overload_rate: Option<u32>,
 
-    /// Full replicas of the ledger
+    /// The replicas of each shard
     #[arg(long, value_name = "R", default_value_t = 2, help_heading = "Cluster")]
     pub(crate) replicas: u8,
-    /// Nodes in each replica [default: one for each 16 cores, up to 4]
+    /// The parts into which accounts are divided [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P", help_heading = "Cluster")]
-    pub(crate) shards: Option<u8>,
-    /// Keep the record in three members of etcd, in place of the built-in arbiter
+    pub(crate) shards: Option<u16>,
+    /// Routers that run on their own, in front of the nodes
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Cluster")]
+    pub(crate) routers: u16,
+    /// Keep the configurations in three members of etcd, in place of the built-in arbiter
     #[arg(long, help_heading = "Cluster")]
     pub(crate) etcd: bool,
     /// Set any key of the cluster file. Sizes otherwise fit this machine, as for `dev`

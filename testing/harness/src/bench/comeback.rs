@@ -1,4 +1,4 @@
-//! Watches a replica come back, and times each stage.
+//! Watches a replica set come back, and times each stage.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -90,10 +90,10 @@ fn seconds(span: &Range<Instant>) -> f64 {
     (span.end - span.start).as_secs_f64()
 }
 
-/// How a replica came back. Bytes and commands are of all its nodes.
+/// How a replica set came back. Bytes and commands are of all its nodes.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Comeback {
-    /// Until every node served in one epoch.
+    /// Until every node served, each shard in one epoch.
     pub seconds: f64,
     /// For each stage, the time of the node that took longest over it.
     stage_seconds: Vec<(&'static str, f64)>,

@@ -49,7 +49,7 @@ impl History {
         let packed = (packed_share * (most / CONFIGURATION_BYTES) as f64) as u64 * Packed::BYTES as u64;
         ensure!(
             packed <= spare_memory,
-            "the hot account's answers would take {}, and there is room for {}; lower --seconds, --rate or --hot-share",
+            "the hot account's answers would take {}, and there is space for {}; lower --seconds, --rate or --hot-share",
             Bytes(packed as f64),
             Bytes(spare_memory as f64)
         );
@@ -59,17 +59,17 @@ impl History {
         let on_disk = (machine.disk / 2).saturating_sub(setup.state_bytes()).min(checkable);
 
         let is_in_memory = in_memory >= most.min(on_disk / 2);
-        let (folder, room) =
+        let (folder, space) =
             if is_in_memory { (MEMORY_FOLDER.into(), in_memory) } else { (args.parent(), on_disk) };
         // These are shares of all requests.
         let others = (1.0 - setup.hot_share) * (1.0 - HOTTEST_SHARE);
-        let (hottest, fitting) = (1.0 - others - packed_share, room as f64 / most as f64);
+        let (hottest, fitting) = (1.0 - others - packed_share, space as f64 / most as f64);
         ensure!(
             fitting >= hottest,
-            "the history of the hottest accounts alone would take {}, and there is room for {}; lower --seconds, \
+            "the history of the hottest accounts alone would take {}, and there is space for {}; lower --seconds, \
              --rate or --hot-share",
             Bytes(hottest * most as f64),
-            Bytes(room as f64)
+            Bytes(space as f64)
         );
         let share = if fitting >= hottest + others { 1.0 } else { (fitting - hottest) / others };
         let share = args.history_share.map_or(share, |asked| asked.min(share));

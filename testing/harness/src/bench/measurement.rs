@@ -97,7 +97,7 @@ impl<'a> Measurement<'a> {
         let shortest = setup.steps.iter().map(|step| step.measured.end - step.measured.start).min();
         let period = (shortest.unwrap_or_default() / 60).clamp(load::TICK, Duration::from_secs(1));
         self.sampler = Some(Sampler::start(self.harness.cluster().clone(), period)?);
-        self.start_nodes(setup.grid.nodes())
+        self.start_nodes(setup.grid.processes())
     }
 
     fn wait_for_stage(&mut self, stage: Stage) -> Result<()> {

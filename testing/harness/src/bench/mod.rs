@@ -2,7 +2,7 @@
 //!
 //! The flags and the machine make a `setup`. A `measurement` starts the cluster and one unbroken load, and takes a
 //! `sample` of the processes now and then. The `scenario` meanwhile brings its fault about, and notes when. Only
-//! afterwards are the waits and the samples cut into spans, and the history checked, so that none of that work
+//! afterwards are the latencies and the samples cut into spans, and the history checked, so that none of that work
 //! is in the figures.
 
 mod args;

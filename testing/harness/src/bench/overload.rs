@@ -1,4 +1,4 @@
-//! What became of the requests that the cluster had no room for.
+//! What became of the requests that the cluster had no space for.
 
 use std::fmt;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use crate::bench::report::P99_LIMIT_MS;
 use crate::bench::setup::Setup;
 use crate::bench::units::{Seconds, ratio};
 
-/// The waits are normal once this many ticks in a row keep the limit, or the p99 from before if that was worse.
+/// Latency is normal once this many ticks in a row keep the limit, or the p99 from before if that was worse.
 const CALM_TICKS: usize = 10;
 
 #[derive(Clone, Debug, Serialize)]
@@ -80,7 +80,7 @@ impl Overload {
     }
 }
 
-/// For each shard in each span, each gateway's requests. A shard that has room is no part of another's contest.
+/// For each shard in each span, each gateway's requests. A shard that has space is no part of another's contest.
 fn tally<'a>(
     records: impl Iterator<Item = &'a Record>,
     span_of: impl Fn(&Record) -> usize,

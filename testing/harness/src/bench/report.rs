@@ -14,7 +14,7 @@ use crate::bench::setup::{Setup, Step};
 use crate::bench::units::{Count, Seconds};
 use crate::bench::usage::Usage;
 
-/// The wait that 99% of requests must keep for a rate to count as held.
+/// The latency that 99% of requests must keep for a rate to count as held.
 pub(crate) const P99_LIMIT_MS: f64 = 10.0;
 const WINDOW: Duration = Duration::from_secs(10);
 
@@ -24,7 +24,7 @@ pub struct Report {
     setup: Setup,
     opening_s: f64,
     load_threads: usize,
-    /// The waits before the first step is measured.
+    /// The latencies before the first step is measured.
     warming: Option<Figures>,
     steps: Vec<Measured>,
     /// The highest rate at which every ten seconds kept [`P99_LIMIT_MS`].
@@ -154,7 +154,7 @@ impl Report {
 }
 
 impl Measured {
-    /// A load that was cut short has good waits in the part that it never sent.
+    /// A load that was cut short has good latencies in the part that it never sent.
     fn was_held(&self) -> bool {
         self.span.worst_10s_p99_ms <= P99_LIMIT_MS
             && self.span.figures.offered_per_s >= 0.9 * f64::from(self.rate)
@@ -171,7 +171,7 @@ impl Measured {
         writeln!(f, "sent late p99 {}, max {}", Latency(late_p99_ms), Latency(late_max_ms))?;
         let [p50, p99, p999, max, worst] =
             [figures.p50_ms, figures.p99_ms, figures.p999_ms, figures.max_ms, worst_10s_p99_ms].map(Latency);
-        writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")
+        writeln!(f, "latency   p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; worst p99 over 10 s {worst}")
     }
 
     fn describe_briefly(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -37,7 +37,7 @@ pub(crate) struct NodeSample {
     pub threads: Threads,
     pub memory_bytes: u64,
     pub written_bytes: u64,
-    /// `None` if it is frozen, or did not answer.
+    /// `None` if it is a router, is frozen, or did not answer.
     pub report: Option<NodeReport>,
 }
 
@@ -58,7 +58,7 @@ impl Sample {
 
 /// The thread that takes the samples. It ends when this is dropped.
 pub(crate) struct Sampler {
-    news: SyncSender<(NodeId, u32)>,
+    starts: SyncSender<(NodeId, u32)>,
     /// Locked for as long as nodes are being asked.
     frozen: Arc<Mutex<NodeSet>>,
     thread: JoinHandle<Vec<Sample>>,
@@ -66,7 +66,7 @@ pub(crate) struct Sampler {
 
 impl Sampler {
     pub fn start(cluster: Cluster, period: Duration) -> io::Result<Self> {
-        let (news, started) = sync_channel(cluster.grid.size());
+        let (starts, started) = sync_channel(cluster.grid.size());
         let frozen = Arc::<Mutex<NodeSet>>::default();
         let spared = Arc::clone(&frozen);
         let thread = thread::Builder::new().name("sampler".into()).spawn(move || {
@@ -82,12 +82,12 @@ impl Sampler {
                 }
             }
         })?;
-        Ok(Self { news, frozen, thread })
+        Ok(Self { starts, frozen, thread })
     }
 
     /// The node now runs as this process.
     pub fn follow(&self, node: NodeId, pid: u32) {
-        self.news.send((node, pid)).expect("the sampler runs until it is finished");
+        self.starts.send((node, pid)).expect("the sampler runs until it is finished");
     }
 
     /// From when this returns, these nodes are not asked, and all others are. Call it *before* they are frozen: a
@@ -97,7 +97,7 @@ impl Sampler {
     }
 
     pub fn finish(self) -> Vec<Sample> {
-        drop(self.news);
+        drop(self.starts);
         self.thread.join().expect("the sampler does not panic")
     }
 }
@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_node_that_is_about_to_be_frozen_is_measured_but_not_asked() {
-        let (folder, grid) = (tempfile::tempdir().unwrap(), Grid { replicas: 1, shards: 1 });
+        let (folder, grid) = (tempfile::tempdir().unwrap(), Grid::new(1, 1));
         let local =
             LocalCluster::create(Path::new("clockwork"), folder.path(), &Layout::small(grid)).unwrap();
         let silent = TcpListener::bind(&local.cluster().node(NodeId(0)).admin).unwrap();

@@ -25,11 +25,11 @@ const FAULT_AT: f64 = 1.0 / 3.0;
 /// Requests that were due this long before an event, or this long after it, may have waited for it.
 const BEFORE: Duration = Duration::from_millis(100);
 const AFTER: Duration = Duration::from_millis(500);
-/// A killed replica stays down this long, so that its return and its death are measured apart.
+/// A killed replica set stays down this long, so that its return and its death are measured apart.
 const DOWN_FOR: Duration = Duration::from_secs(1);
 /// A node that has handed over may take some seconds more to free its memory.
 const DRAIN_LIMIT: Duration = Duration::from_secs(30);
-/// The load goes on at least this long after the replica is back.
+/// The load goes on at least this long after the replica set is back.
 const BACK_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ValueEnum)]
@@ -50,7 +50,7 @@ pub(crate) enum Scenario {
     Loss,
     /// SIGKILL, and a restart with the disk
     Restart,
-    /// SIGKILL, and a restart with an empty disk. At the end that replica alone must know every balance
+    /// SIGKILL, and a restart with an empty disk. At the end that replica set alone must know every balance
     Wipe,
     /// --rate, then --overload-rate, then --rate again
     Overload,
@@ -232,7 +232,7 @@ fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Findin
     let end = measurement.instant_at(1.0).max(Instant::now() + BACK_FOR);
     measurement.sleep_until(end + AFTER)?;
     if wipes {
-        // The last requests, the final reads and the profiles now have only the wiped replica to come from.
+        // The last requests, the final reads and the profiles now have only the wiped replica set to come from.
         measurement.harness.kill_together((measurement.setup.grid.nodes() - victims).iter());
     }
     measurement.harness.ask_load_to_stop();
@@ -259,7 +259,7 @@ fn idle(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     Ok((run, Finding::Idle { cores_per_node, usage }))
 }
 
-/// The log behind the last checkpoint grows and falls like a saw's teeth. The replica is killed near the tip of
+/// The log behind the last checkpoint grows and falls like a saw's teeth. The replica set is killed near the tip of
 /// one, once it has seen how high they are, or else at the end of the load.
 fn replay(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
     const NEAR: f64 = 0.8;

@@ -20,15 +20,15 @@ use crate::bench::units::{Bytes, Count};
 const PEAK_ACCOUNTS: f64 = 80e6;
 const PEAK_GATEWAYS: f64 = 2_000.0;
 const PEAK_RATE: f64 = 3e6;
-/// What the peak needs: cores for everything, and memory and disk for each replica.
+/// What the peak needs: cores for everything, and memory and disk for each replica set.
 const PEAK_CORES: f64 = 32.0;
 const PEAK_MEMORY: f64 = 40e9;
 const PEAK_DISK: f64 = 18e9;
-/// About what the ledger takes for an account without its profile, and for a remembered request.
+/// About what the ledger takes for an account without its profile, and for an entry of the idempotency table.
 const ACCOUNT_BYTES: u64 = 96;
 const IDEMPOTENCY_ENTRY_BYTES: u64 = 44;
 
-/// How long a load may run on past its time, for a replica that is not back yet.
+/// How long a load may run on past its time, for a replica set that is not back yet.
 pub(crate) const OVERTIME: Duration = Duration::from_secs(180);
 
 /// One rate, and when it is measured, from the start of the load.
@@ -67,7 +67,11 @@ pub(crate) struct Setup {
 impl Setup {
     pub fn choose(args: &Args, machine: Machine) -> anyhow::Result<Self> {
         let Args { scenario, replicas, profile_bytes, hot_share, seconds, warm_seconds, threads, .. } = *args;
-        let grid = config::grid(replicas, args.shards.unwrap_or(Layout::shards_for(machine.cores)))?;
+        let grid = config::grid(
+            replicas,
+            args.shards.unwrap_or(Layout::shards_for(machine.cores)),
+            args.routers.into(),
+        )?;
         ensure!(
             replicas > args.replicas_lost || !scenario.takes_a_replica(),
             "`{scenario}` needs --replicas {} or more",
@@ -117,11 +121,11 @@ impl Setup {
         }
     }
 
-    /// The replicas that a fault comes to.
+    /// The replica sets that a fault comes to.
     pub fn victims(&self) -> NodeSet {
         self.grid
             .nodes()
-            .filter(|node| self.grid.replica_set_of(node) >= self.grid.replicas - self.replicas_lost)
+            .filter(|node| self.grid.replica_of(node).0 >= self.grid.replicas - self.replicas_lost)
     }
 
     pub fn length(&self) -> Duration {
@@ -147,7 +151,7 @@ impl Setup {
         generated.collect()
     }
 
-    /// What memory is planned for. A replica is seldom away for all the time that it is allowed.
+    /// What memory is planned for. A replica set is seldom away for all the time that it is allowed.
     pub fn likely_overtime(&self) -> Duration {
         self.scenario.overtime() / 6
     }
@@ -206,13 +210,18 @@ fn rounded(value: f64) -> u32 {
 
 impl fmt::Display for Setup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { scenario, grid: Grid { replicas, shards }, gateways, seconds, seed, .. } = self;
+        let Self { scenario, grid: Grid { replicas, shards, routers }, gateways, seconds, seed, .. } = self;
+        let routers = if *routers == 0 { String::new() } else { format!(", {routers} routers") };
         let etcd = match (self.etcd, self.with_etcd_leader) {
             (false, _) => "",
             (true, false) => " and etcd",
             (true, true) => " and etcd (its leader goes too)",
         };
-        write!(f, "{scenario:<9} {replicas}x{shards} nodes{etcd}, {} accounts", Count(self.accounts.into()))?;
+        write!(
+            f,
+            "{scenario:<9} {replicas}x{shards} nodes{routers}{etcd}, {} accounts",
+            Count(self.accounts.into())
+        )?;
         if self.profile_bytes > 0 {
             write!(f, " of {}", Bytes(self.profile_bytes.into()))?;
         }

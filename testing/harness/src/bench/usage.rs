@@ -65,7 +65,7 @@ pub(crate) struct Usage {
     /// The most in each third of the span.
     memory_bytes: [u64; 3],
     disk_bytes: [u64; 3],
-    /// What one replica takes to remember one request.
+    /// What one replica takes for one entry of the idempotency table.
     bytes_per_idempotency_entry: f64,
     wire_bytes_per_s: f64,
     written_bytes_per_s: f64,

@@ -59,7 +59,7 @@ pub struct Failure {
     pub reason: String,
     /// The logs, disks and histories, which are kept.
     pub folder: PathBuf,
-    /// The command that tells the same script again.
+    /// The command that runs the same script again.
     pub replay: String,
 }
 

@@ -46,9 +46,9 @@ impl Because {
 }
 
 /// A small cluster that takes checkpoints often, with the timeouts and the skew bound of a production cluster.
-pub(crate) fn grid(replicas: u8, shards: u8) -> Setup {
+pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
     Setup {
-        grid: Grid { replicas, shards },
+        grid: Grid::new(replicas, shards),
         workload: Workload::default(),
         relaxed: None,
         arbiter_kind: ArbiterKind::BuiltIn,
@@ -66,6 +66,16 @@ impl Setup {
     /// With three members of etcd in place of the built-in arbiter.
     pub fn with_etcd(self) -> Self {
         Self { arbiter_kind: ArbiterKind::OwnEtcd, ..self }
+    }
+
+    /// With routers that run on their own, to which gateways connect.
+    pub fn with_routers(self, routers: u16) -> Self {
+        Self { grid: Grid { routers, ..self.grid }, ..self }
+    }
+
+    /// With half of the load on one account.
+    pub fn with_hot_account(self) -> Self {
+        Self { workload: Workload { hot_share: 0.5, ..self.workload }, ..self }
     }
 
     pub fn at_rate(self, rate: u32) -> Self {
@@ -131,6 +141,9 @@ impl Setup {
 impl fmt::Display for Setup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}x{} at {}/s", self.grid.replicas, self.grid.shards, self.workload.rate)?;
+        if self.grid.routers > 0 {
+            write!(f, ", {} routers", self.grid.routers)?;
+        }
         self.relaxed.map_or(Ok(()), |_| f.write_str(", relaxed timing"))
     }
 }

@@ -84,7 +84,7 @@ impl Detour {
         self.socket.local_addr()
     }
 
-    /// Whether a datagram had a run of zeros in its body, as every note has before it is sealed.
+    /// Whether a datagram had a run of zeros in its body, as every note has before it is encrypted.
     pub fn saw_plaintext(&self) -> bool {
         self.state().saw_plaintext
     }

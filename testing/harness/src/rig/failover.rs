@@ -72,7 +72,7 @@ impl Harness {
     /// Kills the arbiter, or all of etcd, while its configuration names every node. Nobody can be evicted until it is
     /// back.
     ///
-    /// A node seals its epoch before it proposes the next. So if all still serve afterwards, there is no later record.
+    /// A node seals its epoch before it proposes the next. So if all still serve afterwards, there is no later configuration.
     pub fn kill_arbiter_while_all_serve(&mut self) -> Result<()> {
         self.despite_false_evictions(|harness| {
             harness.wait_until_all_serve()?;

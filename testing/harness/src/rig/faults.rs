@@ -9,12 +9,13 @@ use types::fault_injection::{ClockFaults, Faults, NetworkFaults};
 use types::{NodeId, NodeSet};
 
 use super::Harness;
+use super::clock_errors::unix_nanos;
 
 impl Harness {
-    /// Cuts the node off from all other nodes, both ways. It still reaches gateways and the arbiter.
+    /// Cuts the node or router off from all others, both ways. It still reaches gateways and the arbiter.
     pub fn partition(&mut self, name: &str) -> Result<()> {
         self.note_fault(format_args!("cut {name} off from the other nodes"));
-        let others = self.cluster().grid.nodes().without(self.node(name));
+        let others = self.cluster().grid.processes().without(self.node(name));
         self.change_faults(self.node(name), |faults| {
             faults.network.cut_to = others;
             faults.network.cut_from = others;
@@ -96,7 +97,7 @@ impl Harness {
     /// Ends every fault, and starts every process that is down. Nothing else helps the cluster back.
     pub fn heal(&mut self) -> Result<()> {
         self.note("heal everything");
-        self.heal_only(self.local.processes().collect(), self.cluster().grid.nodes())
+        self.heal_only(self.local.processes().collect(), self.cluster().grid.processes())
     }
 
     /// Gets `processes` running again, and ends the network, clock and disk faults of `nodes`.
@@ -123,7 +124,10 @@ impl Harness {
     fn change_faults(&mut self, node: NodeId, change: impl FnOnce(&mut Faults)) -> Result<()> {
         change(&mut self.life(node).faults);
         let faults = self.life(node).faults.clone();
-        self.tell(node, |cluster| server::admin::set_faults(cluster, node, faults.clone()).is_ok())
+        let began = unix_nanos();
+        self.tell(node, |cluster| server::admin::set_faults(cluster, node, faults.clone()).is_ok())?;
+        self.clock_errors.set(node, faults.clock, began..unix_nanos());
+        Ok(())
     }
 
     fn set_disk_fault(&mut self, node: NodeId, fault: DiskFault) -> Result<()> {

@@ -17,7 +17,7 @@ use types::gateway::{Outbox, Tag, ToNode, VERSION};
 use types::{AccountId, ClusterId, Kind, Request, RequestId};
 
 use super::Harness;
-use super::waits::PATIENCE;
+use super::waits::TIMEOUT;
 
 const ROLES: [Role; 3] = [Role::Issuer, Role::Operator, Role::Node];
 
@@ -84,7 +84,7 @@ impl Harness {
 
 fn connect(address: &Address) -> Result<TcpStream> {
     let socket = TcpStream::connect(address).with_context(|| format!("cannot connect to {address}"))?;
-    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
     Ok(socket)
 }
 

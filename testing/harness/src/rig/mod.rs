@@ -2,15 +2,17 @@
 //!
 //! A [`Harness`] owns a [`LocalCluster`], its temporary folder and any load on it. Every fault goes through the harness,
 //! so it can tell a process that was meant to end from one that crashed, and list the steps that led to a failure.
-//! Processes are named as an operator names them: `r0s0`, `r1s0`, ... and `arbiter`, or `etcd0` to `etcd2`.
+//! Processes are named as an operator names them: `r0s0`, `r1s0`, ..., `router0`, ... and `arbiter`, or `etcd0` to `etcd2`.
 
 mod changes;
+mod clock_errors;
 mod detour;
 mod disks;
 mod failover;
 mod faults;
 mod flood;
 mod intruders;
+mod isolation;
 mod open_loop;
 mod processes;
 mod scenario;
@@ -37,6 +39,7 @@ use server::admin::Line;
 use tempfile::TempDir;
 use types::NodeId;
 
+use self::clock_errors::ClockErrors;
 pub use self::detour::Meddling;
 pub use self::disks::DataFile;
 use self::processes::Life;
@@ -46,7 +49,7 @@ use self::timeline::Origin;
 pub use self::timeline::{Sighting, Step, Timeline};
 use self::traffic::Traffic;
 pub use self::traffic::{Workload, hash_key};
-use self::waits::PATIENCE;
+use self::waits::TIMEOUT;
 use crate::{Layout, LocalCluster, LocalEdge, Process};
 
 /// A cluster of real processes under test. Dropping it kills them and removes their folder.
@@ -70,6 +73,7 @@ pub struct Harness {
     timeline: Timeline,
     /// Alarms whose text has this are part of the scenario.
     expected_alarm: Option<&'static str>,
+    clock_errors: ClockErrors,
     check: Option<check::Report>,
     second_opinion: Option<check::SecondOpinion>,
 }
@@ -98,7 +102,7 @@ impl Harness {
             temporary: None,
             binary: binary.into(),
             folder: folder.into(),
-            timeout: PATIENCE,
+            timeout: TIMEOUT,
             interrupt: Arc::default(),
             lives: BTreeMap::new(),
             crashes: Vec::new(),
@@ -107,6 +111,7 @@ impl Harness {
             origin: Origin::now(),
             timeline: Timeline::default(),
             expected_alarm: None,
+            clock_errors: ClockErrors::default(),
             check: None,
             second_opinion: None,
         }

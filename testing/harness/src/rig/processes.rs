@@ -153,6 +153,16 @@ impl Harness {
         self.set_frozen(process, false);
     }
 
+    /// Freezes the processes for 30 ms of every 40, `times` in a row.
+    pub fn stutter(&mut self, names: &[&str], times: u32) {
+        self.note_fault(format!("{} stutter, {times} times", names.join(", ")));
+        let processes: Vec<_> = names.iter().map(|name| self.process(name)).collect();
+        for (is_frozen, millis) in (0..times).flat_map(|_| [(true, 30), (false, 10)]) {
+            processes.iter().for_each(|&process| self.set_frozen(process, is_frozen));
+            thread::sleep(Duration::from_millis(millis));
+        }
+    }
+
     /// How the process ended, if it has done so by itself since it was last started.
     pub fn exit_status(&mut self, target: impl Target) -> Option<ExitStatus> {
         self.reap();
@@ -176,6 +186,9 @@ impl Harness {
         self.reap();
         if self.local.pid(process).is_none() {
             self.lives.insert(process, Life { log_start: self.local.log(process).len(), ..Life::default() });
+            if let Process::Node(node) = process {
+                self.clock_errors.clear(node);
+            }
             self.local.start_from(process, file)?;
         }
         Ok(())

@@ -66,7 +66,7 @@ impl Harness {
         self.expect_disks_agree()
     }
 
-    /// A scenario that failed before its check may have given wrong answers too, which is the graver news. Adds to
+    /// A scenario that failed before its check may have given wrong answers too, which is graver. Adds to
     /// `failure` whether it did.
     fn check_after_failure(&mut self, failure: Error) -> Error {
         if self.check.is_some() {

@@ -65,14 +65,14 @@ impl Storm {
 }
 
 impl Harness {
-    /// Connects the storm's gateways. It blows only while one of the verbs below waits.
-    pub fn gather_storm(&self) -> Result<Storm> {
+    /// Connects the storm's gateways. They send only while one of the verbs below waits.
+    pub fn connect_storm(&self) -> Result<Storm> {
         let connect = |_| Ok(self.connect_as_issuer()?.with_timeout(DEADLINE));
         let gateways = (0..GATEWAYS).map(connect).collect::<Result<_>>()?;
         Ok(Storm { gateways, account: self.witnesses()[0], open: VecDeque::new(), payments: 0, attempts: 0 })
     }
 
-    /// Lets the storm blow until it has made so many attempts in all.
+    /// Lets the storm run until it has made so many attempts in all.
     pub fn send_retries_until(&mut self, storm: &mut Storm, attempts: usize) -> Result<()> {
         self.wait("the storm has grown", |_| {
             storm.send_retries();
@@ -82,7 +82,7 @@ impl Harness {
         Ok(())
     }
 
-    /// While the storm blows, a gateway with one request at a time must get a row of them decided.
+    /// While the storm runs, a gateway with one request at a time must get a row of them decided.
     pub fn expect_quiet_gateway_served(&mut self, storm: &mut Storm) -> Result<()> {
         let quiet = self.connect_as_issuer()?.with_timeout(QUIET_DEADLINE);
         let (mut read, mut in_a_row) = (quiet.balance(storm.account), 0);

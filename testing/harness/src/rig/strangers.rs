@@ -29,7 +29,7 @@ impl Harness {
         cluster.arbiter.addresses().into_iter().try_for_each(|address| self.send_streams(address))
     }
 
-    /// Sends such datagrams from the address of a dead node, bare and then sealed under a key that its
+    /// Sends such datagrams from the address of a dead node, plain and then encrypted under a key that its
     /// certificate obtains, so that they get as far as the decoder.
     pub fn send_garbage_as(&mut self, dead: &str, to: &str) -> Result<()> {
         self.note_fault(format_args!("send garbage to {to} in the name of {dead}"));
@@ -46,7 +46,7 @@ impl Harness {
         let mut encryptor = connection.session().take_frame_keys().expect("the session is new").encryptor;
         for bytes in self.garbage() {
             let mut envelope = Vec::new();
-            ensure!(encryptor.encrypt(&bytes, &mut envelope), "a new key seals nothing");
+            ensure!(encryptor.encrypt(&bytes, &mut envelope), "a new key encrypts nothing");
             socket.send_to(&envelope, frames)?;
         }
         self.wait(

@@ -81,7 +81,7 @@ impl StatusPoller {
         Self { threads: cluster.grid.nodes().iter().map(spawn).collect(), stop }
     }
 
-    /// Ends the watch. Later calls return nothing.
+    /// Ends the polling. Later calls return nothing.
     pub fn finish(&mut self) -> Vec<(String, Vec<Sighting>)> {
         self.stop.store(true, Ordering::Relaxed);
         self.threads

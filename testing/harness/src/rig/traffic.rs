@@ -16,7 +16,7 @@ use types::{AccountId, HashKey, Kind, NodeId, RequestId, ShardMap};
 
 use super::Harness;
 use super::detour::Detour;
-use super::waits::PATIENCE;
+use super::waits::TIMEOUT;
 
 const WITNESSES_PER_SHARD: usize = 2;
 /// How long the scenario's gateway tries a request before it looks at the processes again.
@@ -34,6 +34,8 @@ pub struct Workload {
     pub rate: u32,
     /// The kinds of request.
     pub mix: Mix,
+    /// The share of requests that go to one account.
+    pub hot_share: f64,
     /// The accounts that it opens and uses.
     pub accounts: load::Accounts,
     /// How long a gateway tries a request before it is unknown.
@@ -44,7 +46,7 @@ impl Default for Workload {
     fn default() -> Self {
         let accounts =
             load::Accounts { count: 2_000, opening_balance: 100_000, limit: -5_000, profile_bytes: 64 };
-        Self { rate: 4_000, mix: Mix::All, accounts, deadline: Duration::from_secs(2) }
+        Self { rate: 4_000, mix: Mix::All, hot_share: 0.0, accounts, deadline: Duration::from_secs(2) }
     }
 }
 
@@ -116,8 +118,8 @@ impl Harness {
 
     /// A storm of retries can fill the machine's disk well within a wait.
     pub(super) fn expect_modest_history(&self) -> Result<()> {
-        let most = (u64::from(self.workload.rate) * 2 * PATIENCE.as_secs() * size_of::<Record>() as u64)
-            .max(1 << 30);
+        let most =
+            (u64::from(self.workload.rate) * 2 * TIMEOUT.as_secs() * size_of::<Record>() as u64).max(1 << 30);
         let latest = self.traffic.histories.last().and_then(|path| path.metadata().ok());
         ensure!(latest.is_none_or(|it| it.len() <= most), "the history has grown beyond {most} bytes");
         Ok(())
@@ -130,8 +132,8 @@ impl Harness {
             history: Some(history.clone()),
             verify_profiles: self.workload.accounts.count,
             deadline: self.workload.deadline,
-            wait: PATIENCE,
-            settle: PATIENCE,
+            wait: TIMEOUT,
+            settle: TIMEOUT,
             ..Plan::new(
                 self.workload.accounts,
                 (self.workload.rate / 4_000).max(2 * self.cluster().grid.size() as u32),
@@ -140,7 +142,7 @@ impl Harness {
         let until_stopped = Duration::from_secs(3_600);
         let generated =
             Generated::new(self.workload.rate.into(), until_stopped, self.seed.wrapping_add(number as u64));
-        let generated = Generated { mix: self.workload.mix, ..generated };
+        let generated = Generated { mix: self.workload.mix, hot_share: self.workload.hot_share, ..generated };
         let mut cluster = self.cluster().clone();
         if let Some((node, detour)) = &self.traffic.detour {
             cluster.file = None;
@@ -192,7 +194,9 @@ impl Harness {
 
         let terms = Terms { retry_window: self.retry_window(), ..self.workload.accounts.terms() };
 
-        let report = self.check.insert(check::check_all(&histories, &terms)?);
+        let skew_bound = Duration::from_micros(self.cluster().tuning.skew_bound_micros.into());
+        let faults = self.clock_errors.beyond(skew_bound);
+        let report = self.check.insert(check::check_despite(&histories, &terms, &faults)?);
         ensure!(report.is_clean(), "{report}");
         if report.records <= SMALL_HISTORY {
             let opinion = self.second_opinion.insert(check::second_opinion(&histories, &terms));
@@ -201,7 +205,7 @@ impl Harness {
         Ok(())
     }
 
-    fn history_files(&self) -> Result<Vec<HistoryFile>> {
+    pub(super) fn history_files(&self) -> Result<Vec<HistoryFile>> {
         Ok(self.traffic.histories.iter().map(|path| HistoryFile::open(path)).collect::<Result<_, _>>()?)
     }
 
@@ -238,7 +242,7 @@ impl Harness {
         self.cluster().grid.shard_ids().flat_map(in_shard).collect()
     }
 
-    fn shard_map(&self) -> ShardMap {
+    pub(super) fn shard_map(&self) -> ShardMap {
         ShardMap::new(hash_key(self.seed), self.cluster().grid.shards)
     }
 

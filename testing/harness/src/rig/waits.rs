@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use protocol::{Stage, State, Status};
 use server::admin::NodeReport;
-use types::{Configuration, Epoch, NodeId, NodeSet};
+use types::{Configuration, Epoch, NodeId, NodeSet, ShardId};
 
 use super::Harness;
 
 /// Far longer than anything takes, even on a small and busy machine.
-pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Benchmarks time what they wait for, so they look more often.
 const MEASURE_EVERY: Duration = Duration::from_millis(5);
@@ -23,7 +23,7 @@ const MEASURE_EVERY: Duration = Duration::from_millis(5);
 /// What must stay the same while faults are within their bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Calm {
-    /// The latest epoch of any node.
+    /// The sum of the nodes' epochs.
     pub epoch: Epoch,
     /// How many epochs the nodes have sealed, in all.
     pub seals: u64,
@@ -64,7 +64,7 @@ impl Harness {
         Ok(())
     }
 
-    /// Waits until all of `nodes` serve, in one epoch. Of the processes, only they and the arbiter must stay alive.
+    /// Waits until all of `nodes` serve, each shard's in one epoch. Of the processes, only they and the arbiter must stay alive.
     pub fn wait_until_in_service(&mut self, nodes: NodeSet) -> Result<()> {
         Ok(self.local.wait_until_serving(nodes, self.timeout)?)
     }
@@ -88,9 +88,11 @@ impl Harness {
         self.wait_until(name, "serves", |status| status.state == State::Serving)
     }
 
-    /// Waits until every node serves, in one epoch that has all of them as members.
+    /// Waits until every node and router serves, each shard in one epoch that has all its replicas as members.
     pub fn wait_until_all_serve(&mut self) -> Result<()> {
         self.wait("every node serves", |harness| Ok(harness.statuses_if_all_serve().is_some()))?;
+        let routers = self.cluster().grid.router_ids();
+        self.wait("every router serves", |harness| Ok(harness.local.is_serving(routers)))?;
         self.note("every node serves");
         Ok(())
     }
@@ -157,7 +159,7 @@ impl Harness {
     pub fn calm(&mut self) -> Result<Calm> {
         let statuses = self.nodes().iter().map(|name| self.status(name)).collect::<Result<Vec<_>>>()?;
         let load::Counts { refused, unknown, .. } = self.counts();
-        let epoch = statuses.iter().map(|status| status.epoch).max().expect("a grid has a node");
+        let epoch = Epoch(statuses.iter().map(|status| status.epoch.0).sum());
         Ok(Calm { epoch, seals: statuses.iter().map(|status| status.counters.seals).sum(), refused, unknown })
     }
 
@@ -188,15 +190,22 @@ impl Harness {
         self.wait_for(&format!("{name} tells its status"), |harness| Ok(harness.ask_for_report(node)))
     }
 
-    /// The members in the arbiter's configuration, if it can be read.
+    /// The members in the arbiter's configurations, if they can all be read.
     pub fn members(&self) -> Option<NodeSet> {
-        Some(self.configuration()?.member_set())
+        let grid = self.cluster().grid;
+        let members_of = |shard| Some(grid.nodes_of(shard, self.configuration_of(shard)?.member_set()));
+        grid.shard_ids().try_fold(NodeSet::EMPTY, |members, shard| Some(members | members_of(shard)?))
     }
 
-    /// The arbiter's configuration, if it can be read.
+    /// The arbiter's configuration of the first shard, if it can be read.
     pub fn configuration(&self) -> Option<Configuration> {
+        self.configuration_of(ShardId(0))
+    }
+
+    /// The same for any shard.
+    pub fn configuration_of(&self, shard: ShardId) -> Option<Configuration> {
         let operator = self.cluster().credentials_for(tls::Role::Operator).ok()?;
-        arbiter::connect(self.cluster(), operator).report().ok()?.configuration
+        arbiter::connect(self.cluster(), operator).report(shard).ok()?.configuration
     }
 
     /// Whether the arbiter's configuration can be read, and does not name the node.
@@ -232,10 +241,16 @@ impl Harness {
     }
 
     pub(super) fn statuses_if_all_serve(&self) -> Option<Vec<Status>> {
-        let all = self.cluster().grid.nodes();
-        let serves = |status: &Status| status.state == State::Serving && status.members == all;
-        let statuses: Vec<_> = all.iter().map(|node| self.ask(node).filter(serves)).collect::<Option<_>>()?;
-        statuses.iter().all(|status| status.epoch == statuses[0].epoch).then_some(statuses)
+        let grid = self.cluster().grid;
+        let if_serving = |node| {
+            let all = grid.replicas_of(grid.shard_of(node));
+            self.ask(node).filter(|status| status.state == State::Serving && status.members == all)
+        };
+        let statuses: Vec<_> = grid.nodes().iter().map(if_serving).collect::<Option<_>>()?;
+        // The first replica of each shard has the shard's number.
+        let is_in_step =
+            |node: NodeId| statuses[node.index()].epoch == statuses[grid.shard_of(node).index()].epoch;
+        grid.nodes().iter().all(is_in_step).then_some(statuses)
     }
 
     fn describe_nodes(&self) -> String {

@@ -13,7 +13,7 @@ use crate::history::Exchange;
 use crate::history_writer::HistoryWriter;
 use crate::recorder::History;
 
-/// Of ten minutes at the peak, a bucket has two million records, which one small machine can judge.
+/// Of ten minutes at the peak, a bucket has two million records, which one small machine can check.
 pub(super) const BUCKETS: u32 = 1024;
 /// Long enough for a disk to read at its full speed.
 const RUN_RECORDS: usize = 1024;

@@ -1,4 +1,4 @@
-//! Gathers this part's buckets from every part's history, one at a time, and has each judged.
+//! Gathers this part's buckets from every part's history, one at a time, and has each checked.
 
 use std::sync::Mutex;
 
@@ -25,7 +25,7 @@ pub(super) fn examine(
     control.begin(Stage::Checking, Some(part.among(BUCKETS).len() as u64));
     let (cores, most) = (net::host::usable_cores(), net::host::usable_memory() / 2 / BYTES_PER_RECORD);
     let found = Mutex::new((Report::default(), Outline::default()));
-    // Twice the cores, because a hand spends half of its time waiting for the network.
+    // Twice the cores, because a worker spends half of its time waiting for the network.
     WorkerPool::of((2 * cores).min(MOST_LINES)).work(|hand| {
         let mut lines = directory.lines();
         let (mut records, mut report, mut outline) = (Vec::new(), Report::default(), Outline::default());
@@ -41,12 +41,12 @@ pub(super) fn examine(
             report = report.merge(check::check_bucket(&records, terms, &mut outline)?);
             control.progress().done += 1;
         }
-        let mut found = found.lock().expect("no hand panics");
+        let mut found = found.lock().expect("no worker panics");
         found.0 = report.merge(std::mem::take(&mut found.0));
         found.1.merge(&outline);
         Ok(())
     })?;
-    Ok(found.into_inner().expect("no hand panics"))
+    Ok(found.into_inner().expect("no worker panics"))
 }
 
 /// Adds one part's records of the bucket, unless that makes more than `most`.
@@ -65,7 +65,7 @@ fn fetch(
         records.extend(bytes.chunks_exact(size_of::<Record>()).map(read));
         ensure!(
             records.len() as u64 <= most,
-            "bucket {bucket} has over {most} records, too many to judge in this machine's memory; lower --seconds or \
+            "bucket {bucket} has over {most} records, too many to check in this machine's memory; lower --seconds or \
              --hot-share"
         );
         if !has_more {

@@ -3,7 +3,7 @@
 //! Each part sends its own gateways' traffic, and while it does, it says nothing to the others. Before and after,
 //! the parts meet (`part_group`) at a `coordinator` that part 0 keeps, and take its clock for their own. Each part's
 //! history stays on its disk, in `buckets` of accounts. In the `examination` every bucket is gathered by one part and
-//! judged there by the ordinary checker, so the work and the traffic are spread evenly, and only findings go to one
+//! checked there by the ordinary checker, so the work and the traffic are spread evenly, and only findings go to one
 //! place. Each part's `report` has histograms, which merge into the report of a single load.
 
 mod buckets;

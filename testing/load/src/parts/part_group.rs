@@ -36,7 +36,7 @@ pub(super) struct Line {
     part: usize,
     address: SocketAddr,
     /// A part that stayed silent once is not waited for again.
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Line {
@@ -49,12 +49,12 @@ impl Line {
                 Ok(Reply::Refusal(why)) => bail!("part {part} refused: {why}"),
                 Ok(reply) => return Ok(reply),
                 Err(NetError::Io(_) | NetError::Closed | NetError::TimedOut)
-                    if began.elapsed() < self.patience =>
+                    if began.elapsed() < self.timeout =>
                 {
                     thread::sleep(REDIAL);
                 }
                 Err(error) => {
-                    self.patience = Duration::ZERO;
+                    self.timeout = Duration::ZERO;
                     bail!(
                         "cannot talk to part {part} at {address}: {error}; every part must run, with the same issuer's \
                      certificate"
@@ -79,7 +79,7 @@ impl Directory {
             link: Link::new(address, credentials.identity().clone(), TERMS, credentials),
             part,
             address,
-            patience: SILENCE,
+            timeout: SILENCE,
         }
     }
 
@@ -100,7 +100,7 @@ pub(super) struct PartGroup {
 }
 
 impl PartGroup {
-    /// Waits for all parts, and makes sure that they were given the same `orders`. Part 0 lends the others its
+    /// Waits for all parts, and makes sure that they were given the same `orders`. Part 0 gives the others its
     /// `clock`, if they ask.
     pub fn gather(
         sharing: &Sharing,
@@ -217,7 +217,7 @@ fn open_coordinator(
     let address = listener.local_addr()?;
     let server = Server::new(listener, TERMS, credentials, sharing.part.count() as usize * 2 * MOST_LINES)?;
     thread::Builder::new()
-        .name("load-desk".into())
+        .name("coordinator".into())
         .spawn(move || server.run(move |_, call| Some(coordinator.answer(call))))?;
     Ok(address)
 }

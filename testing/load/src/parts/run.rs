@@ -119,7 +119,7 @@ impl PartRun<'_> {
         self.part_group.compare(self.run.clock).map(|comparison| *error = comparison.error().max(*error))
     }
 
-    /// Reads this part's stretch of the accounts into its history.
+    /// Reads this part's range of the accounts into its history.
     fn read_balances(
         &self,
         stage: Stage,
@@ -127,9 +127,9 @@ impl PartRun<'_> {
         recorder: &mut Recorder<BucketWriter>,
     ) -> anyhow::Result<Fingerprint> {
         let (plan, mut fingerprint) = (&self.run.plan, Fingerprint::default());
-        let (stretch, share) =
-            (self.part_group.part.stretch(plan.accounts.count), Share::new(plan.history_share));
-        let accounts: Vec<_> = numbered(stretch).filter(|&account| share.includes(account)).collect();
+        let (range, share) =
+            (self.part_group.part.range(plan.accounts.count), Share::new(plan.history_share));
+        let accounts: Vec<_> = numbered(range).filter(|&account| share.includes(account)).collect();
         self.run.sweep_together((stage, Question::Read), accounts.iter().copied(), |read| {
             fingerprint.note(read);
             recorder.write(&Exchange { phase, ..*read }).context("the history cannot be written")
@@ -137,7 +137,7 @@ impl PartRun<'_> {
         Ok(fingerprint)
     }
 
-    /// Returns what is needed to judge the order across buckets, if there is a history.
+    /// Returns what is needed to check the order across buckets, if there is a history.
     fn read_back_and_examine(
         &self,
         ended: anyhow::Result<()>,

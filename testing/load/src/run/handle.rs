@@ -23,7 +23,7 @@ impl Load {
     /// Returns at once. The run begins by waiting for the cluster and opening the accounts.
     pub fn start(cluster: &Cluster, plan: Plan, source: Source) -> anyhow::Result<Self> {
         plan.validate(source.steps())?;
-        gateways::make_room_for(plan.part().among(plan.gateways).len() as u32, cluster.grid.replicas)?;
+        gateways::make_space_for(plan.part().among(plan.gateways).len() as u32, cluster.grid)?;
         let credentials = cluster.credentials_for(client::Role::Issuer)?.watch()?;
         let run = Run::new(cluster, credentials.clone(), plan, source.steps().to_vec())?;
         let control = run.control.clone();

@@ -74,7 +74,7 @@ impl Run {
         })
     }
 
-    /// The life of the sender that has `own` of the gateways. It connects before the load starts, so that no wait includes a
+    /// The life of the sender that has `own` of the gateways. It connects before the load starts, so that no latency includes a
     /// handshake, and on its own thread, so that its buffers grow without taking another thread's allocator lock.
     fn send(
         &self,

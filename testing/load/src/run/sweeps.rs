@@ -12,7 +12,7 @@ use crate::progress::Stage;
 use crate::sweep::{Question, Sweeper};
 use crate::worker_pool::{Worker, WorkerPool};
 
-/// A sequencer shares its room among gateways, so a sweep needs several to fill it.
+/// A router shares its in-flight limit among gateways, so a sweep needs several to fill it.
 const SWEEPING_GATEWAYS: u32 = 16;
 const SWEEPING_GATEWAYS_OF_ALL_PARTS: u32 = 128;
 
@@ -20,7 +20,7 @@ impl Run {
     pub(super) fn sweeper(&self, stage: Stage) -> anyhow::Result<Sweeper<'_>> {
         let (clock, retry_window, part) = (self.clock, self.retry_window, self.plan.part());
         let count = (SWEEPING_GATEWAYS_OF_ALL_PARTS / part.count()).clamp(2, SWEEPING_GATEWAYS);
-        let (count, patience) = match stage {
+        let (count, timeout) = match stage {
             // The history names the gateway of each read, so there are no more here than the run has.
             Stage::ReadingLast | Stage::VerifyingProfiles => {
                 (count.min(self.plan.gateways), self.plan.settle)
@@ -30,7 +30,7 @@ impl Run {
         let numbers = part.index() * count..(part.index() + 1) * count;
         let gateways = Gateways::new(&self.endpoints, numbers, self.plan.deadline, clock)?;
         let (accounts, control) = (self.plan.accounts, &*self.control);
-        Ok(Sweeper { gateways, accounts, part, clock, control, patience, retry_window })
+        Ok(Sweeper { gateways, accounts, part, clock, control, timeout, retry_window })
     }
 
     /// Asks each account, on as many threads as their number is worth. `sink` gets the decided exchanges, a batch

@@ -1,4 +1,4 @@
-//! A histogram of waits, in which whatever was never answered comes last.
+//! A histogram of latencies, in which whatever was never answered comes last.
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl Latencies {
         self.longest_ns = self.longest_ns.max(other.longest_ns);
     }
 
-    /// The wait that `thousandths` of `requests` kept within. Those that were never recorded missed.
+    /// The latency that `thousandths` of `requests` kept within. Those that were never recorded missed.
     pub fn percentile_ms(&self, thousandths: u64, requests: u64) -> f64 {
         let rank = (requests * thousandths).div_ceil(1000);
         if rank == 0 {

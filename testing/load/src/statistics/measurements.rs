@@ -14,7 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// One [`TICK`](super::TICK) of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tick {
-    /// The longest wait for a decided answer, among the requests that were due in it.
+    /// The longest latency of a decided answer, among the requests that were due in it.
     pub max_decided_ms: f64,
     /// How many of those were refused or unknown.
     pub missed: u64,

@@ -1,7 +1,7 @@
-//! Counts and waits.
+//! Counts and latencies.
 //!
-//! A request belongs to the moment when it was due, and its wait runs from then, so a tool that falls behind
-//! makes the figures worse and never better. A refusal or an unknown is a wait without end.
+//! A request belongs to the moment when it was due, and its latency runs from then, so a tool that falls behind
+//! makes the figures worse and never better. A refusal or an unknown is a latency without end.
 
 mod latencies;
 mod measurements;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::tally::{Figures, Tally, worst_p99_ms};
 use super::{TICK, TICKS_PER_SECOND, Tick};
 
-/// Every wait of a run, kept so that any part of it can be summed up afterwards.
+/// Every latency of a run, kept so that any part of it can be summed up afterwards.
 #[derive(Clone, Debug, Default)]
 pub struct Timeline(pub(super) Vec<Tally>);
 
@@ -64,7 +64,7 @@ pub struct Summary {
     pub outcomes: BTreeMap<String, u64>,
     /// The worst `p99_ms` of any ten consecutive seconds.
     pub worst_10s_p99_ms: f64,
-    /// How long after they were due the tool itself sent requests, at the 99th percentile. Waits include it.
+    /// How long after they were due the tool itself sent requests, at the 99th percentile. Latencies include it.
     pub late_p99_ms: f64,
     /// The same, at worst.
     pub late_max_ms: f64,

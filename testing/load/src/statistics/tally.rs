@@ -1,4 +1,4 @@
-//! The counts and waits of one span of time, and the figures that come of them.
+//! The counts and latencies of one span of time, and the figures that come of them.
 
 use std::time::Duration;
 
@@ -24,15 +24,15 @@ pub struct Figures {
     pub refused: u64,
     /// How many had no answer by their deadline.
     pub unknown: u64,
-    /// The median wait, or [`MISSED_MS`](crate::MISSED_MS).
+    /// The median latency, or [`MISSED_MS`](crate::MISSED_MS).
     pub p50_ms: f64,
     /// The 99th percentile, or [`MISSED_MS`](crate::MISSED_MS).
     pub p99_ms: f64,
     /// The 99.9th percentile, or [`MISSED_MS`](crate::MISSED_MS).
     pub p999_ms: f64,
-    /// The longest wait, or [`MISSED_MS`](crate::MISSED_MS) if anything was refused or unknown.
+    /// The longest latency, or [`MISSED_MS`](crate::MISSED_MS) if anything was refused or unknown.
     pub max_ms: f64,
-    /// The longest wait for a decided answer.
+    /// The longest latency of a decided answer.
     pub max_decided_ms: f64,
 }
 

@@ -13,7 +13,7 @@ pub(super) struct GatewayShares {
     numbers: Vec<u32>,
     /// The share of all traffic that comes from each and from those before it.
     running_shares: Vec<f64>,
-    /// For each of many equal stretches of the shares, the first gateway that reaches into it.
+    /// For each of many equal ranges of the shares, the first gateway that reaches into it.
     signposts: Vec<u32>,
 }
 
@@ -27,10 +27,10 @@ impl GatewayShares {
             Some(*sum)
         });
         let running_shares: Vec<f64> = running_shares.collect();
-        let stretches = (running_shares.len() * SIGNPOSTS_PER_GATEWAY).next_power_of_two();
+        let ranges = (running_shares.len() * SIGNPOSTS_PER_GATEWAY).next_power_of_two();
         let whole = *running_shares.last().expect("every part has a gateway");
-        let signposts = (0..stretches)
-            .map(|stretch| stretch as f64 / stretches as f64 * whole)
+        let signposts = (0..ranges)
+            .map(|range| range as f64 / ranges as f64 * whole)
             .map(|start| running_shares.partition_point(|&share| share < start) as u32);
         Self { signposts: signposts.collect(), running_shares, numbers: part.among(gateways).collect() }
     }

@@ -11,7 +11,7 @@ const BURST_HEIGHT: std::ops::Range<f64> = 1.5..2.0;
 
 /// A span of time with one rate.
 #[derive(Clone, Copy, Debug)]
-struct Stretch {
+struct Span {
     end_ns: f64,
     mean_gap_ns: f64,
 }
@@ -21,32 +21,32 @@ pub(super) struct Pace {
     mean_gap_ns: f64,
     now_ns: f64,
     bursts: Xoshiro256PlusPlus,
-    /// What is left of this cycle, the last stretch first.
-    stretches: Vec<Stretch>,
+    /// What is left of this cycle, the last span first.
+    spans: Vec<Span>,
 }
 
 impl Pace {
     /// Paces with the same `bursts` have them at the same times, whatever their rates.
     pub fn new(per_second: f64, bursts: Xoshiro256PlusPlus) -> Self {
-        Self { mean_gap_ns: 1e9 / per_second, now_ns: 0.0, bursts, stretches: Vec::new() }
+        Self { mean_gap_ns: 1e9 / per_second, now_ns: 0.0, bursts, spans: Vec::new() }
     }
 
     /// The time of the next arrival.
     #[inline]
     pub fn next(&mut self, random: &mut impl Rng) -> u64 {
         loop {
-            let Some(stretch) = self.stretches.last() else {
+            let Some(span) = self.spans.last() else {
                 self.begin_cycle();
                 continue;
             };
-            let next_ns = self.now_ns - (1.0 - random.random::<f64>()).ln() * stretch.mean_gap_ns;
-            if next_ns < stretch.end_ns {
+            let next_ns = self.now_ns - (1.0 - random.random::<f64>()).ln() * span.mean_gap_ns;
+            if next_ns < span.end_ns {
                 self.now_ns = next_ns;
                 return next_ns as u64;
             }
             // A Poisson process has no memory, so starting again at the boundary changes nothing.
-            self.now_ns = stretch.end_ns;
-            self.stretches.pop();
+            self.now_ns = span.end_ns;
+            self.spans.pop();
         }
     }
 
@@ -55,10 +55,10 @@ impl Pace {
         let (length, height) = (random.random_range(BURST_NS), random.random_range(BURST_HEIGHT));
         let begin = self.now_ns + random.random_range(0.0..CYCLE_NS - length);
         let calm_gap_ns = self.mean_gap_ns * (CYCLE_NS - length) / (CYCLE_NS - length * height);
-        self.stretches.extend([
-            Stretch { end_ns: self.now_ns + CYCLE_NS, mean_gap_ns: calm_gap_ns },
-            Stretch { end_ns: begin + length, mean_gap_ns: self.mean_gap_ns / height },
-            Stretch { end_ns: begin, mean_gap_ns: calm_gap_ns },
+        self.spans.extend([
+            Span { end_ns: self.now_ns + CYCLE_NS, mean_gap_ns: calm_gap_ns },
+            Span { end_ns: begin + length, mean_gap_ns: self.mean_gap_ns / height },
+            Span { end_ns: begin, mean_gap_ns: calm_gap_ns },
         ]);
     }
 }

@@ -12,7 +12,9 @@ use tempfile::TempDir;
 use tls::fixture::secure_server;
 use tls::{Authority, Credentials};
 use types::gateway::{Inbox, Outbox, Tag, ToGateway, ToNode};
-use types::{Answer, Entry, Epoch, Grid, Kind, Malformed, NodeId, Outcome, Position, Request, Results};
+use types::{
+    Answer, Entry, Epoch, Grid, Kind, Malformed, NodeId, Outcome, Position, ReplicaId, Request, Results,
+};
 use types::{ShardId, UnixTime};
 
 pub enum Treatment {
@@ -47,8 +49,7 @@ impl Node {
             format!("127.0.0.{host}:{}", listener.local_addr().unwrap().port()).parse().unwrap()
         };
         // Only the address for gateways, which is the second, is ever used.
-        let draft =
-            Draft::new(Grid { replicas: 1, shards: 1 }, &address(9), |_| [2, 1, 3, 4, 5].map(address));
+        let draft = Draft::new(Grid::new(1, 1), &address(9), |_| [2, 1, 3, 4, 5].map(address));
         let folder = tempfile::tempdir().unwrap();
         let cluster = draft.check(&folder.path().join("cluster.toml")).unwrap();
         Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid).unwrap();
@@ -80,7 +81,7 @@ fn serve(socket: TcpStream, credentials: &Credentials, state: &Mutex<State>) -> 
         let handle = |message: &[u8]| {
             match ToNode::decode(message)? {
                 ToNode::Hello { .. } => {
-                    ToGateway::Welcome(NodeId(0)).encode(&mut outbox);
+                    ToGateway::Welcome(0).encode(&mut outbox);
                     ToGateway::Serving(true).encode(&mut outbox);
                 }
                 ToNode::Ping => ToGateway::Pong.encode(&mut outbox),
@@ -123,10 +124,10 @@ impl State {
     fn apply(&mut self, request: Request, mut answered: impl FnMut(Answer)) {
         let (mut command, mut body) = (Vec::new(), Vec::new());
         request.encode(&mut command);
-        Entry::push_frame(&mut body, NodeId(0), &command);
+        Entry::push_frame(&mut body, ReplicaId(0), &command);
         let (last, time) = (self.ledger.applied(), UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap());
         let entry = Entry::new(last.digest, Epoch(1), last.slot.next(), time, body.into());
-        let position = Position::new(entry.point.slot, NodeId(0), ShardId(0), 0);
+        let position = Position::new(entry.point.slot, ShardId(0), ReplicaId(0), 0);
         self.ledger.apply(&entry, |_, results| answered(Results::new(position, results).take().unwrap()));
     }
 }

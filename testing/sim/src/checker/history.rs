@@ -3,9 +3,10 @@
 use std::fmt;
 use std::time::Duration;
 
-use types::{Answer, Class, Kind, NodeId, Outcome, Position, Statement};
+use types::{Answer, Class, Kind, NodeId, Outcome, Position, ShardId, ShardMap, Statement};
 
-use super::profiles;
+use super::slot_clocks::SlotClocks;
+use super::{across_shards, profiles};
 use crate::clock::true_time;
 use crate::failure::{Step, demand, fail};
 use crate::workload::Ask;
@@ -14,6 +15,7 @@ use crate::workload::Ask;
 #[derive(Clone, Debug)]
 pub struct Attempt {
     pub ask: Ask,
+    pub shard: ShardId,
     pub gateway: u32,
     pub sent: Duration,
     /// `None` for as long as there is no answer, and for good if the node died.
@@ -26,13 +28,21 @@ pub struct Attempt {
 }
 
 /// Attempts, numbered in the order in which they were sent.
-#[derive(Debug, Default)]
-pub struct History(Vec<Attempt>);
+#[derive(Debug)]
+pub struct History {
+    shard_map: ShardMap,
+    attempts: Vec<Attempt>,
+}
 
 impl History {
+    pub fn new(shard_map: ShardMap) -> Self {
+        Self { shard_map, attempts: Vec::new() }
+    }
+
     /// Returns the attempt's number.
     pub fn begin(&mut self, now: Duration, gateway: u32, ask: Ask) -> usize {
-        self.0.push(Attempt {
+        self.attempts.push(Attempt {
+            shard: self.shard_map.shard_for(ask.account),
             ask,
             gateway,
             sent: now,
@@ -43,7 +53,7 @@ impl History {
             balance: 0,
             payload: Vec::new(),
         });
-        self.0.len() - 1
+        self.attempts.len() - 1
     }
 
     pub fn end(
@@ -53,35 +63,59 @@ impl History {
         node: Option<NodeId>,
         answer: Answer,
     ) -> Step<&Attempt> {
-        let attempt = &mut self.0[number];
+        let attempt = &mut self.attempts[number];
         demand!(attempt.answered.is_none(), AnsweredOnce, "{answer:?} is a second answer to {attempt}");
         (attempt.answered, attempt.node) = (Some(now), node);
         (attempt.outcome, attempt.position) = (answer.outcome, answer.position);
         (attempt.balance, attempt.payload) = (answer.balance, answer.payload.to_vec());
+        let names_its_shard = attempt.position.place >> 32 == u64::from(attempt.shard.0);
+        demand!(names_its_shard || !attempt.is_decided(), History, "another shard has decided {attempt}");
         Ok(attempt)
     }
 
     pub fn attempts(&self) -> &[Attempt] {
-        &self.0
+        &self.attempts
     }
 
-    /// Holds the history to every promise. `place` says where it was recorded.
-    pub fn check(&self, place: &str, terms: &check::Terms) -> Step {
-        if self.0.is_empty() {
-            return Ok(());
+    /// Holds the history to every promise. `place` says where it was recorded. Returns whether it took the excuse of
+    /// Rule 14, that `clocks` were out of bounds.
+    pub fn check(&self, place: &str, terms: &check::Terms, clocks: &SlotClocks) -> Step<bool> {
+        let is_clean = check_together(place, self.attempts.iter(), terms).is_ok();
+        if !is_clean {
+            // All that this leaves out is the order between shards. Their positions differ, as each names its shard.
+            for shard in (0..self.shard_map.shards()).map(ShardId) {
+                check_together(place, self.attempts.iter().filter(|attempt| attempt.shard == shard), terms)?;
+            }
+            across_shards::check(place, &self.attempts, clocks)?;
         }
-        let records: Vec<_> = self.0.iter().map(Attempt::record).collect();
-        match check::check(&records, terms) {
-            Ok(report) => demand!(report.is_clean(), History, "{place}:\n{report}"),
-            Err(error) => fail!(History, "{place}: {error}"),
-        }
-        profiles::check(&self.0, terms.opening_balance)
+        profiles::check(&self.attempts, terms.opening_balance)?;
+        Ok(!is_clean)
     }
+}
+
+fn check_together<'a>(
+    place: &str,
+    attempts: impl Iterator<Item = &'a Attempt>,
+    terms: &check::Terms,
+) -> Step {
+    let records: Vec<_> = attempts.map(Attempt::record).collect();
+    match check::check(&records, terms) {
+        Ok(report) => demand!(report.is_clean(), History, "{place}:\n{report}"),
+        Err(_) if records.is_empty() => {}
+        Err(error) => fail!(History, "{place}: {error}"),
+    }
+    Ok(())
 }
 
 impl Attempt {
     pub fn is_decided(&self) -> bool {
         self.outcome.class() == Class::Decided
+    }
+
+    /// Whether the cluster failed to serve it.
+    pub fn is_miss(&self) -> bool {
+        matches!(self.outcome, Outcome::UNAVAILABLE | Outcome::OVERLOADED)
+            || self.outcome.class() == Class::Unknown
     }
 
     /// Whether it is one of the kinds that the history checker does not know.
@@ -90,10 +124,10 @@ impl Attempt {
     }
 
     fn record(&self) -> check::Record {
-        if self.is_about_profiles() { self.stand_in() } else { self.plain_configuration() }
+        if self.is_about_profiles() { self.stand_in() } else { self.plain_record() }
     }
 
-    fn plain_configuration(&self) -> check::Record {
+    fn plain_record(&self) -> check::Record {
         let sent_ns = true_time(self.sent).0;
         let record = check::Record {
             at_ns: sent_ns,
@@ -108,7 +142,7 @@ impl Attempt {
             slot: self.position.slot.0,
             place: self.position.place,
             balance: self.balance,
-            node: self.node.map_or(u16::MAX, |node| node.0.into()),
+            node: self.node.map_or(u16::MAX, |node| node.0),
             outcome: check::Outcome(self.outcome.0),
             moved: self.moved().map_or(0, |moved| moved.try_into().unwrap_or(u32::MAX)),
             ..check::Record::default()
@@ -129,9 +163,9 @@ impl Attempt {
     }
 
     /// Opens and profiles have positions in the one order too. So each is shown to the checker as a request to
-    /// account 0, which does not exist. That leaves it to judge their positions, retries and refusals.
+    /// account 0, which does not exist. That leaves it to check their positions, retries and refusals.
     fn stand_in(&self) -> check::Record {
-        let record = self.plain_configuration();
+        let record = self.plain_record();
         check::Record {
             account: 0,
             kind: if self.ask.is_read() { check::Kind::READ } else { check::Kind::CREDIT },
@@ -145,6 +179,6 @@ impl Attempt {
 
 impl fmt::Display for Attempt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.plain_configuration())
+        write!(f, "{}", self.plain_record())
     }
 }

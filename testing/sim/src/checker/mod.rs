@@ -1,23 +1,31 @@
 //! Watches a run from outside the nodes, with the true time and a memory that no crash erases.
 
+mod across_shards;
 mod history;
 mod profiles;
 mod replicas;
+mod slot_clocks;
 mod time;
 
 use std::time::Duration;
 
 use protocol::Event;
 use storage::Checkpoint;
-use types::{Class, Configuration, Epoch, Grid, NodeId, NodeSet, Outcome, Point};
+use types::{Configuration, Epoch, Grid, NodeId, Point, ReplicaSet, ShardId, ShardMap};
 
 pub use self::history::{Attempt, History};
 pub use self::replicas::DiskUse;
 use self::replicas::Replicas;
+use self::slot_clocks::SlotClocks;
 pub use self::time::HeardClocks;
 use self::time::LedgerTime;
 use crate::failure::{Step, demand};
 use crate::parameters::Parameters;
+use crate::world::HASH_KEY;
+
+/// How many slots a request may take in a shard that has no fault, from its router and back. The slowest disks and the
+/// widest skew bound that a seed draws come to about half of this.
+const UNHINDERED_SLOTS: u32 = 25;
 
 /// What a scenario has done to the cluster, and so what may or must not follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +34,8 @@ pub enum Expect {
     Trouble,
     /// Nothing at all.
     Calm,
+    /// Trouble in this shard and in its nodes' routers, and nothing at all elsewhere.
+    TroubleIn(ShardId),
     /// Replicas whose states differ, and the alarm.
     Divergence,
     /// The operator has given up answers, so the past proves nothing any more.
@@ -37,25 +47,27 @@ pub struct Checker {
     pub expect: Expect,
     /// Requests as the client library took and ended them.
     pub at_gateways: History,
-    /// Each attempt as a node took and answered it. Its times are tighter, and it has the answers that were lost.
+    /// Each attempt as a router took and answered it. Its times are tighter, and it has the answers that were lost.
     pub at_nodes: History,
     pub time: LedgerTime,
+    pub slot_clocks: SlotClocks,
     grid: Grid,
     slot: Duration,
     terms: check::Terms,
     replicas: Vec<Replicas>,
-    /// For each epoch, when its configuration was stored and whom it names.
-    epochs: Vec<(Duration, NodeSet)>,
+    /// For each epoch of each shard, when its configuration was stored and whom it names.
+    epochs: Vec<Vec<(Duration, ReplicaSet)>>,
 }
 
 impl Checker {
     pub fn new(parameters: &Parameters) -> Self {
-        let traffic = parameters.traffic;
+        let (traffic, shard_map) = (parameters.traffic, ShardMap::new(HASH_KEY, parameters.grid.shards));
         Self {
             expect: Expect::Trouble,
-            at_gateways: History::default(),
-            at_nodes: History::default(),
+            at_gateways: History::new(shard_map),
+            at_nodes: History::new(shard_map),
             time: LedgerTime::default(),
+            slot_clocks: SlotClocks::new(parameters),
             grid: parameters.grid,
             slot: parameters.settings.slot(),
             terms: check::Terms {
@@ -63,7 +75,7 @@ impl Checker {
                 ..check::Terms::new(traffic.accounts, traffic.opening_balance, traffic.limit)
             },
             replicas: vec![Replicas::default(); parameters.grid.shards.into()],
-            epochs: vec![(Duration::ZERO, NodeSet::EMPTY)],
+            epochs: vec![vec![(Duration::ZERO, ReplicaSet::EMPTY)]; parameters.grid.shards.into()],
         }
     }
 
@@ -84,14 +96,12 @@ impl Checker {
 
     /// The arbiter has put `new` in place of `old`.
     pub fn note_configuration(&mut self, now: Duration, old: &Configuration, new: &Configuration) -> Step {
-        self.epochs.push((now, new.member_set()));
-        self.time.note_configuration(old, new)?;
-        for shard in self.grid.shard_ids() {
-            if let Some(replicas) = self.replicas(self.grid.node(0, shard)) {
-                replicas.note_cut(old.epoch, new.last_cut(shard))?;
-            }
+        self.epochs[new.shard.index()].push((now, new.member_set()));
+        LedgerTime::check_configuration(old, new)?;
+        if self.expect == Expect::LostAnswers {
+            return Ok(());
         }
-        Ok(())
+        self.replicas[new.shard.index()].note_cut(old.epoch, new.last_cut())
     }
 
     /// A process that `started` then has told of `event`.
@@ -100,7 +110,8 @@ impl Checker {
         demand!(!event.is_alarm() || expect == Expect::Divergence, Alarms, "{name}: {event}");
         match *event {
             Event::Sealed { .. } | Event::Evicted { .. } => {
-                demand!(expect != Expect::Calm, Calm, "{name}: {event}")
+                demand!(expect != Expect::Calm, Calm, "{name}: {event}");
+                demand!(!self.is_bystander(self.grid.shard_of(node)), Independence, "{name}: {event}");
             }
             Event::Began { epoch, .. } => {
                 demand!(self.may_name(epoch, node, started), Membership, "{name} is not named, but: {event}");
@@ -115,29 +126,51 @@ impl Checker {
 
     /// A configuration cannot name a process that started after it was stored (Rule 8).
     fn may_name(&self, epoch: Epoch, node: NodeId, started: Duration) -> bool {
-        let configuration = self.epochs.get(epoch.0 as usize);
-        configuration.is_some_and(|&(stored, members)| members.contains(node) && stored >= started)
+        let configuration = self.epochs[self.grid.shard_of(node).index()].get(epoch.0 as usize);
+        configuration.is_some_and(|&(stored, members)| {
+            members.contains(self.grid.replica_of(node)) && stored >= started
+        })
     }
 
-    /// A node or a gateway has ended an attempt.
+    /// Whether all faults are confined to another shard.
+    fn is_bystander(&self, shard: ShardId) -> bool {
+        matches!(self.expect, Expect::TroubleIn(troubled) if troubled != shard)
+    }
+
+    /// A router or a gateway has ended an attempt.
     pub fn note_outcome(expect: Expect, attempt: &Attempt) -> Step {
-        let is_miss = matches!(attempt.outcome, Outcome::UNAVAILABLE | Outcome::OVERLOADED)
-            || attempt.outcome.class() == Class::Unknown;
-        demand!(!is_miss || expect != Expect::Calm, Calm, "{attempt}");
+        demand!(!attempt.is_miss() || expect != Expect::Calm, Calm, "{attempt}");
         Ok(())
     }
 
-    /// Holds both histories to every promise.
-    pub fn check_histories(&self) -> Step {
+    /// The router in `process` has ended an attempt, or is still at it `now`.
+    pub fn demand_unhindered(&self, now: Duration, process: NodeId, attempt: &Attempt) -> Step {
+        if self.is_bystander(attempt.shard)
+            && (process.is_router() || self.is_bystander(self.grid.shard_of(process)))
+        {
+            let (latency, is_miss) = (now - attempt.sent, attempt.answered.is_some() && attempt.is_miss());
+            let is_unhindered = !is_miss && latency <= self.slot * UNHINDERED_SLOTS;
+            demand!(
+                is_unhindered,
+                Independence,
+                "after {latency:?} at {}: {attempt}",
+                self.grid.name(process)
+            );
+        }
+        Ok(())
+    }
+
+    /// Holds both histories to every promise. Returns whether clocks that were out of bounds had to excuse anything.
+    pub fn check_histories(&self) -> Step<bool> {
         if self.expect == Expect::LostAnswers {
-            return Ok(());
+            return Ok(false);
         }
         let terms = check::Terms {
             ledger_time_error: self.time.error(),
             ledger_time_lag: LedgerTime::lag(self.slot),
             ..self.terms
         };
-        self.at_nodes.check("at the nodes", &terms)?;
-        self.at_gateways.check("at the gateways", &terms)
+        Ok(self.at_nodes.check("at the routers", &terms, &self.slot_clocks)?
+            | self.at_gateways.check("at the gateways", &terms, &self.slot_clocks)?)
     }
 }

@@ -1,6 +1,6 @@
-//! Rule 5, judged from outside.
+//! Rule 5, checked from outside.
 //!
-//! The rule itself has no exceptions: whatever a process proposes, closes or confirms is at most 5 s ahead of the
+//! The rule itself has no exceptions: whatever a process closes or confirms is at most 5 s ahead of the
 //! latest readings that it was given of two machines' wall clocks.
 //!
 //! Steering is held to much less than that, for as long as every monotonic clock is sound. Ledger time runs at the
@@ -16,15 +16,15 @@ use types::{Configuration, Incarnation, NodeId, UnixTime};
 use crate::clock::lead;
 use crate::failure::{Step, demand};
 
-/// The rule's own figure, which the checker does not take from the code that it judges.
+/// The rule's own figure, which the checker does not take from the code that it checks.
 const MAX_LEAD: Duration = Duration::from_secs(5);
 /// For delays in passing readings on, and for the crystals' drift.
 const SLACK_NANOS: i64 = 250_000_000;
 /// A sequencer that was paused puts new requests into as many of the slots that it missed.
 const SLOTS_FILLED_LATE: u32 = 8;
 
-/// The process that read a wall clock: a node's, with its replica first, or else the arbiter.
-pub type Source = Option<(u8, NodeId, Incarnation)>;
+/// The process that read a wall clock: a replica's, or else the arbiter.
+pub type Source = Option<(NodeId, Incarnation)>;
 
 #[derive(Clone, Copy, Debug)]
 struct Heard {
@@ -45,14 +45,14 @@ impl HeardClocks {
         }
     }
 
-    /// The greatest value that two machines have reached. The nodes of a replica count as one machine.
+    /// The greatest value that two machines have reached.
     fn by_two_machines<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
-        let values = self.0.iter().map(|(source, heard)| (value(heard), source.map(|(replica, ..)| replica)));
+        let values = self.0.iter().map(|(source, heard)| (value(heard), source.map(|(node, _)| node)));
         let (_, foremost) = values.clone().max()?;
         values.filter(|&(_, machine)| machine != foremost).map(|(value, _)| value).max()
     }
 
-    /// Judges a slot of this `time` that the process has proposed, closed or confirmed.
+    /// Checks a slot of this `time` that the process has closed or confirmed.
     pub fn demand_allowed(&self, what: impl Fn() -> String, time: UnixTime) -> Step {
         let heard = self.by_two_machines(|heard| heard.time);
         let is_allowed = heard.is_some_and(|heard| time <= heard + MAX_LEAD);
@@ -67,8 +67,7 @@ pub struct LedgerTime {
     vouched: i64,
     /// The greatest error that the clock layer has added to a slot clock.
     injected: i64,
-    /// What such errors may have added up to, as each epoch starts after the slots that a slot clock closed in the last.
-    inherited: i64,
+
     has_bad_monotonic_clock: bool,
     /// The lead of the latest slot, without the clock layer's error.
     lead: i64,
@@ -91,12 +90,7 @@ impl LedgerTime {
         let lead = lead(time, now);
         (self.lead, self.error) = (lead - injected, self.error.max(lead.unsigned_abs()));
         self.injected = self.injected.max(injected);
-        self.note_proposal(now, who, time)
-    }
-
-    /// Takes the time of a slot that may come to count.
-    pub fn note_proposal(&mut self, now: Duration, who: NodeId, time: UnixTime) -> Step {
-        let (lead, most) = (lead(time, now), self.vouched + self.injected + self.inherited + SLACK_NANOS);
+        let most = self.vouched + self.injected + SLACK_NANOS;
         self.greatest_lead = self.greatest_lead.max(lead);
         let is_steered = lead <= most || self.has_bad_monotonic_clock;
         demand!(is_steered, LedgerTime, "{who:?} is {lead} ns ahead, but two clocks vouch for only {most}");
@@ -108,13 +102,12 @@ impl LedgerTime {
         slot * SLOTS_FILLED_LATE
     }
 
-    /// Judges the configuration that follows `old`.
-    pub fn note_configuration(&mut self, old: &Configuration, new: &Configuration) -> Step {
-        let cuts = new.ended.last().into_iter().flat_map(|ended| &ended.cuts);
-        let last = cuts.map(|cut| cut.slot).max().unwrap_or_default();
-        let runs_on = new.first_slot > last && new.first_time >= old.time_of(last);
+    /// Checks the configuration that follows `old`. It names no time, as every slot has its own from the schedule.
+    pub fn check_configuration(old: &Configuration, new: &Configuration) -> Step {
+        let last = new.last_cut().slot;
+        let runs_on =
+            new.first_slot > last && new.first_slot >= old.first_slot && new.schedule() == old.schedule();
         demand!(runs_on, LedgerTime, "epoch {} begins before slot {last} of {old:?}: {new:?}", new.epoch);
-        self.inherited += self.injected;
         Ok(())
     }
 

@@ -27,11 +27,12 @@ use crate::world::{Death, Purpose, World};
 /// How many slots a change of epoch may take, once `crash_after` has shown that members are plainly gone.
 const FAILOVER_SLOTS: u32 = 60;
 
-/// Runs the set of parameters's scenario. The histories are left for the caller to check.
+/// Runs the scenario that the parameters name. The histories are left for the caller to check.
 pub fn tell(world: &mut World) -> Step {
     match world.parameters.profile {
         Profile::Storm | Profile::Large => storm(world)?,
         Profile::Calm => calm(world)?,
+        Profile::OneShard => storm_in_one_shard(world)?,
         Profile::Failover => failover(world)?,
         Profile::AcceptLoss => accept_loss(world)?,
         Profile::Changes => changes::operate(world)?,
@@ -57,6 +58,18 @@ fn storm(world: &mut World) -> Step {
     world.run_for(world.parameters.fault_schedule.length)
 }
 
+/// The other shards, and all routers but those in the shard's own nodes, must go on as if nothing happened.
+fn storm_in_one_shard(world: &mut World) -> Step {
+    warm_up(world)?;
+    let (grid, node) = (world.grid(), world.any_node());
+    world.checker.expect = Expect::TroubleIn(grid.shard_of(node));
+    world.confine_faults_to(world.peers_of(node));
+    world.begin_storm();
+    world.run_for(world.parameters.fault_schedule.length)?;
+    world.checker.expect = Expect::Trouble;
+    Ok(())
+}
+
 /// Skew close to the bound and bursts of K losses on every link, throughout. Whatever `crash_after` leaves
 /// beyond those losses goes to jitter and to pauses.
 fn calm(world: &mut World) -> Step {
@@ -64,6 +77,7 @@ fn calm(world: &mut World) -> Step {
     let spare = slot * (tuning.crash_after - tuning.loss_bound - 1);
     let bound = Duration::from_micros(tuning.skew_bound_micros.into());
     // Two clocks are then at most 0.8 of the bound apart. The rest is for the steering's own error.
+    world.checker.slot_clocks.demand_agreement(true);
     let (skew, jitter) = (bound * 7 / 20, (bound / 20).min(spare / 2));
     world.heal()?;
     for node in world.grid().nodes().iter() {
@@ -76,7 +90,7 @@ fn calm(world: &mut World) -> Step {
     pass_some_time(world)?;
     world.checker.expect = Expect::Calm;
     world.set_traffic(true);
-    for node in world.grid().nodes().iter() {
+    for node in world.grid().processes().iter() {
         let (every, duplicates) = (world.rng.spread(1..=60) as u32, world.rng.pick(&[0.0, 10.0]));
         world.change_layers(node, |Faults { network, .. }| {
             (network.burst_length, network.burst_every_millis) = (tuning.loss_bound, every);
@@ -95,6 +109,7 @@ fn calm(world: &mut World) -> Step {
         pass_some_time(world)?;
     }
     world.checker.expect = Expect::Trouble;
+    world.checker.slot_clocks.demand_agreement(false);
     Ok(())
 }
 
@@ -115,18 +130,37 @@ fn failover(world: &mut World) -> Step {
             Fault::HungDisk,
         ]);
         let is_whole_replica_set = world.rng.one_in(3);
-        let victims = if is_whole_replica_set { world.replica_set_of(first) } else { NodeSet::only(first) };
+        let victims = if is_whole_replica_set {
+            world.replica_set_of(first) & grid.nodes()
+        } else {
+            NodeSet::only(first)
+        };
         victims.iter().try_for_each(|node| world.strike_for_good(fault, node))?;
         let is_plainly_gone = matches!(fault, Fault::Kill | Fault::PowerCut | Fault::Pause);
         if round == 0 && is_plainly_gone && world.rng.one_in(2) {
             let limit = world.parameters.slots(world.parameters.tuning.crash_after + FAILOVER_SLOTS);
             world.demand_within("the others go on", limit, |world| {
-                world.serving() - victims == grid.nodes() - victims
-                    && (world.configuration().member_set() & victims).is_empty()
+                world.serving() - victims == grid.nodes() - victims && (world.members() & victims).is_empty()
             })?;
         }
         if world.rng.one_in(2) {
             pass_some_time(world)?;
+        }
+    }
+    // Gateways need only one router.
+    let spared = world.rng.node(grid.router_ids());
+    for router in grid.router_ids().filter(|router| Some(router) != spared).iter() {
+        let fault = world.rng.pick(&[
+            Fault::Kill,
+            Fault::PowerCut,
+            Fault::Pause,
+            Fault::Isolation,
+            Fault::OneWay,
+            Fault::BlackHole,
+            Fault::Flapping,
+        ]);
+        if world.rng.one_in(2) {
+            world.strike_for_good(fault, router)?;
         }
     }
     for _ in 0..2 {
@@ -177,12 +211,12 @@ fn accept_loss(world: &mut World) -> Step {
     world.demand("it is stuck", |world| world.is_stuck(kept))?;
     pass_some_time(world)?;
 
-    let epoch = world.configuration().epoch;
-    if !world.configuration().member_set().contains(kept) {
+    let epoch = world.configuration(shard).epoch;
+    if !world.members().contains(kept) {
         world.checker.check_histories()?;
         world.checker.expect = Expect::LostAnswers;
     }
-    // Until the other shards have sealed, a node may name one of those as the one that waits.
+
     let is_waiting = |world: &World, replica| {
         let status = world.status(replica).map(|it| (it.epoch, it.stuck));
         protocol::recover::why_waiting(shard, status.into_iter()).is_ok_and(|(theirs, _)| theirs == epoch)
@@ -192,7 +226,7 @@ fn accept_loss(world: &mut World) -> Step {
         left.iter().all(|replica| is_waiting(world, replica))
     })?;
     demand!(world.accept_loss(shard), Progress, "the operator may not accept the loss");
-    world.demand("the epoch changes", |world| world.configuration().epoch > epoch)?;
+    world.demand("the epoch changes", |world| world.configuration(shard).epoch > epoch)?;
     pass_some_time(world)
 }
 

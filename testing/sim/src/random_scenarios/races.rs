@@ -23,7 +23,7 @@ pub fn stale_peer(world: &mut World) -> Step {
     world.set_traffic(true);
     demand_every_shard_decides(world)?;
 
-    let epoch = world.configuration().epoch;
+    let epoch = world.configuration_of(survivor).epoch;
     world.stop(survivor, Death::PowerCut);
     world.disk(survivor).restore(&past);
     for node in [survivor, peer] {
@@ -34,7 +34,11 @@ pub fn stale_peer(world: &mut World) -> Step {
     world.heal()?;
     // Longer than a cold start waits for anything.
     world.run_for(world.parameters.slots(3 * world.parameters.tuning.hung_after))?;
-    demand!(world.configuration().epoch == epoch, Membership, "an epoch began from a rolled-back disk");
+    demand!(
+        world.configuration_of(survivor).epoch == epoch,
+        Membership,
+        "an epoch began from a rolled-back disk"
+    );
     world.demand("it says that it is stuck", |world| world.is_stuck(survivor))
 }
 
@@ -57,7 +61,7 @@ pub fn later_checkpoint(world: &mut World) -> Step {
     world.member_replicas(source).without(source).iter().try_for_each(|third| leave_behind(world, third))?;
     world.demand("the source has a checkpoint of its new epoch", |world| {
         let checkpoint = world.status(source).and_then(|status| status.checkpoint);
-        checkpoint.is_some_and(|it| it.slot > world.configuration().first_slot)
+        checkpoint.is_some_and(|it| it.slot >= world.configuration_of(source).first_slot)
     })?;
 
     world.release_calls();

@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
+use types::{Position, ReplicaId};
+
 use super::steps::{demand_all_serve, demand_every_shard_decides};
+use crate::checker::Attempt;
 use crate::failure::{Step, demand};
 use crate::world::{Death, Purpose, World};
 
@@ -42,21 +45,27 @@ fn demand_sound_disks(world: &mut World) -> Step {
         doubtful.is_empty()
     })?;
     if world.rng.one_in(4) {
-        world.grid().nodes().iter().for_each(|node| world.stop(node, Death::PowerCut));
+        world.grid().processes().iter().for_each(|node| world.stop(node, Death::PowerCut));
         world.heal()?;
         demand_all_serve(world)?;
     }
     Ok(())
 }
 
-/// Gateways keep to the nodes that they like, so each node is also asked directly.
+/// Gateways keep to the routers that they like, and routers to the replicas, so each process is also asked directly.
 fn demand_every_sequencer_decides(world: &mut World) -> Step {
-    let (mut unproven, mut seen) = (world.grid().nodes(), world.checker.at_nodes.attempts().len());
-    world.demand("every node decides a request", |world| {
+    let grid = world.grid();
+    let (mut unproven, mut seen) = (grid.processes(), world.checker.at_nodes.attempts().len());
+    let proven_by = |attempt: &Attempt| {
+        let sequencer =
+            grid.node(ReplicaId((attempt.position.place >> Position::INDEX_BITS) as u8), attempt.shard);
+        attempt.node.filter(|&process| attempt.is_decided() && (process.is_router() || process == sequencer))
+    };
+    world.demand("every node and router decides a request", |world| {
         if !world.owes_answers() {
             let attempts = world.checker.at_nodes.attempts();
-            let decided = attempts[seen..].iter().filter(|attempt| attempt.is_decided());
-            (unproven, seen) = (unproven - decided.filter_map(|it| it.node).collect(), attempts.len());
+            (unproven, seen) =
+                (unproven - attempts[seen..].iter().filter_map(proven_by).collect(), attempts.len());
             unproven.iter().for_each(|node| world.examine(node));
         }
         unproven.is_empty()

@@ -29,7 +29,7 @@ impl Stage {
 
     fn is_reached(self, world: &World, survivors: NodeSet, ending: Epoch) -> bool {
         let is_sealed = |node| world.status(node).is_some_and(|status| status.state == State::Sealed);
-        let is_stored = world.configuration().epoch > ending;
+        let is_stored = world.configuration(ShardId(0)).epoch > ending;
         match self {
             Self::Unnoticed => true,
             Self::Sealed => is_stored || survivors.iter().any(is_sealed),
@@ -51,7 +51,7 @@ pub fn long_outage(world: &mut World) -> Step {
     world.set_traffic(false);
     world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
 
-    let epoch = world.configuration().epoch;
+    let epoch = world.configuration(ShardId(0)).epoch;
     if world.rng.one_in(3) {
         survivors.iter().for_each(|node| world.stop(node, Death::PowerCut));
         survivors.iter().try_for_each(|node| world.start(node))?;

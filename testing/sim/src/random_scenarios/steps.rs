@@ -23,12 +23,12 @@ pub fn pass_some_time(world: &mut World) -> Step {
 /// Evicts `node`, and lets the others answer requests that it never sees.
 pub fn leave_behind(world: &mut World, node: NodeId) -> Step {
     world.stop(node, Death::PowerCut);
-    world.demand("it is evicted", |world| !world.configuration().member_set().contains(node))?;
+    world.demand("it is evicted", |world| !world.members().contains(node))?;
     pass_some_time(world)
 }
 
 pub fn demand_all_serve(world: &mut World) -> Step {
-    world.demand("all nodes serve", |world| world.serving() == world.grid().nodes())
+    world.demand("all nodes and routers serve", |world| world.all_serve())
 }
 
 pub fn demand_every_shard_decides(world: &mut World) -> Step {

@@ -1,4 +1,4 @@
-//! What a line of a script can say. Nodes are named as in `status`, such as `r0s0`.
+//! What a line of a script can say. Nodes are named as in `status`, such as `r0s0`, and so are routers: `router0`.
 
 use clap::{Parser, Subcommand, ValueEnum};
 use humantime::Duration;
@@ -52,7 +52,7 @@ pub enum Command {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         commands: Vec<String>,
     },
-    /// Turns the transcript off for a stretch whose details depend on chance, or on again.
+    /// Turns the transcript off for a part whose details depend on chance, or on again.
     Transcript { switch: Switch },
     /// Ends every fault and starts every node. Data that was destroyed stays so.
     Heal,
@@ -115,8 +115,12 @@ pub enum NetworkEvent {
     Delay { from: String, to: String, span: Duration },
     /// Calls for a checkpoint or for the log, and replies to such calls, take this much longer.
     DelayCalls { from: String, to: String, span: Duration },
+    /// A copy of each datagram is kept.
+    Record { from: String, to: String },
     /// Ends all of the above.
     Repair { from: String, to: String },
+    /// The copies that were kept arrive, as late duplicates.
+    Replay,
     /// Every call between nodes waits on its way.
     StallCalls,
     /// They arrive.
@@ -141,7 +145,7 @@ pub enum DiskEvent {
     WipeDisk { nodes: Vec<String> },
     /// Removes their logs' files.
     DeleteLog { nodes: Vec<String> },
-    /// Turns every bit of their logs' files.
+    /// Flips every bit of their logs' files.
     CorruptLog { nodes: Vec<String> },
 }
 
@@ -158,6 +162,8 @@ pub enum Condition {
     Answers,
     /// The node says that no next epoch can be proposed.
     Stuck { node: String },
+    /// The node is a member, and says that it cannot serve.
+    Stalled { node: String },
     /// The joiner has chosen this node to fetch from.
     Fetching { joiner: String, source: String },
     /// The node's log reaches the cut of the last epoch.
@@ -169,7 +175,7 @@ pub enum Condition {
 /// Something that would do no harm to the answers, but that a script can rule out.
 #[derive(Clone, Debug, Subcommand)]
 pub enum Forbidden {
-    /// Any new epoch, or more than so many.
+    /// Any new epoch, or more than so many in one shard.
     Epochs {
         #[arg(long, default_value_t = 0)]
         over: u32,
@@ -182,6 +188,14 @@ pub enum Forbidden {
     Unhealthy { nodes: Vec<String> },
     /// One of these joiners says that it is not ready to be admitted.
     Unready { nodes: Vec<String> },
+    /// A datagram is sent on a link that is being recorded.
+    Datagrams,
+    /// A router gives up a session with a replica.
+    LostSessions,
+    /// A process does not serve, or its router has no replica of some shard to send to.
+    Unreachable,
+    /// The slot clocks of two shards are further apart than the skew bound.
+    Skew,
     /// A node asks the others to slow down.
     Throttling,
     /// A request is refused as invalid. Ordinary traffic has such requests, so it must be off.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
-use protocol::{Event, Stage};
+use protocol::{Event, Stage, State};
 use storage::{DiskSnapshot, FileKind};
 use types::{NodeId, NodeSet, Outcome, ShardId};
 
@@ -18,7 +18,7 @@ use crate::world::{Death, LinkFaults, Observation, Purpose, World};
 /// Shorter than a reply's way from the arbiter, so that a script can strike between a swap and its reply.
 const POLL: Duration = Duration::from_micros(50);
 /// For the waits that are part of other commands.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A `forbid` in force.
 struct Ban {
@@ -26,6 +26,7 @@ struct Ban {
     /// How many of the world's observations and of the nodes' attempts came before it.
     observations: usize,
     attempts: usize,
+    sessions_lost: u64,
 }
 
 pub struct Player<'a> {
@@ -60,17 +61,14 @@ impl<'a> Player<'a> {
             Command::Traffic { switch: Switch::On } => self.world.set_traffic(true),
             Command::Traffic { switch: Switch::Off } => {
                 self.world.set_traffic(false);
-                self.wait_for(&Condition::Answers, PATIENCE)?;
+                self.wait_for(&Condition::Answers, TIMEOUT)?;
             }
             Command::Send { count } => (0..*count).for_each(|_| self.pay(ShardId(0), Purpose::Traffic)),
             Command::Run { span } => self.run(**span)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
-            Command::Forbid { what } => self.bans.push(Ban {
-                what: what.clone(),
-                observations: self.world.observations.len(),
-                attempts: self.world.checker.at_nodes.attempts().len(),
-            }),
-            Command::Allow => self.bans.clear(),
+
+            Command::Forbid { what } => self.forbid(what),
+            Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,
             Command::Heal => {
@@ -79,16 +77,35 @@ impl<'a> Player<'a> {
             }
             Command::Recover => {
                 // It cuts the power in some runs, so its transcript would depend on the seed.
-                (self.bans, self.is_transcribing) = (Vec::new(), false);
+                self.is_transcribing = false;
+                self.allow();
                 recover(self.world)?;
             }
         }
         Ok(())
     }
 
+    fn forbid(&mut self, what: &Forbidden) {
+        let world = &mut *self.world;
+        if let Forbidden::Skew = what {
+            world.checker.slot_clocks.demand_agreement(true);
+        }
+        self.bans.push(Ban {
+            what: what.clone(),
+            observations: world.observations.len(),
+            attempts: world.checker.at_nodes.attempts().len(),
+            sessions_lost: world.sessions_lost(),
+        });
+    }
+
+    fn allow(&mut self) {
+        self.bans.clear();
+        self.world.checker.slot_clocks.demand_agreement(false);
+    }
+
     fn boot(&mut self) -> Step {
         self.perform(&Command::Heal)?;
-        self.wait_for(&Condition::Serving { nodes: vec!["*".to_owned()] }, PATIENCE)?;
+        self.wait_for(&Condition::Serving { nodes: vec!["*".to_owned()] }, TIMEOUT)?;
         self.world.set_traffic(true);
         self.run(Duration::from_millis(100))
     }
@@ -149,6 +166,8 @@ impl<'a> Player<'a> {
             Delay { from, to, span } => self.change_links(from, to, |link| link.delay = **span),
             DelayCalls { from, to, span } => self.change_links(from, to, |link| link.call_delay = **span),
             Repair { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),
+            Record { from, to } => self.change_links(from, to, |link| link.is_recorded = true),
+            Replay => self.world.replay_datagrams(),
             StallCalls => self.world.stall_calls(),
             ReleaseCalls => self.world.release_calls(),
             CutArbiter { nodes } => {
@@ -208,26 +227,28 @@ impl<'a> Player<'a> {
     }
 
     fn holds(&self, condition: &Condition) -> bool {
-        let (world, members) = (&*self.world, self.world.configuration().member_set());
+        let (world, members) = (&*self.world, self.world.members());
+        let nodes_among = |names| self.nodes(names) & world.grid().nodes();
         let status = |name: &str| world.status(self.named(name).iter().next()?);
         match condition {
-            Condition::Members { nodes } => members == self.nodes(nodes),
-            Condition::Serving { nodes } => members == self.nodes(nodes) && world.serving() == members,
+            Condition::Members { nodes } => members == nodes_among(nodes),
+            Condition::Serving { nodes } => members == nodes_among(nodes) && world.serving() == members,
             Condition::Payment => world.unfinished(Purpose::Proof) == 0,
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
+            Condition::Stalled { node } => status(node).is_some_and(|status| status.state == State::Stalled),
             Condition::Fetching { joiner, source } => {
                 status(joiner).and_then(|it| it.progress?.source).map(NodeSet::only)
                     == Some(self.named(source))
             }
             Condition::CaughtUp { node } => {
-                let cut = |node| world.configuration().last_cut(world.grid().shard_of(node)).slot;
+                let cut = |node| world.configuration_of(node).last_cut().slot;
                 status(node)
                     .is_some_and(|it| self.named(node).iter().all(|node| it.durable.slot >= cut(node)))
             }
-            Condition::Checkpoint { node } => status(node)
-                .and_then(|it| it.checkpoint)
-                .is_some_and(|it| it.slot > world.configuration().first_slot),
+            Condition::Checkpoint { node } => status(node).and_then(|it| it.checkpoint).is_some_and(|it| {
+                self.named(node).iter().all(|node| it.slot >= world.configuration_of(node).first_slot)
+            }),
         }
     }
 
@@ -238,23 +259,30 @@ impl<'a> Player<'a> {
     fn enforce(&self, ban: &Ban) -> Step {
         let (world, grid) = (&*self.world, self.world.grid());
         let observed = &world.observations[ban.observations..];
-        let mut epochs = observed.iter().filter_map(Observation::members);
+        let mut epochs = observed.iter().filter_map(Observation::epoch);
         match &ban.what {
             Forbidden::Epochs { over } => {
-                demand!(epochs.count() <= *over as usize, Forbidden, "more than {over} new epochs")
+                let count = |shard| epochs.clone().filter(|&(its, _)| its == shard).count();
+                demand!(
+                    grid.shard_ids().all(|it| count(it) <= *over as usize),
+                    Forbidden,
+                    "more than {over} new epochs"
+                )
             }
             Forbidden::Eviction { nodes } => {
-                let bad = epochs.find(|&members| !(self.nodes(nodes) - members).is_empty());
+                let bad = epochs.find(|&(shard, members)| {
+                    !((self.nodes(nodes) & grid.replicas_of(shard)) - members).is_empty()
+                });
                 demand!(
                     bad.is_none(),
                     Forbidden,
                     "an epoch has only {}",
-                    names(grid, bad.unwrap_or_default())
+                    names(grid, bad.unwrap_or_default().1)
                 );
             }
             Forbidden::Admission { nodes } => {
-                let bad = epochs.find(|&members| !(self.nodes(nodes) & members).is_empty());
-                demand!(bad.is_none(), Forbidden, "an epoch has {}", names(grid, bad.unwrap_or_default()));
+                let bad = epochs.find(|&(_, members)| !(self.nodes(nodes) & members).is_empty());
+                demand!(bad.is_none(), Forbidden, "an epoch has {}", names(grid, bad.unwrap_or_default().1));
             }
             Forbidden::Unhealthy { nodes } => {
                 let bad = observed.iter().find(|it| {
@@ -269,6 +297,15 @@ impl<'a> Player<'a> {
                     .filter(|node| progress(node).is_some_and(|it| it.stage != Stage::Ready));
                 demand!(bad.is_empty(), Forbidden, "{} is not ready\n{}", names(grid, bad), world.describe());
             }
+            Forbidden::LostSessions => {
+                demand!(world.sessions_lost() <= ban.sessions_lost, Forbidden, "{}", world.describe())
+            }
+            Forbidden::Datagrams => {
+                demand!(!world.has_recorded_datagrams(), Forbidden, "a datagram was sent")
+            }
+            Forbidden::Unreachable => demand!(world.all_serve(), Forbidden, "{}", world.describe()),
+            // The checker sees every reading of every clock.
+            Forbidden::Skew => {}
             Forbidden::Throttling => {
                 let bad = grid.nodes().filter(|node| world.status(node).is_some_and(|it| it.throttle > 0));
                 demand!(bad.is_empty(), Forbidden, "{} asks the others to slow down", names(grid, bad));
@@ -289,7 +326,7 @@ impl<'a> Player<'a> {
     fn named(&self, name: &str) -> NodeSet {
         match self.world.grid().find(name) {
             Some(node) => NodeSet::only(node),
-            None if name == "*" => self.world.grid().nodes(),
+            None if name == "*" => self.world.grid().processes(),
             None => panic!("the script's cluster has no node {name}"),
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use types::{Grid, Settings, Tuning};
 
-use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, Traffic};
+use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, RequestPath, Traffic};
 
 const MIB: u64 = 1 << 20;
 
@@ -15,7 +15,10 @@ pub struct Setup {
     #[arg(long, default_value_t = 2)]
     replicas: u8,
     #[arg(long, default_value_t = 1)]
-    shards: u8,
+    shards: u16,
+    /// Routers that run on their own.
+    #[arg(long, default_value_t = 0)]
+    routers: u16,
     #[arg(long, default_value_t = Tuning::default().loss_bound)]
     loss_bound: u32,
     #[arg(long, default_value_t = Tuning::default().crash_after)]
@@ -32,7 +35,7 @@ pub struct Setup {
     part_bytes: ByteSize,
     #[arg(long, default_value = "1MiB")]
     checkpoint_every: ByteSize,
-    /// Room for so few IDs that the oldest are soon forgotten, after a retry window of 100 ms.
+    /// Space for so few IDs that the oldest are soon forgotten, after a retry window of 100 ms.
     #[arg(long)]
     id_memory: Option<ByteSize>,
     /// The largest datagram.
@@ -70,15 +73,16 @@ impl Setup {
             scrub_bytes_per_s: MIB,
             ..Tuning::default()
         };
-        // A script brings its own faults, so the profile and the weather are never looked at.
+        // A script brings its own faults, so the profile and the fault schedule are never looked at.
         let second = Duration::from_secs(1);
         Parameters {
             profile: Profile::Calm,
-            grid: Grid { replicas: self.replicas, shards: self.shards },
+            grid: Grid { replicas: self.replicas, shards: self.shards, routers: self.routers },
             settings,
             tuning,
             machines: self.machines(),
             traffic: self.traffic(),
+            request_path: RequestPath::default(),
             fault_schedule: FaultSchedule {
                 length: second,
                 gap: second,
@@ -105,7 +109,7 @@ impl Setup {
 
     fn traffic(&self) -> Traffic {
         Traffic {
-            gateways: 2 * u32::from(self.replicas * self.shards),
+            gateways: 2 * u32::from(self.replicas) * u32::from(self.shards),
             gap: Duration::from_secs(1) / self.rate,
             most_unfinished: 500,
             deadline: Duration::from_secs(1),

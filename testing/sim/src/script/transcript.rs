@@ -13,17 +13,22 @@ pub fn summarize(grid: Grid, observations: &[Observation]) -> Vec<String> {
     let (mut epochs, mut reports) = (Vec::new(), Vec::new());
     for observation in observations {
         match observation {
-            Observation::Epoch(members) => epochs.push(format!("new epoch with {}", names(grid, *members))),
+            Observation::Epoch(shard, members) => epochs.push((*shard, *members)),
             Observation::Event(node, event) => {
                 let report = describe(event).map(|what| (*node, what));
                 reports.extend(report.filter(|report| !reports.contains(report)));
             }
         }
     }
+    epochs.sort_by_key(|(shard, _)| *shard);
     epochs.dedup();
     reports.sort_by_key(|(node, _)| *node);
     let reports = reports.into_iter().map(|(node, what)| format!("{} {what}", grid.name(node)));
-    epochs.into_iter().chain(reports).collect()
+    epochs
+        .into_iter()
+        .map(|(_, members)| format!("new epoch with {}", names(grid, members)))
+        .chain(reports)
+        .collect()
 }
 
 fn describe(event: &Event) -> Option<String> {

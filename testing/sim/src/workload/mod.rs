@@ -43,6 +43,11 @@ impl Ask {
         self.kind.is_read()
     }
 
+    /// What all attempts at one request have in common. The ledger ignores a reversal's amount.
+    pub fn identity(&self) -> (AccountId, RequestId, u8, u64) {
+        (self.account, self.id, self.kind.0, if self.kind == Kind::REVERSE { 0 } else { self.amount })
+    }
+
     fn reversal(self) -> Self {
         Self { kind: Kind::REVERSE, payload: Rc::default(), ..self }
     }
@@ -137,9 +142,14 @@ impl Workload {
         reads.flat_map(|read| [Ask { kind: Kind::READ_PROFILE, ..read.clone() }, read]).collect()
     }
 
+    /// An account of `shard` that is never opened.
+    pub fn unopened_account(&self, shard: ShardId) -> AccountId {
+        self.shard_map.accounts_of(shard, self.traffic.accounts + 1).next().expect("endless")
+    }
+
     /// A fresh request that `shard` must log and remember, whether or not any account is open.
     pub fn proof(&mut self, shard: ShardId, wall: UnixTime) -> Ask {
-        let account = self.shard_map.accounts_of(shard, self.traffic.accounts + 1).next().expect("endless");
+        let account = self.unopened_account(shard);
         let id = RequestId::new(wall.millis(), self.rng.random());
         Ask { kind: Kind::CREDIT, id, amount: 1, ..Ask::read(account) }
     }

@@ -16,15 +16,17 @@ use crate::probe::Probe;
 use crate::random_source::RandomSource;
 
 pub struct Arbiter {
-    pub configuration: Configuration,
+    /// One for each shard.
+    pub configurations: Vec<Configuration>,
     pub clock: Clock,
     pub fault: Option<Fault>,
 }
 
 impl Arbiter {
     pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
+        let genesis = |shard| Configuration::genesis(CLUSTER, shard, parameters.settings, HASH_KEY);
         Self {
-            configuration: Configuration::genesis(CLUSTER, parameters.settings, HASH_KEY),
+            configurations: parameters.grid.shard_ids().map(genesis).collect(),
             clock: Clock::draw(rng),
             fault: None,
         }
@@ -34,9 +36,9 @@ impl Arbiter {
 impl World {
     pub(super) fn ask_arbiter(&mut self, pid: Pid, clocks: Now, request: ArbiterRequest) {
         let timeout = self.parameters.machines.arbiter_timeout;
-        let is_reached = self.hosts[pid.node.index()].reaches_arbiter
+        let is_reached = self.hosts[pid.node].reaches_arbiter
             && self.running(pid).network_layer.reaches_arbiter(clocks.monotonic);
-        let is_swap = request != ArbiterRequest::Read;
+        let is_swap = matches!(request, ArbiterRequest::Swap(_));
         let way = match self.arbiter.fault {
             _ if !is_reached => None,
             Some(Fault::ArbiterDown) => None,
@@ -56,10 +58,10 @@ impl World {
     }
 
     pub(super) fn arbitrate(&mut self, asker: Option<(Pid, Duration)>, request: &ArbiterRequest) -> Step {
-        let swapped = arbiter::decide(&self.arbiter.configuration, request);
+        let swapped = arbiter::decide(self.configuration(request.shard()), request);
         match swapped {
             Some(new) => self.store_configuration(new.clone())?,
-            None if *request != ArbiterRequest::Read => self.tally.reach(Probe::SwapLost),
+            None if matches!(request, ArbiterRequest::Swap(_)) => self.tally.reach(Probe::SwapLost),
             None => {}
         }
         let way = self.way_to_arbiter();
@@ -72,7 +74,10 @@ impl World {
         let step = self.parameters.machines.arbiter_clock_step.as_nanos() as u64;
         let clock = UnixTime(self.arbiter.clock.wall(self.now).0 / step * step);
         let (wait, reply) = match is_heard {
-            true => (way, ArbiterReply::Current { configuration: self.arbiter.configuration.clone(), clock }),
+            true => (
+                way,
+                ArbiterReply::Current { configuration: self.configuration(request.shard()).clone(), clock },
+            ),
             false => (deadline - self.now, ArbiterReply::Unreachable),
         };
         self.deliver(pid, wait, Input::Arbiter(Box::new(reply)));
@@ -89,20 +94,18 @@ impl World {
     }
 
     fn store_configuration(&mut self, new: Configuration) -> Step {
-        let old = std::mem::replace(&mut self.arbiter.configuration, new);
-        let (new, grid) = (&self.arbiter.configuration, self.grid());
-        let cuts: Vec<_> = grid.shard_ids().map(|shard| new.last_cut(shard).slot.0).collect();
-        let (epoch, members, first_slot) = (new.epoch, new.member_set(), new.first_slot);
-        self.say(
-            Trace::Events,
-            format_args!("ARBITER: epoch {epoch} has {members:?} from slot {first_slot}, after {cuts:?}"),
-        );
+        let (shard, grid) = (new.shard, self.grid());
+        let old = std::mem::replace(&mut self.arbiter.configurations[shard.index()], new);
+        let (new, members) = (&self.arbiter.configurations[shard.index()], self.members_of(shard));
+        let (epoch, names, cut) =
+            (new.epoch, protocol::Names::all(shard, new.member_set()), new.last_cut().slot);
+        self.say(Trace::Events, format_args!("ARBITER: epoch {epoch} has {names}, after slot {cut}"));
 
-        self.observations.push(Observation::Epoch(members));
+        self.observations.push(Observation::Epoch(shard, members));
         if new.members == old.members {
             self.tally.reach(Probe::SameMembersAgain);
         }
-        if grid.replicas > 1 && members.iter().any(|member| self.member_replicas(member).len() == 1) {
+        if grid.replicas > 1 && members.len() == 1 {
             self.tally.reach(Probe::LoneSurvivor);
         }
         // The assumption held until now, so this configuration has no excuse, even if it is the one that ends it.

@@ -1,8 +1,8 @@
-//! Showing the checker which wall clocks each process has heard, and which slots it then took up (Rule 5).
+//! Showing the checker which wall clocks each process has heard, and which slots it then took up (Rules 5 and 14).
 
 use protocol::Now;
-use protocol::datagram::Header;
-use types::{ArbiterReply, ArbiterRequest, Incarnation, UnixTime};
+use protocol::datagram::{FrameHeader, Header};
+use types::{ArbiterReply, Incarnation, NodeId, UnixTime};
 
 use super::World;
 use super::host::Pid;
@@ -15,23 +15,24 @@ const JUMP_NANOS: i64 = 60_000_000_000;
 
 impl World {
     pub(super) fn note_own_clock(&mut self, pid: Pid, wall: UnixTime) {
-        let (now, source) =
-            (self.now, (self.grid().replica_set_of(pid.node), pid.node, Incarnation::default()));
+        let (now, source) = (self.now, (pid.node, Incarnation::default()));
         self.running(pid).heard.note(now, Some(source), 0, wall);
     }
 
-    pub(super) fn note_clock_in(&mut self, pid: Pid, datagram: &[u8]) {
-        if let Ok((Header { from, incarnation, number, heartbeat: Some(heartbeat), .. }, _)) =
+    pub(super) fn note_clock_in(&mut self, pid: Pid, from: NodeId, datagram: &[u8]) {
+        if let Ok((Header::Frame(FrameHeader { incarnation, number, heartbeat: Some(heartbeat), .. }), _)) =
             Header::decode(datagram)
         {
-            let (now, source) = (self.now, (self.grid().replica_set_of(from), from, incarnation));
-            self.running(pid).heard.note(now, Some(source), number, heartbeat.clocks.wall);
+            let now = self.now;
+            self.running(pid).heard.note(now, Some((from, incarnation)), number, heartbeat.clocks.wall);
         }
     }
 
     /// The checker goes by the wall clocks in datagrams, so each must be its sender's true reading.
     pub(super) fn demand_true_clock(pid: Pid, clocks: Now, datagram: &[u8]) -> Step {
-        if let Ok((Header { heartbeat: Some(heartbeat), .. }, _)) = Header::decode(datagram) {
+        if let Ok((Header::Frame(FrameHeader { heartbeat: Some(heartbeat), .. }), _)) =
+            Header::decode(datagram)
+        {
             let (said, read) = (heartbeat.clocks.wall, clocks.wall);
             demand!(said == read, LedgerTime, "{:?} said {said:?} for a wall clock of {read:?}", pid.node);
         }
@@ -45,19 +46,20 @@ impl World {
         }
     }
 
-    /// Judges the slots that the process has closed and confirmed in this turn.
-    pub(super) fn judge_slots(&mut self, pid: Pid, clocks: Now) -> Step {
-        let process = self.hosts[pid.node.index()].process.as_mut().expect("it is its turn");
+    /// Checks the slots that the process has closed and confirmed in this iteration.
+    pub(super) fn check_slots(&mut self, pid: Pid, clocks: Now) -> Step {
+        let process = self.hosts[pid.node].process.as_mut().expect("it is its turn");
         self.checker.time.note_heard(&process.heard);
-        let (core, heard, node) = (&process.core, &process.heard, pid.node);
-        let Some(configuration) = core.configuration() else { return Ok(()) };
+        let (Some(core), heard, node) = (process.core.replica(), &process.heard, pid.node) else {
+            return Ok(());
+        };
+        let Some(schedule) = core.configuration().map(|it| it.schedule()) else { return Ok(()) };
         let (closed, confirmed) = (core.last_closed_slot(), core.last_confirmed_slot());
         if let Some(slot) = confirmed.filter(|_| confirmed != process.confirmed) {
-            heard
-                .demand_allowed(|| format!("{node:?} confirmed slot {slot}"), configuration.time_of(slot))?;
+            heard.demand_allowed(|| format!("{node:?} confirmed slot {slot}"), schedule.time_of(slot))?;
         }
         if let Some(slot) = closed.filter(|_| closed != process.closed) {
-            let time = configuration.time_of(slot);
+            let time = schedule.time_of(slot);
             heard.demand_allowed(|| format!("{node:?} closed slot {slot}"), time)?;
             self.checker.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
             if lead(time, self.now) > JUMP_NANOS {
@@ -68,11 +70,13 @@ impl World {
         Ok(())
     }
 
-    /// A proposal is judged as it is made, whether or not it wins.
-    pub(super) fn judge_proposal(&mut self, pid: Pid, request: &ArbiterRequest) -> Step {
-        let ArbiterRequest::Swap(configuration) = request else { return Ok(()) };
-        let what = || format!("{:?} proposed epoch {}", pid.node, configuration.epoch);
-        self.running(pid).heard.demand_allowed(what, configuration.first_time)?;
-        self.checker.time.note_proposal(self.now, pid.node, configuration.first_time)
+    /// Shows the checker the slot clock of a member (Rule 14).
+    pub(super) fn note_slot_clock(&mut self, pid: Pid, clocks: Now) -> Step {
+        let Some(core) = self.node(pid.node).filter(|core| core.is_member()) else {
+            self.checker.slot_clocks.forget(pid.node);
+            return Ok(());
+        };
+        let reading = core.schedule_time(clocks);
+        self.checker.slot_clocks.note(self.now, pid.node, reading)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use protocol::Event;
 use storage::MemoryDisk;
-use types::{NodeId, NodeSet};
+use types::{NodeId, NodeSet, ShardId};
 
 use super::World;
 use super::disk::DiskTrouble;
@@ -12,14 +12,14 @@ use super::disk::DiskTrouble;
 /// Something that an operator could see.
 #[derive(Debug)]
 pub enum Observation {
-    /// The arbiter has stored a configuration with these members.
-    Epoch(NodeSet),
+    /// The arbiter has stored a configuration of this shard with these members.
+    Epoch(ShardId, NodeSet),
     Event(NodeId, Event),
 }
 
 impl Observation {
-    pub fn members(&self) -> Option<NodeSet> {
-        if let Self::Epoch(members) = self { Some(*members) } else { None }
+    pub fn epoch(&self) -> Option<(ShardId, NodeSet)> {
+        if let Self::Epoch(shard, members) = *self { Some((shard, members)) } else { None }
     }
 }
 
@@ -30,6 +30,8 @@ pub struct LinkFaults {
     pub is_cut: bool,
     pub delay: Duration,
     pub call_delay: Duration,
+    /// Whether a copy of each datagram is kept, to arrive once more when the script says.
+    pub is_recorded: bool,
     /// Datagrams of more bytes than this are lost, but no more than `drops_in_a_row` of them running.
     pub drops_over: usize,
     pub drops_in_a_row: u32,
@@ -48,31 +50,31 @@ impl LinkFaults {
 impl World {
     /// These last until the world is healed.
     pub fn link_faults(&mut self, from: NodeId, to: NodeId) -> &mut LinkFaults {
-        &mut self.hosts[from.index()].links[to.index()]
+        &mut self.hosts[from].links[to]
     }
 
     /// Unlike the network layer's cut, this leaves the node's other calls as quick as ever.
     pub fn cut_from_arbiter(&mut self, node: NodeId) {
-        self.hosts[node.index()].reaches_arbiter = false;
+        self.hosts[node].reaches_arbiter = false;
     }
 
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {
-        &mut self.hosts[node.index()].trouble
+        &mut self.hosts[node].trouble
     }
 
     /// The node's disk, on which it may from now on find damage without failing a check.
     pub fn disk_to_damage(&mut self, node: NodeId) -> &MemoryDisk {
-        self.hosts[node.index()].wear.was_ever_harmed = true;
+        self.hosts[node].wear.was_ever_harmed = true;
         self.disk(node)
     }
 
     /// Has the node stand still for `span` whenever it begins an epoch, until the world is healed.
     pub fn stall_at_epochs(&mut self, node: NodeId, span: Duration) {
-        self.hosts[node.index()].stall_at_epochs = Some(span);
+        self.hosts[node].stall_at_epochs = Some(span);
     }
 
     /// Steps the node's wall clock to `nanos` ahead of where it would be.
     pub fn set_wall_clock(&mut self, node: NodeId, nanos: i64) {
-        self.hosts[node.index()].clock.wall_step = nanos;
+        self.hosts[node].clock.wall_step = nanos;
     }
 }

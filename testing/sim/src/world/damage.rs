@@ -1,9 +1,9 @@
 //! Faults that destroy data, and the assumption that they must respect.
 //!
-//! The promises hold as long as some copy of each shard in the last epoch keeps a good disk. So a disk is harmed
+//! The promises hold as long as some replica of each shard in the last epoch keeps a good disk. So a disk is harmed
 //! only while a peer's is good. It then counts as bad until a process that started later has been admitted,
 //! since only recovery reads everything. That is not quite enough: the good peer may be evicted afterward,
-//! by a swap that is already on its way. A run in which the last good copy slips away like that ends there.
+//! by a swap that is already on its way. A run in which the last good replica slips away like that ends there.
 
 use std::time::Duration;
 
@@ -42,9 +42,9 @@ impl Wear {
 }
 
 impl World {
-    /// The members that hold the same shard as `node`, itself included.
+    /// The members of the same shard as `node`, itself included.
     pub fn member_replicas(&self, node: NodeId) -> NodeSet {
-        self.configuration().member_set() & self.grid().replicas_of(self.grid().shard_of(node))
+        self.members_of(self.grid().shard_of(node))
     }
 
     /// Whether a peer in the last epoch has a good disk.
@@ -52,39 +52,35 @@ impl World {
         self.member_replicas(node)
             .without(node)
             .iter()
-            .any(|replica| self.hosts[replica.index()].wear.harmed.is_none())
+            .any(|replica| self.hosts[replica].wear.harmed.is_none())
     }
 
     /// Whether the shard could do without `node`'s memory.
     pub(super) fn may_crash(&self, node: NodeId) -> bool {
-        let wear = &self.hosts[node.index()].wear;
+        let wear = &self.hosts[node].wear;
         wear.harmed.is_none() || !self.member_replicas(node).contains(node) || self.may_harm(node)
     }
 
     /// Ends the run if a shard's log is neither on a good disk of its last epoch nor in such a replica's memory.
     pub(super) fn check_assumption(&self) -> Step {
         let has_log = |replica: NodeId| {
-            let host = &self.hosts[replica.index()];
+            let host = &self.hosts[replica];
             host.wear
                 .harmed
                 .is_none_or(|(first, _)| host.process.as_ref().is_some_and(|it| it.started < first))
         };
         let is_safe = |member| self.member_replicas(member).iter().any(has_log);
-        if self.configuration().member_set().iter().all(is_safe) {
-            Ok(())
-        } else {
-            Err(Halt::BeyondAssumption)
-        }
+        if self.members().iter().all(is_safe) { Ok(()) } else { Err(Halt::BeyondAssumption) }
     }
 
     /// The disk itself, for a scenario that harms it in a way of its own.
     pub fn disk(&self, node: NodeId) -> &MemoryDisk {
-        &self.hosts[node.index()].disk
+        &self.hosts[node].disk
     }
 
     /// Remembers the disk as it is, to roll it back to.
     pub fn photograph_disk(&mut self, node: NodeId) {
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         if host.wear.snapshots.len() == SNAPSHOTS_KEPT {
             host.wear.snapshots.remove(self.rng.random_range(0..SNAPSHOTS_KEPT));
         }
@@ -100,7 +96,7 @@ impl World {
             (1, FileKind::Identity),
         ]);
         self.say_of(Trace::Events, node, format_args!("HARMED: {fault:?} ({kind:?})"));
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         let first = host.wear.harmed.map_or(self.now, |(first, _)| first);
         (host.wear.harmed, host.wear.was_ever_harmed) = (Some((first, self.now)), true);
         match fault {
@@ -122,7 +118,7 @@ impl World {
     pub(super) fn harm_feed(&mut self, node: NodeId) {
         let loses_file = self.rng.one_in(4);
         self.say_of(Trace::Events, node, format_args!("HARMED: the feed (a file is lost: {loses_file})"));
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         host.wear.was_ever_harmed = true;
         _ = if loses_file {
             host.disk.remove_file(FileKind::Feed)
@@ -141,9 +137,9 @@ impl World {
             (2, Fault::Rollback),
         ]);
         self.say_of(Trace::Events, node, format_args!("RUINED: {fault:?} ({kind:?})"));
-        self.hosts[node.index()].wear.was_ever_harmed = true;
-        let host = &self.hosts[node.index()];
-        let cut = self.configuration().last_cut(self.grid().shard_of(node)).slot;
+        self.hosts[node].wear.was_ever_harmed = true;
+        let host = &self.hosts[node];
+        let cut = self.configuration_of(node).last_cut().slot;
         let is_ruined = match fault {
             Fault::Corruption => host.disk.flip_bit(kind),
             Fault::LostFile => host.disk.remove_file(kind),
@@ -164,7 +160,7 @@ impl World {
 
     /// Whether the node could come back from its own disk, if it stopped now.
     pub fn could_recover(&self, node: NodeId) -> bool {
-        self.end_of_log(node, &self.hosts[node.index()].disk.snapshot()).is_some()
+        self.end_of_log(node, &self.hosts[node].disk.snapshot()).is_some()
     }
 
     /// `None` if the disk is blank or damaged.

@@ -50,7 +50,7 @@ impl World {
             let (node, its, known) = (pid.node, checkpoint.image.applied_epoch, configuration.epoch);
             demand!(its <= known, Replicas, "{node:?} installs a checkpoint of epoch {its} in epoch {known}");
         }
-        match self.running(pid).store.run(*job) {
+        match self.running(pid).store.as_ref().expect("only a node has disk jobs").run(*job) {
             Ok(done) => {
                 let wait = self.half_a_job(pid.node);
                 self.deliver(pid, wait, Input::Disk(Box::new(done)));
@@ -63,7 +63,7 @@ impl World {
     /// Rule 11: the process stops. What it had not synced may or may not be there afterward.
     pub(super) fn stop_for_disk(&mut self, node: NodeId, error: &StoreError) -> Step {
         self.say_of(Trace::Events, node, format_args!("{error}"));
-        demand!(self.hosts[node.index()].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
+        demand!(self.hosts[node].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
         self.tally.reach(Probe::StoppedByDisk);
         self.clear_disk_traps(node);
         let death = self.rng.pick(&[Death::Killed, Death::PowerCut]);
@@ -71,7 +71,7 @@ impl World {
     }
 
     pub(super) fn clear_disk_traps(&mut self, node: NodeId) {
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         host.trouble.is_trapped = false;
         host.disk.fail_after(None);
         host.disk.fail_syncs(false);
@@ -79,7 +79,7 @@ impl World {
     }
 
     fn disk_use(&self, node: NodeId) -> DiskUse {
-        let disk = &self.hosts[node.index()].disk;
+        let disk = &self.hosts[node].disk;
         let parts = disk.list("parts").map_or(0, |names| names.len() as u64);
         // The spare files may take as much as the log.
         let types::Tuning { log_bytes, feed_bytes, .. } = self.parameters.tuning;
@@ -87,7 +87,7 @@ impl World {
     }
 
     fn half_a_job(&mut self, node: NodeId) -> Duration {
-        let most = (self.parameters.machines.disk_job + self.hosts[node.index()].trouble.slowness) / 2;
+        let most = (self.parameters.machines.disk_job + self.hosts[node].trouble.slowness) / 2;
         self.rng.span(most / 8, most)
     }
 }

@@ -21,7 +21,9 @@ fn micros(span: Duration) -> u64 {
 impl World {
     /// Strikes `node` now, with a fault that lasts for `span` if it is of a kind that lasts.
     pub(super) fn inflict(&mut self, fault: Fault, node: NodeId, span: Duration) -> Step {
-        if fault.destroys_data() && !self.may_harm(node) {
+        if (node.is_router() && !fault.applies_to_routers())
+            || (fault.destroys_data() && !self.may_harm(node))
+        {
             return Ok(());
         }
         self.say_of(Trace::Events, node, format_args!("FAULT: {fault:?} for {span:.2?}"));
@@ -30,12 +32,7 @@ impl World {
             Fault::Kill => self.crash_those_that_may(NodeSet::only(node), Death::Killed)?,
             Fault::PowerCut => self.crash_those_that_may(NodeSet::only(node), Death::PowerCut)?,
             Fault::Blackout => {
-                let grid = self.grid();
-                let nodes = self.rng.pick(&[
-                    grid.nodes(),
-                    grid.replicas_of(grid.shard_of(node)),
-                    self.replica_set_of(node),
-                ]);
+                let nodes = self.rng.pick(&[self.targets(), self.peers_of(node), self.replica_set_of(node)]);
                 self.crash_those_that_may(nodes, Death::PowerCut)?;
             }
             Fault::Wipe | Fault::Rollback => {
@@ -59,7 +56,7 @@ impl World {
             Fault::WallStep => self.step_wall_clock(node),
             Fault::CrashInJob | Fault::FailedSync => self.trap_disk(fault, node),
             Fault::Drain => {
-                let replicas = self.grid().replicas_of(self.grid().shard_of(node));
+                let replicas = self.peers_of(node);
                 let nodes = self.rng.weighted(&[
                     (3, NodeSet::only(node)),
                     (1, replicas),
@@ -77,10 +74,10 @@ impl World {
         Ok(())
     }
 
-    /// Begins a fault that has to be repaired.
+    /// Begins a fault that has to be ended.
     fn begin_lasting(&mut self, fault: Fault, node: NodeId, span: Duration) {
         let slot = self.parameters.slots(1);
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         let mut victims = NodeSet::only(node);
         match fault {
             Fault::Stragglers => host.sends_stragglers = true,
@@ -98,12 +95,12 @@ impl World {
             Fault::FewerReplicas => {
                 let (grid, least) = (self.grid(), self.parameters.settings.min_copies);
                 let odds = self.rng.pick(&[1, 2]);
-                victims = grid.nodes().filter(|_| self.rng.one_in(odds));
+                victims = self.targets().filter(|_| self.rng.one_in(odds));
                 victims.iter().for_each(|node| self.set_replicas(node, (grid.replicas - 1).max(least)));
             }
             Fault::Split => {
                 victims = self.replica_set_of(node);
-                let others = self.grid().nodes() - victims;
+                let others = self.grid().processes() - victims;
                 for node in victims.iter() {
                     self.change_layers(node, |it| {
                         (it.network.cut_to, it.network.cut_from) = (others, others)
@@ -111,7 +108,7 @@ impl World {
                 }
             }
             _ => {
-                let network = self.draw_network_fault(fault, self.hosts[node.index()].faults.network);
+                let network = self.draw_network_fault(fault, self.hosts[node].faults.network);
                 self.change_layers(node, |faults| faults.network = network);
             }
         }
@@ -124,12 +121,12 @@ impl World {
     /// Sets the node's layers, and says so in the trace.
     pub fn change_layers(&mut self, node: NodeId, change: impl FnOnce(&mut Faults)) {
         self.set_layers(node, change);
-        self.say_of(Trace::Events, node, format_args!("{:?}", self.hosts[node.index()].faults));
+        self.say_of(Trace::Events, node, format_args!("{:?}", self.hosts[node].faults));
     }
 
     fn draw_network_fault(&mut self, fault: Fault, mut network: NetworkFaults) -> NetworkFaults {
         let (slot, bound) = (micros(self.parameters.slots(1)), self.parameters.tuning.loss_bound);
-        let (everyone, rng) = (self.parameters.grid.nodes(), &mut self.rng);
+        let (everyone, rng) = (self.parameters.grid.processes(), &mut self.rng);
         let ways = rng.pick(&[(true, false), (false, true), (true, true)]);
         let is_stranded = rng.one_in(2);
         let mut cut = |nodes: NodeSet, (to, from): (bool, bool)| {
@@ -179,14 +176,18 @@ impl World {
     fn step_wall_clock(&mut self, node: NodeId) {
         let least = self.rng.pick(&[1_000_000, HOUR_NANOS / 1_000]);
         let step = self.rng.signed(least..=10 * HOUR_NANOS);
-        let nodes =
-            self.rng.weighted(&[(3, NodeSet::only(node)), (1, NodeSet::EMPTY), (2, self.grid().nodes())]);
+        let arbiters_odds = u32::from(self.targets() == self.grid().processes());
+        let nodes = self.rng.weighted(&[
+            (3, NodeSet::only(node)),
+            (arbiters_odds, NodeSet::EMPTY),
+            (2, self.targets()),
+        ]);
         self.step_wall_clocks(nodes, step);
     }
 
     /// Makes the wall clocks of `nodes`, or the arbiter's if there are none, lead by `step` nanoseconds.
     pub fn step_wall_clocks(&mut self, nodes: NodeSet, step: i64) {
-        nodes.iter().for_each(|node| self.hosts[node.index()].clock.wall_step = step);
+        nodes.iter().for_each(|node| self.hosts[node].clock.wall_step = step);
         if nodes.is_empty() {
             self.arbiter.clock.wall_step = step;
         }
@@ -200,7 +201,7 @@ impl World {
         if !self.may_crash(node) {
             return;
         }
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         host.trouble.is_trapped = true;
         match fault {
             Fault::FailedSync => host.disk.fail_syncs(true),
@@ -213,9 +214,15 @@ impl World {
         nodes.filter(|node| self.may_crash(node)).iter().try_for_each(|node| self.crash(node, death))
     }
 
-    /// The nodes of `node`'s replica.
-    pub fn replica_set_of(&self, node: NodeId) -> NodeSet {
+    /// Those that faults may strike in `process`'s replica set, with the routers that prefer it.
+    pub fn replica_set_of(&self, process: NodeId) -> NodeSet {
         let grid = self.grid();
-        grid.nodes().filter(|other| grid.replica_set_of(other) == grid.replica_set_of(node))
+        self.targets().filter(|other| grid.home_of(other) == grid.home_of(process))
+    }
+
+    /// All replicas of a node's shard, or for a router all routers.
+    pub fn peers_of(&self, process: NodeId) -> NodeSet {
+        let grid = self.grid();
+        if process.is_router() { grid.router_ids() } else { grid.replicas_of(grid.shard_of(process)) }
     }
 }

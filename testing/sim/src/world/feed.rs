@@ -1,14 +1,14 @@
-//! A reader of the feed, with the client's own cursors and merge. It asks whichever replica the dice choose, be that
+//! A reader of the feed, with the client's own cursors and merge. It asks whichever replica is drawn at random, be that
 //! paused, cut off or about to be evicted, and all that it is ever given must be right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use client::feed::{Change, Cursor, FeedPosition, Merge};
 use rand::Rng;
 use storage::{MemoryDisk, Store};
-use types::feed::{Call, Frontier, Reach, Reply, Stamp};
-use types::{AccountId, NodeId, ShardId, Slot};
+use types::feed::{Call, Frontier, Reach, Reply};
+use types::{AccountId, Class, NodeId, ReplicaId, ShardId, Slot};
 
 use super::{Death, World};
 use crate::checker::Expect;
@@ -20,25 +20,29 @@ pub struct FeedReader {
     merge: Merge,
     changes: Vec<Change>,
     sums: BTreeMap<AccountId, i64>,
+    /// The latest entry that any shard has shown. The reader waits for the others to get as far.
+    newest: Slot,
 }
 
 impl FeedReader {
-    pub fn new(shards: u8) -> Self {
+    pub fn new(shards: u16) -> Self {
         let from = FeedPosition::start_of(Slot(0));
         Self {
             cursors: vec![Cursor::new(from); shards.into()],
             merge: Merge::new(shards, from),
             changes: Vec::new(),
             sums: BTreeMap::new(),
+            newest: Slot(0),
         }
     }
 
     fn take(&mut self, shard: ShardId, reply: Option<Reply>) -> Step {
         let Some(Reply::Page(page)) = reply else { return Ok(()) };
         match self.cursors[shard.index()].accept(page) {
-            Ok(stretch) => self.merge.handle(shard, stretch),
+            Ok(range) => self.merge.handle(shard, range),
             Err(error) => fail!(Feed, "{shard:?}: {error}"),
         }
+        self.newest = self.newest.max(self.cursors[shard.index()].after());
         let known = self.changes.len();
         while self.merge.poll_slot(&mut self.changes).expect("a node wrote the block") {}
         for (index, change) in self.changes.iter().enumerate().skip(known) {
@@ -58,7 +62,7 @@ impl FeedReader {
 
 /// Has `store` read every file of its feed, and returns how far that then reaches.
 fn scrub(store: &Store<MemoryDisk>) -> Reach {
-    let frontier = Frontier { applied: Slot::NEVER, idle_through: Stamp::default() };
+    let frontier = Frontier { applied: Slot::NEVER };
     let mut call = Call::Scrub(Slot::NEVER);
     loop {
         match store.answer_reader(call, Some(frontier)).expect("the disk has been healed") {
@@ -78,8 +82,8 @@ impl World {
     }
 
     fn ask_feed(&self, node: NodeId, call: Call) -> Option<Reply> {
-        let process = self.hosts[node.index()].process.as_ref()?;
-        process.store.answer_reader(call, process.core.frontier()).ok()
+        let process = self.hosts[node].process.as_ref()?;
+        process.store.as_ref()?.answer_reader(call, process.core.replica()?.frontier()).ok()
     }
 
     fn reach_of(&self, node: NodeId) -> Option<Reach> {
@@ -94,8 +98,12 @@ impl World {
         for _ in self.grid().shard_ids() {
             let node = self.any_node();
             let shard = self.grid().shard_of(node);
-            let reply = self.ask_feed(node, Call::Read(self.reader.cursors[shard.index()].after()));
+            let after = self.reader.cursors[shard.index()].after();
+            let reply = self.ask_feed(node, Call::Read { after, needed: self.reader.newest });
             self.reader.take(shard, reply)?;
+            // Only a committed entry says how far a shard has got (Rule 15), so the reader asks for one.
+            let wanted = self.reader.newest;
+            self.node_mut(node).into_iter().for_each(|replica| replica.want_entry(wanted));
         }
         Ok(())
     }
@@ -108,13 +116,17 @@ impl World {
         let (grid, budget) = (self.grid(), self.parameters.tuning.feed_bytes);
         // Like `clockwork wait`, this has every replica read its files before it believes what the replica says of
         // them.
-        self.hosts.iter().flat_map(|host| &host.process).for_each(|process| _ = scrub(&process.store));
+        self.hosts
+            .iter()
+            .flat_map(|host| &host.process)
+            .flat_map(|process| &process.store)
+            .for_each(|store| _ = scrub(store));
         let reaches =
             |world: &Self| grid.nodes().iter().map(|node| world.reach_of(node)).collect::<Option<Vec<_>>>();
         let has_overflowed = |all: &[Reach]| all.iter().any(|reach| reach.bytes > budget / 4 * 3);
         self.demand("the replicas' feeds reach equally far", |world| {
             let is_level = |all: &[Reach], node: NodeId| {
-                all[node.index()].oldest == all[grid.node(0, grid.shard_of(node)).index()].oldest
+                all[node.index()].oldest == all[grid.node(ReplicaId(0), grid.shard_of(node)).index()].oldest
             };
             reaches(world)
                 .is_some_and(|all| has_overflowed(&all) || grid.nodes().iter().all(|it| is_level(&all, it)))
@@ -133,7 +145,7 @@ impl World {
         if grid.replicas > 1 && !has_overflowed(&all) && self.rng.one_in(2) {
             self.demand_silent_damage_is_repaired(&all)?;
         }
-        (0..grid.replicas).try_for_each(|replica_set| self.read_feed_again(replica_set))
+        grid.replica_ids().iter().try_for_each(|replica_set| self.read_feed_again(replica_set))
     }
 
     /// The reader has passed all that is damaged here, so only the node's own scrub can find it.
@@ -176,23 +188,36 @@ impl World {
         requests.sort_unstable();
         let repeated = requests.windows(2).find(|pair| pair[0] == pair[1]);
         demand!(repeated.is_none(), Feed, "the feed repeats {repeated:?}");
+        // Rule 13, for requests that move no money too.
+        let attempts =
+            self.checker.at_nodes.attempts().iter().filter(|it| it.outcome.class() != Class::Refused);
+        let may_have_landed: BTreeSet<_> =
+            attempts.map(|it| (it.ask.account, it.ask.id, it.ask.kind.0)).collect();
+        let refused = changes
+            .iter()
+            .filter(|it| it.kind != Change::EXPIRY)
+            .find(|it| !may_have_landed.contains(&(it.account, it.id, it.kind.0)));
+        demand!(refused.is_none(), History, "every attempt was refused, but the feed has {refused:?}");
         Ok(())
     }
 
     /// One replica's files alone must give what the reader got from all.
-    fn read_feed_again(&self, replica_set: u8) -> Step {
+    fn read_feed_again(&self, replica_set: ReplicaId) -> Step {
         let mut again = FeedReader::new(self.grid().shards);
         for shard in self.grid().shard_ids() {
             let mut last = None;
             while let after = again.cursors[shard.index()].after()
                 && last.replace(after) != Some(after)
             {
-                again.take(shard, self.ask_feed(self.grid().node(replica_set, shard), Call::Read(after)))?;
+                again.take(
+                    shard,
+                    self.ask_feed(self.grid().node(replica_set, shard), Call::Read { after, needed: after }),
+                )?;
             }
         }
         let (first, second) = (&self.reader.changes, &again.changes);
         let is_same = first.starts_with(second) || second.starts_with(first);
-        demand!(is_same, Feed, "replica {replica_set} has another feed than the reader got");
+        demand!(is_same, Feed, "{replica_set:?} has another feed than the reader got");
         Ok(())
     }
 }

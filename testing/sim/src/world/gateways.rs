@@ -1,19 +1,20 @@
-//! The shipped client's core, with streams to the nodes and an application that keeps it busy.
+//! The shipped client's core, with an application that keeps it busy.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use client::{Action, Completion, ConnectionId, Gateway, Options};
+use client::{Completion, ConnectionId, Gateway, Options};
 use rand::Rng;
 use types::{Answer, Class, Outcome, UnixTime};
 
-use super::host::{Input, Pid};
-use super::router::Line;
+use super::gateway_links::Link;
+use super::router_io::Line;
 use super::{CLUSTER, World, WorldEvent};
 use crate::checker::Checker;
 use crate::clock::{Clock, true_time};
 use crate::failure::Step;
 use crate::parameters::Parameters;
+use crate::probe::Probe;
 use crate::random_source::RandomSource;
 use crate::workload::Ask;
 
@@ -36,20 +37,20 @@ pub enum Purpose {
 pub enum GatewayEvent {
     Request(Box<Ask>, Purpose),
     Bytes(ConnectionId, Vec<u8>),
+    Datagram(ConnectionId, Vec<u8>),
     Closed(ConnectionId),
     Timer,
 }
 
 /// One gateway's machine.
-struct GatewayHost {
+pub struct GatewayHost {
     /// A request's token is its number in the history, and its purpose.
-    core: Gateway<(usize, Purpose)>,
+    pub(super) core: Gateway<(usize, Purpose)>,
     clock: Clock,
-    /// The process that took each open connection, if any did.
-    peers: BTreeMap<ConnectionId, Option<Pid>>,
+    pub(super) links: BTreeMap<ConnectionId, Link>,
     latency: Duration,
     /// Its streams carry nothing until then. As that only grows, they stay in order.
-    stalled_until: Duration,
+    pub(super) stalled_until: Duration,
     next_timer: Duration,
 }
 
@@ -67,7 +68,7 @@ impl Gateways {
             GatewayHost {
                 core: Gateway::new(CLUSTER, parameters.grid, options, rng.random()),
                 clock: Clock::draw(rng),
-                peers: BTreeMap::new(),
+                links: BTreeMap::new(),
                 latency: rng.about(parameters.machines.latency),
                 stalled_until: Duration::ZERO,
                 next_timer: Duration::MAX,
@@ -85,6 +86,16 @@ impl World {
     /// Turns the stream of new requests on or off.
     pub fn set_traffic(&mut self, is_sending: bool) {
         self.gateways.is_sending = is_sending;
+    }
+
+    /// Where each gateway with unfinished requests sends them, for a failure's message.
+    pub(super) fn describe_gateways(&self) -> String {
+        let busy =
+            self.gateways.stations.iter().enumerate().filter(|(_, it)| it.core.outstanding() > 0).take(8);
+        busy.map(|(number, it)| {
+            format!("\n  gateway {number}: {} requests for {:?}", it.core.outstanding(), it.core.active())
+        })
+        .collect()
     }
 
     /// How many requests of any purpose have not come to their end.
@@ -130,7 +141,7 @@ impl World {
         let gateway = self.any_gateway();
         let station = &mut self.gateways.stations[gateway as usize];
         station.stalled_until = station.stalled_until.max(self.now + span);
-        let reset: Vec<_> = station.peers.keys().copied().filter(|_| self.rng.one_in(3)).collect();
+        let reset: Vec<_> = station.links.keys().copied().filter(|_| self.rng.one_in(3)).collect();
         reset.into_iter().for_each(|connection| self.reset_line(Line { gateway, connection }));
     }
 
@@ -148,7 +159,12 @@ impl World {
         match gateway_event {
             GatewayEvent::Timer if station.next_timer != self.now => return Ok(()),
             GatewayEvent::Timer => station.next_timer = Duration::MAX,
-            GatewayEvent::Bytes(connection, bytes) => station.core.handle_bytes(now, connection, &bytes),
+            GatewayEvent::Bytes(connection, bytes) => {
+                station.receive_bytes(now, Line { gateway, connection }, &bytes)?
+            }
+            GatewayEvent::Datagram(connection, mut datagram) => {
+                station.receive_datagram(now, Line { gateway, connection }, &mut datagram)?
+            }
             GatewayEvent::Closed(connection) => station.core.handle_closed(now, connection, "reset"),
             GatewayEvent::Request(ask, purpose) => {
                 let number = self.checker.at_gateways.begin(self.now, gateway, (*ask).clone());
@@ -169,54 +185,28 @@ impl World {
         let station = &mut self.gateways.stations[index];
         station.core.advance(station.clock.monotonic(self.now));
         while let Some(action) = self.gateways.stations[index].core.poll_action() {
-            self.open_or_close(gateway, action);
+            self.open_or_close(gateway, action)?;
         }
-        let mut written = Vec::new();
-        self.gateways.stations[index].core.poll_output(|connection, bytes| {
-            written.push((Line { gateway, connection }, bytes.to_vec()));
-            bytes.len()
-        });
-        written.into_iter().for_each(|(line, bytes)| self.send_to_node(line, bytes));
+        let station = &mut self.gateways.stations[index];
+        if station.core.awaits_send_window()
+            && station.core.active().is_some_and(|it| !station.core.period(it).is_zero())
+        {
+            self.tally.reach(Probe::WaitedForSendWindow);
+        }
+        let (sent, deadline) = station.send(station.clock.monotonic(self.now));
+        sent.into_iter()
+            .for_each(|(connection, event)| self.send_to_node(Line { gateway, connection }, event));
         while let Some(completion) = self.gateways.stations[index].core.poll_completion() {
             self.complete(completion)?;
         }
 
         let station = &mut self.gateways.stations[index];
-        let next = station.clock.when(station.core.next_deadline()).max(self.now + Duration::from_micros(1));
+        let next = station.clock.when(deadline).max(self.now + Duration::from_micros(1));
         if next < station.next_timer {
             station.next_timer = next;
             self.event_queue.add(next, WorldEvent::AtGateway(gateway, GatewayEvent::Timer));
         }
         Ok(())
-    }
-
-    fn open_or_close(&mut self, gateway: u32, action: Action) {
-        match action {
-            Action::Connect(connection) => {
-                let peer = self.pid_of(connection.node);
-                self.gateways.stations[gateway as usize].peers.insert(connection, peer);
-            }
-            Action::Close(connection) => {
-                if let Some(Some(pid)) = self.gateways.stations[gateway as usize].peers.remove(&connection) {
-                    self.deliver(
-                        pid,
-                        self.stream_delay(gateway),
-                        Input::HungUp(Line { gateway, connection }),
-                    );
-                }
-            }
-        }
-    }
-
-    /// A machine that does not know the connection resets it. One without power says nothing.
-    fn send_to_node(&mut self, line: Line, bytes: Vec<u8>) {
-        let node = line.connection.node;
-        let peer = self.gateways.stations[line.gateway as usize].peers[&line.connection];
-        match self.pid_of(node).filter(|&pid| Some(pid) == peer) {
-            Some(pid) => self.deliver(pid, self.stream_delay(line.gateway), Input::FromGateway(line, bytes)),
-            None if self.hosts[node.index()].has_power => self.reset_line(line),
-            None => {}
-        }
     }
 
     fn complete(&mut self, completion: Completion<(usize, Purpose)>) -> Step {
@@ -225,7 +215,7 @@ impl World {
         let expect = self.checker.expect;
         let attempt = self.checker.at_gateways.end(self.now, number, node, answer)?;
         Checker::note_outcome(expect, attempt)?;
-        let ask = attempt.ask.clone();
+        let (ask, shard) = (attempt.ask.clone(), attempt.shard);
         self.workload.note(&ask, outcome);
         self.gateways.unfinished[purpose as usize] -= 1;
 
@@ -237,9 +227,7 @@ impl World {
             }
             Purpose::Settlement | Purpose::Proof if is_passing => self.submit(rest, ask, purpose),
             Purpose::Proof if outcome.class() == Class::Refused => {
-                let ask = self
-                    .workload
-                    .proof(self.configuration().shard_map().shard_for(ask.account), self.gateways_time());
+                let ask = self.workload.proof(shard, self.gateways_time());
                 // A rest would make the new ID too old for a short retry window.
                 self.submit(Duration::ZERO, ask, purpose);
             }
@@ -252,7 +240,11 @@ impl World {
         self.rng.random_range(0..self.parameters.traffic.gateways)
     }
 
-    fn stream_delay(&self, gateway: u32) -> Duration {
+    pub(super) fn gateway_host(&mut self, gateway: u32) -> &mut GatewayHost {
+        &mut self.gateways.stations[gateway as usize]
+    }
+
+    pub(super) fn stream_delay(&self, gateway: u32) -> Duration {
         let station = &self.gateways.stations[gateway as usize];
         station.stalled_until.saturating_sub(self.now) + station.latency
     }

@@ -1,19 +1,22 @@
 //! A machine, and the lives of the process on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::{CallId, Config, Node, Now, TransferReply, TransferRequest};
 use rand::Rng;
+use router::ForwarderConfig;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
 use types::fault_injection::{ClockLayer, Faults, NetworkLayer};
-use types::{ArbiterReply, Grid, NodeId, Point, Settings, ShardId, Slot};
+use types::{ArbiterReply, Grid, NodeId, Point, Settings, ShardId, Slot, Ticket};
 
+use super::by_process::ByProcess;
 use super::controls::LinkFaults;
 use super::damage::Wear;
 use super::disk::DiskTrouble;
 use super::nemesis::FaultTrigger;
-use super::router::{Line, Router};
+use super::router_io::Line;
+use super::sessions::{LineEvent, Router};
 use super::{CLUSTER, World, WorldEvent};
 use crate::Trace;
 use crate::checker::HeardClocks;
@@ -22,9 +25,10 @@ use crate::event_queue::EventQueue;
 use crate::failure::Step;
 use crate::parameters::Parameters;
 use crate::random_source::RandomSource;
+use crate::workload::Ask;
 
-/// One life of a node. What was meant for an earlier life never reaches a later one, except for datagrams.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// One life of a node or a router. What was meant for an earlier life never reaches a later one, except for datagrams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pid {
     pub node: NodeId,
     life: u32,
@@ -49,12 +53,14 @@ pub struct Host {
     pub sends_stragglers: bool,
     /// Its datagrams are lost from this size on.
     pub black_hole: Option<usize>,
-    /// Its process loses the core for up to this long, after one turn in two.
+    /// Its process loses the core for up to this long, after one iteration in two.
     pub starvation: Option<Duration>,
     /// Its process stands still for this long whenever it begins an epoch.
     pub stall_at_epochs: Option<Duration>,
-    /// Its links to the other nodes, by node.
-    pub links: Vec<LinkFaults>,
+    /// Its links to the other machines.
+    pub links: ByProcess<LinkFaults>,
+    /// Each router's attempts that any life of its replica has taken (Rule 13).
+    pub attempts_taken: BTreeSet<(Pid, u64)>,
     pub reaches_arbiter: bool,
     pub has_power: bool,
     /// How many replicas its cluster file has.
@@ -65,25 +71,27 @@ pub struct Host {
     lives: u32,
 }
 
-/// Something that waits for a process's next turn.
+/// Something that waits for a process's next iteration.
 pub enum Input {
-    Datagram(NodeId, Vec<u8>),
+    Datagram(Pid, Vec<u8>),
     Disk(Box<Done>),
     Arbiter(Box<ArbiterReply>),
     Call(Pid, CallId, TransferRequest),
     Reply(CallId, Option<Box<TransferReply>>),
-    FromGateway(Line, Vec<u8>),
-    HungUp(Line),
-    /// A read that the scenario puts to this very node.
+    FromGateway(Line, LineEvent),
+    /// A request that the sessions have admitted from this gateway reaches the core.
+    Admitted(u32, Ticket, Box<Ask>),
+    /// A read that the scenario puts to this very process.
     Examination,
 }
 
-/// A node's core, with what its driver keeps.
+/// The core of a node or a router, with what its driver keeps.
 pub struct Process {
     pub pid: Pid,
     pub started: Duration,
-    pub core: Node,
-    pub store: Store<MemoryDisk>,
+    pub core: router::Process,
+    /// A router on its own has none.
+    pub store: Option<Store<MemoryDisk>>,
     pub clock_layer: ClockLayer,
     pub network_layer: NetworkLayer,
     pub router: Router,
@@ -91,20 +99,29 @@ pub struct Process {
     /// For each call that has come in: who made it, and what they call it.
     pub callers: BTreeMap<CallId, (Pid, CallId)>,
     pub calls_taken: u64,
-    /// The one entry of the world's agenda that counts as its next turn.
+    /// The one entry of the world's event queue that counts as its next iteration.
     pub next_iteration: Duration,
-    /// It is in its last turn, or paused, until then.
+    /// It is in its last iteration, or paused, until then.
     pub busy_until: Duration,
-    /// The clock readings of a turn that a pause has cut in two.
+    /// The clock readings of an iteration that a pause has cut in two.
     pub interrupted: Option<Now>,
     pub fault_trigger: Option<FaultTrigger>,
     /// Whether it has begun an epoch and has not been told of its eviction since.
     pub is_member: bool,
     pub applied: Point,
+    /// How many commands its sequencer was last seen to have answered.
+    pub answered: u64,
     /// The last slots that it was seen to have closed and confirmed.
     pub closed: Option<Slot>,
     pub confirmed: Option<Slot>,
     pub heard: HeardClocks,
+}
+
+impl Process {
+    /// Its replica, for an input that only a node gets.
+    pub fn replica(&mut self) -> &mut Node {
+        self.core.replica_mut().expect("it is a node")
+    }
 }
 
 impl Host {
@@ -119,7 +136,8 @@ impl Host {
             black_hole: None,
             starvation: None,
             stall_at_epochs: None,
-            links: vec![LinkFaults::default(); parameters.grid.size()],
+            links: ByProcess::new(parameters.grid, |_| LinkFaults::default()),
+            attempts_taken: BTreeSet::new(),
             reaches_arbiter: true,
             has_power: true,
             replicas: parameters.grid.replicas,
@@ -142,22 +160,25 @@ impl World {
             return Ok(());
         }
         self.say_of(Trace::Events, node, format_args!("STARTS"));
-        let store = match self.open_store(node, self.hosts[node.index()].disk.clone()) {
+        let store = match (!node.is_router())
+            .then(|| self.open_store(node, self.hosts[node].disk.clone()))
+            .transpose()
+        {
             Ok(store) => store,
             Err(error) => return self.stop_for_disk(node, &error),
         };
-        let config = self.config(node);
-        let host = &mut self.hosts[node.index()];
+        let core = self.new_core(node);
+        let host = &mut self.hosts[node];
         (host.lives, host.has_power) = (host.lives + 1, true);
         let pid = Pid { node, life: host.lives };
         host.process = Some(Process {
             pid,
             started: self.now,
-            core: Node::new(config, host.steady_now(self.now)),
+            core,
             store,
             clock_layer: ClockLayer::new(self.rng.random()),
             network_layer: NetworkLayer::new(self.rng.random()),
-            router: Router::default(),
+            router: Router::new(&self.parameters, node),
             inbox: EventQueue::new(),
             callers: BTreeMap::new(),
             calls_taken: 0,
@@ -167,11 +188,13 @@ impl World {
             fault_trigger: None,
             is_member: false,
             applied: Point::default(),
+            answered: 0,
             closed: None,
             confirmed: None,
             heard: HeardClocks::default(),
         });
         self.set_layers(node, |_| ());
+        self.find_paths(node);
         self.wake(pid, self.now);
         Ok(())
     }
@@ -179,10 +202,13 @@ impl World {
     /// Ends the node's process, if it runs.
     pub fn stop(&mut self, node: NodeId, death: Death) {
         self.say_of(Trace::Events, node, format_args!("ENDS: {death:?}"));
-        if let Some(status) = self.status(node) {
-            self.tally.add_counters(&status.counters);
+        if let Some(Process { core, router, .. }) = &self.hosts[node].process {
+            self.tally.add_session_counters(&router.stats());
+            core.replica().into_iter().for_each(|replica| self.tally.add_counters(replica.counters()));
+            self.tally.add_router_counters(&core.forwarder().status().counters);
         }
-        let host = &mut self.hosts[node.index()];
+        self.checker.slot_clocks.forget(node);
+        let host = &mut self.hosts[node];
         let process = host.process.take();
         if death == Death::PowerCut {
             host.disk.crash();
@@ -195,65 +221,76 @@ impl World {
 
     /// Makes the node's ledger run out of memory at once, so that it answers otherwise than its peers.
     pub fn break_ledger(&mut self, node: NodeId) {
-        self.hosts[node.index()].ledger_settings.account_memory = 100;
+        self.hosts[node].ledger_settings.account_memory = 100;
     }
 
-    /// The operator's command, to every node that runs. Returns whether the nodes' testimony allowed it.
+    /// The operator's command, to every replica that runs. Returns whether their testimony allowed it.
     pub fn accept_loss(&mut self, shard: ShardId) -> bool {
         let grid = self.grid();
-        let running = (0..)
-            .map(NodeId)
-            .zip(&mut self.hosts)
-            .filter_map(|(node, host)| Some((node, host.process.as_mut()?)));
-        let testimonies = running.map(|(node, process)| (node, process.core.testify())).collect();
-        let decision = protocol::recover::accept_loss(shard, grid.replicas_of(shard), &testimonies);
+        let testify = |replica| Some((replica, self.node_mut(grid.node(replica, shard))?.testify()));
+        let testimonies = grid.replica_ids().iter().filter_map(testify).collect();
+        let decision = protocol::recover::accept_loss(shard, grid.replica_ids(), &testimonies);
         self.say(Trace::Events, format_args!("== the operator accepts the loss of {shard:?}: {decision:?}"));
         let Ok((consent, _)) = decision else { return false };
-        for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
-            process.core.accept_loss(consent);
+        for node in grid.replicas_of(shard).iter() {
+            self.node_mut(node).into_iter().for_each(|replica| replica.accept_loss(consent));
         }
         true
     }
 
-    /// Asks the node to leave, if it runs.
+    /// Asks the process to leave, if it runs.
     pub fn drain(&mut self, node: NodeId) {
-        self.hosts[node.index()].process.iter_mut().for_each(|process| process.core.drain());
+        let now = self.hosts[node].steady_now(self.now);
+        self.hosts[node].process.iter_mut().for_each(|process| process.core.drain(now));
     }
 
-    /// Changes the node's cluster file, which a running process follows.
+    /// Changes the machine's cluster file, which a running process follows.
     pub fn set_replicas(&mut self, node: NodeId, replicas: u8) {
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         host.replicas = replicas;
         host.process.iter_mut().for_each(|process| process.core.set_replicas(replicas));
+        self.find_paths(node);
+    }
+
+    /// Tells the process how large its datagrams may be.
+    fn find_paths(&mut self, node: NodeId) {
+        let (others, bytes) =
+            (self.grid().processes().without(node), self.parameters.machines.datagram_bytes);
+        if let Some(process) = &mut self.hosts[node].process {
+            others.iter().for_each(|other| process.core.set_datagram_bytes(other, bytes));
+        }
     }
 
     /// Opens `disk` as the node's data folder.
     pub(super) fn open_store(&self, node: NodeId, disk: MemoryDisk) -> Result<Store<MemoryDisk>, StoreError> {
         let identity = Identity { cluster: CLUSTER, node, shard: self.grid().shard_of(node) };
-        let settings = self.hosts[node.index()].ledger_settings;
+        let settings = self.hosts[node].ledger_settings;
         Store::open(disk, identity, settings, self.parameters.tuning, ledger::Memory::default())
     }
 
-    fn config(&mut self, me: NodeId) -> Config {
+    fn new_core(&mut self, me: NodeId) -> router::Process {
         let Parameters { grid, settings, tuning, machines, .. } = self.parameters;
-        // A node that has been removed can only start from an old file.
-        let replicas = self.hosts[me.index()].replicas.max(grid.replica_set_of(me) + 1);
-        let grid = Grid { replicas, ..grid };
-        Config {
-            cluster: CLUSTER,
-            grid,
-            me,
-            settings,
-            tuning,
-            datagram_bytes: vec![machines.datagram_bytes; grid.size()],
-            receive_buffer_bytes: machines.receive_buffer_bytes,
-            seed: self.rng.random(),
+        let (host, seed, receive_buffer_bytes) =
+            (&self.hosts[me], self.rng.random(), machines.receive_buffer_bytes);
+        let now = host.steady_now(self.now);
+        if me.is_router() {
+            let grid = Grid { replicas: host.replicas, ..grid };
+            return router::Process::router(
+                ForwarderConfig { grid, me, settings, tuning, receive_buffer_bytes, seed },
+                now,
+            );
         }
+        // A node that has been removed can only start from an old file.
+        let grid = Grid { replicas: host.replicas.max(grid.replica_of(me).0 + 1), ..grid };
+        router::Process::node(
+            Config { cluster: CLUSTER, grid, me, settings, tuning, receive_buffer_bytes, seed },
+            now,
+        )
     }
 
     /// Changes what the node's clock layer and network layer do, in this life and in later ones.
     pub(super) fn set_layers(&mut self, node: NodeId, change: impl FnOnce(&mut Faults)) {
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         change(&mut host.faults);
         host.clock.set_faults(host.faults.clock, self.now);
         if let Some(process) = &mut host.process {
@@ -275,7 +312,7 @@ impl World {
         }
     }
 
-    /// Makes sure that the process takes a turn at `at`, or as soon after as it can.
+    /// Makes sure that the process takes an iteration at `at`, or as soon after as it can.
     pub(super) fn wake(&mut self, pid: Pid, at: Duration) {
         let at = at.max(self.now);
         let Some(process) = self.process(pid) else { return };
@@ -288,7 +325,7 @@ impl World {
 
     /// Stops the process for `span` from now, in place of any earlier pause.
     pub fn pause(&mut self, node: NodeId, span: Duration) {
-        if let Some(process) = &mut self.hosts[node.index()].process {
+        if let Some(process) = &mut self.hosts[node].process {
             (process.busy_until, process.next_iteration) = (self.now + span, Duration::MAX);
             let pid = process.pid;
             self.wake(pid, self.now);
@@ -297,12 +334,12 @@ impl World {
 
     /// Pauses the whole machine, whose monotonic clock stands still with it.
     pub fn suspend(&mut self, node: NodeId, span: Duration) {
-        self.hosts[node.index()].clock.stand_still(self.now, span);
+        self.hosts[node].clock.stand_still(self.now, span);
         self.pause(node, span);
     }
 
     /// Has the node lose its core for up to `longest` at a time, or ends that.
     pub fn starve(&mut self, node: NodeId, longest: Option<Duration>) {
-        self.hosts[node.index()].starvation = longest;
+        self.hosts[node].starvation = longest;
     }
 }

@@ -1,12 +1,12 @@
-//! One turn of a node's loop, as its real driver takes it: inputs, `advance`, outputs.
+//! One iteration of a node's loop, as its real driver takes it: inputs, `advance`, outputs.
 //!
 //! A pause or a crash can strike between any two outputs. So a frame may reach some members and not others,
 //! and a process may wake up to act on what it decided long ago.
 
 use std::time::Duration;
 
-use protocol::{Action, Event, Fatal, Now};
-use types::{AccountId, Moment, NodeId};
+use protocol::{Action, Event, Fatal, Node, Now};
+use types::{Moment, NodeId};
 
 use super::host::{Input, Pid, Process};
 use super::{Death, Observation, World};
@@ -16,7 +16,6 @@ use crate::failure::{Step, demand, fail};
 use crate::parameters::Machines;
 use crate::probe::Probe;
 use crate::random_source::RandomSource;
-use crate::workload::Ask;
 
 impl World {
     pub(super) fn run_iteration(&mut self, pid: Pid) -> Step {
@@ -32,24 +31,33 @@ impl World {
 
         let clocks = self.read_clocks(pid);
         self.take_inputs(pid, clocks)?;
+        self.advance_sessions(pid)?;
+        // What they have just admitted may reach the core at once.
+        self.take_inputs(pid, clocks)?;
+        self.note_slot_clock(pid, clocks)?;
         let (deadline, applying) = self.advance_core(pid, clocks);
+        self.note_slot_clock(pid, clocks)?;
         self.note_applied(pid)?;
-        self.judge_slots(pid, clocks)?;
+        self.check_slots(pid, clocks)?;
         if self.loses_its_core(pid, clocks) {
             return Ok(());
         }
         self.give_outputs(pid, clocks)?;
         if self.process(pid).is_some_and(|process| process.core.has_drained()) {
+            if pid.node.is_router() {
+                self.tally.reach(Probe::RouterDrained);
+            }
             return self.crash(pid.node, Death::Killed);
         }
 
         let (clock, length) =
-            (self.hosts[pid.node.index()].clock, self.rng.about(self.parameters.machines.iteration));
+            (self.hosts[pid.node].clock, self.rng.about(self.parameters.machines.iteration));
         let Some(process) = self.process(pid) else { return Ok(()) };
         process.busy_until = process.busy_until.max(now + length + applying);
         let deadline =
             clock.when(process.network_layer.next_deadline().map_or(deadline, |held| held.min(deadline)));
-        let next = process.inbox.next_due().map_or(deadline, |input| input.min(deadline));
+        let next =
+            process.inbox.next_due().map_or(deadline, |input| input.min(deadline)).min(process.router.due);
         process.next_iteration = Duration::MAX;
         self.wake(pid, next);
         Ok(())
@@ -61,8 +69,13 @@ impl World {
         let mut rng = RandomSource::new(self.now.as_nanos() as u64);
         let mut steps = 1..most_steps.map_or(u64::MAX, |most| rng.spread(1..=most + 1));
         let process = self.running(pid);
-        let decided =
-            |process: &Process| process.core.ledger().map_or(0, |ledger| ledger.stats().idempotency_entries);
+        let decided = |process: &Process| {
+            process
+                .core
+                .replica()
+                .and_then(Node::ledger)
+                .map_or(0, |ledger| ledger.stats().idempotency_entries)
+        };
         let before = decided(process);
         let deadline = process.core.advance(clocks, || steps.next().is_some());
         (deadline, command * decided(process).saturating_sub(before) as u32)
@@ -75,7 +88,7 @@ impl World {
 
     /// A starved process is often paused between deciding and acting.
     fn loses_its_core(&mut self, pid: Pid, clocks: Now) -> bool {
-        let starvation = self.hosts[pid.node.index()].starvation;
+        let starvation = self.hosts[pid.node].starvation;
         let Some(longest) = starvation.filter(|_| self.rng.one_in(2)) else { return false };
         let span = self.rng.span(longest / 2, longest);
         self.running(pid).interrupted = Some(clocks);
@@ -84,7 +97,7 @@ impl World {
     }
 
     fn read_clocks(&mut self, pid: Pid) -> Now {
-        let steady = self.hosts[pid.node.index()].steady_now(self.now);
+        let steady = self.hosts[pid.node].steady_now(self.now);
         let slot_clock_error = self.running(pid).clock_layer.error(steady.monotonic);
         self.note_own_clock(pid, steady.wall);
         Now { slot_clock_error, ..steady }
@@ -97,7 +110,6 @@ impl World {
             return Ok(());
         }
         while let Some((_, input)) = self.running(pid).inbox.take_due(now) {
-            let core = &mut self.running(pid).core;
             match input {
                 Input::Datagram(from, datagram) => match buffer_left.checked_sub(datagram.len()) {
                     Some(left) => {
@@ -106,16 +118,18 @@ impl World {
                     }
                     None => self.tally.reach(Probe::ReceiveBufferOverflowed),
                 },
-                Input::Disk(done) => core.handle_disk(clocks, *done),
+                Input::Disk(done) => self.running(pid).replica().handle_disk(clocks, *done),
                 Input::Arbiter(reply) => {
                     self.note_arbiters_clock(pid, &reply);
-                    self.running(pid).core.handle_arbiter(clocks, *reply)
+                    self.running(pid).replica().handle_arbiter(clocks, *reply)
                 }
-                Input::Reply(call, reply) => core.handle_reply(clocks, call, reply.map(|reply| *reply)),
+                Input::Reply(call, reply) => {
+                    self.running(pid).replica().handle_reply(clocks, call, reply.map(|reply| *reply))
+                }
                 Input::Call(caller, call, request) => self.receive_call(pid, clocks, (caller, call), request),
-                Input::FromGateway(line, bytes) => self.receive_from_gateway(pid, line, &bytes)?,
-                Input::HungUp(line) => self.running(pid).router.hang_up(line),
-                Input::Examination => self.hand_to_core(pid, None, Ask::read(AccountId(0))),
+                Input::FromGateway(line, event) => self.handle_line_event(pid, line, event)?,
+                Input::Admitted(gateway, ticket, ask) => self.hand_to_core(pid, gateway, Some(ticket), &ask),
+                Input::Examination => self.take_examination(pid)?,
             }
         }
         Ok(())
@@ -123,13 +137,14 @@ impl World {
 
     fn give_outputs(&mut self, pid: Pid, clocks: Now) -> Step {
         let mut was_member = self.running(pid).is_member;
-        while let Some(action) = self.running(pid).core.poll_action() {
+        while let Some(action) = self.running(pid).core.replica_mut().and_then(Node::poll_action) {
             self.act(pid, clocks, action)?;
             if !self.goes_on(pid, clocks)? {
                 return Ok(());
             }
             was_member |= self.running(pid).is_member;
         }
+        self.check_sequencer(pid, was_member)?;
         let mut datagram = Vec::new();
         while let Some(to) = self.running(pid).core.poll_datagram(clocks, &mut datagram) {
             Self::demand_true_clock(pid, clocks, &datagram)?;
@@ -139,12 +154,21 @@ impl World {
             }
         }
         while let Some((to, datagram)) = self.running(pid).network_layer.poll_delayed(clocks.monotonic) {
-            self.deliver_datagram(pid.node, to, datagram);
+            self.deliver_datagram(pid, to, datagram);
         }
-        self.give_answers(pid, was_member)
+        self.give_answers(pid)
     }
 
-    /// Counts one output against the process's fuse, and tells whether the turn goes on.
+    /// A sequencer answers commands only as a member (Rule 8).
+    fn check_sequencer(&mut self, pid: Pid, was_member: bool) -> Step {
+        let process = self.running(pid);
+        let answered = process.core.replica().map_or(0, |replica| replica.counters().applied);
+        let has_answered = std::mem::replace(&mut process.answered, answered) != answered;
+        demand!(was_member || !has_answered, Membership, "{:?} decided requests, but is no member", pid.node);
+        Ok(())
+    }
+
+    /// Counts one output against the process's fault trigger, and tells whether the iteration goes on.
     fn goes_on(&mut self, pid: Pid, clocks: Now) -> Step<bool> {
         if let Some(fault_trigger) = self
             .process(pid)
@@ -162,10 +186,7 @@ impl World {
     fn act(&mut self, pid: Pid, clocks: Now, action: Action) -> Step {
         match action {
             Action::Disk(job) => self.queue_job(pid, job),
-            Action::Arbiter(request) => {
-                self.judge_proposal(pid, &request)?;
-                self.ask_arbiter(pid, clocks, request)
-            }
+            Action::Arbiter(request) => self.ask_arbiter(pid, clocks, request),
             Action::Call { call, to, request } => self.send_call(pid, clocks, (to, call), request),
             Action::Reply { call, reply } => self.send_reply(pid, clocks, call, reply)?,
             Action::Discard(_) => {}
@@ -184,14 +205,14 @@ impl World {
         match event {
             Event::Began { .. } => {
                 process.is_member = true;
-                self.hosts[pid.node.index()].wear.note_admitted(started);
-                if let Some(span) = self.hosts[pid.node.index()].stall_at_epochs {
+                self.hosts[pid.node].wear.note_admitted(started);
+                if let Some(span) = self.hosts[pid.node].stall_at_epochs {
                     self.pause(pid.node, span);
                 }
             }
             Event::Evicted { .. } | Event::Drained { .. } => process.is_member = false,
             Event::Damaged { .. } | Event::Corruption { .. } | Event::FeedDamaged { .. } => {
-                let has_cause = self.hosts[pid.node.index()].wear.was_ever_harmed;
+                let has_cause = self.hosts[pid.node].wear.was_ever_harmed;
                 demand!(has_cause, Alarms, "{:?} was never harmed, but: {event}", pid.node);
             }
             _ => {}
@@ -211,13 +232,18 @@ impl World {
         demand!(self.checker.expect == Expect::LostAnswers, Alarms, "{name} stopped: {fatal}");
         self.tally.reach(Probe::Forked);
         self.stop(node, Death::Killed);
-        self.hosts[node.index()].disk.wipe();
+        self.hosts[node].disk.wipe();
         self.start(node)
     }
 
     fn note_applied(&mut self, pid: Pid) -> Step {
         let process = self.running(pid);
-        let Some(ledger) = process.core.ledger().filter(|ledger| ledger.applied() != process.applied) else {
+        let Some(ledger) = process
+            .core
+            .replica()
+            .and_then(Node::ledger)
+            .filter(|ledger| ledger.applied() != process.applied)
+        else {
             return Ok(());
         };
         let (epoch, point) = (ledger.applied_epoch(), ledger.applied());

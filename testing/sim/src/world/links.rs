@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use protocol::transport::session::LONG_DATAGRAMS_LOST;
 use protocol::{CallId, Now, TransferReply, TransferRequest};
 use types::NodeId;
 
-use super::host::{Input, Pid};
+use super::host::{Host, Input, Pid};
 use super::{World, WorldEvent};
 use crate::Trace;
+use crate::checker::Expect;
 use crate::failure::{Step, demand, fail};
+use crate::probe::Probe;
 
 impl World {
     /// The time that one message takes from one machine to another.
@@ -20,36 +23,66 @@ impl World {
         let (bytes, most) = (datagram.len(), self.parameters.machines.datagram_bytes);
         demand!(bytes <= most, Messages, "a datagram has {bytes} bytes, where {most} fit");
         self.fingerprint = self.fingerprint.then(datagram);
-        let host = &mut self.hosts[pid.node.index()];
-        if host.black_hole.is_some_and(|least| bytes >= least) || host.links[to.index()].drops(bytes) {
+        let host = &mut self.hosts[pid.node];
+        if host.links[to].is_recorded {
+            self.recorded_datagrams.push((pid, to, datagram.to_vec()));
+        }
+        if host.black_hole.is_some_and(|least| bytes >= least) || host.links[to].drops(bytes) {
             return Ok(());
         }
         if host.sends_stragglers && self.rng.one_in(20) {
             let delay = self.rng.span(self.parameters.slots(1), self.parameters.fault_schedule.longest);
-            self.after(delay, WorldEvent::Straggler { from: pid.node, to, datagram: datagram.to_vec() });
+            self.after(delay, WorldEvent::Straggler { from: pid, to, datagram: datagram.to_vec() });
         }
         if self.running(pid).network_layer.send(clocks.monotonic, to, datagram) {
-            self.deliver_datagram(pid.node, to, datagram.to_vec());
+            self.deliver_datagram(pid, to, datagram.to_vec());
         }
         Ok(())
     }
 
-    pub(super) fn deliver_datagram(&mut self, from: NodeId, to: NodeId, datagram: Vec<u8>) {
+    pub fn has_recorded_datagrams(&self) -> bool {
+        !self.recorded_datagrams.is_empty()
+    }
+
+    /// Has every datagram that was recorded arrive once more, in order.
+    pub fn replay_datagrams(&mut self) {
+        for (from, to, datagram) in std::mem::take(&mut self.recorded_datagrams) {
+            self.deliver_datagram(from, to, datagram);
+        }
+    }
+
+    pub(super) fn deliver_datagram(&mut self, sender: Pid, to: NodeId, datagram: Vec<u8>) {
+        let from = sender.node;
         if let Some(pid) = self.pid_of(to) {
             // A link that is in good order keeps its datagrams in order, so each has a latency of its own.
             let share = 8 + u32::from(from.0 * 3 % 9 + to.0) % 9;
             let delay = self.parameters.machines.latency * share / 16 + self.link_faults(from, to).delay;
-            self.deliver(pid, delay, Input::Datagram(from, datagram));
+            self.deliver(pid, delay, Input::Datagram(sender, datagram));
         }
     }
 
-    pub(super) fn receive_datagram(&mut self, pid: Pid, clocks: Now, from: NodeId, datagram: &[u8]) -> Step {
+    pub(super) fn receive_datagram(&mut self, pid: Pid, clocks: Now, sender: Pid, datagram: &[u8]) -> Step {
+        let (from, to) = (sender.node, pid.node);
         if !self.running(pid).network_layer.can_hear(clocks.monotonic, from) {
             return Ok(());
         }
-        self.note_clock_in(pid, datagram);
-        if let Err(malformed) = self.running(pid).core.handle_datagram(clocks, from, datagram) {
-            fail!(Messages, "{:?} cannot read a datagram of {from:?}: {malformed}", pid.node);
+        self.note_clock_in(pid, from, datagram);
+        let Host { process, attempts_taken, .. } = &mut self.hosts[to];
+        let core = &mut process.as_mut().expect("it is this process's iteration").core;
+        let known = core.replica().map_or(0, |replica| replica.new_attempts().len());
+        let verdict = core.handle_datagram(clocks, from, datagram);
+        if let Err(malformed) = verdict {
+            demand!(
+                malformed == LONG_DATAGRAMS_LOST,
+                Messages,
+                "{to:?} cannot read a datagram of {from:?}: {malformed}"
+            );
+            demand!(self.checker.expect != Expect::Calm, Calm, "{to:?} gives up on {from:?}: {malformed}");
+            self.tally.reach(Probe::SessionLostLongDatagrams);
+        }
+        for &attempt in core.replica().map_or(&[][..], |replica| &replica.new_attempts()[known..]) {
+            let is_new = attempts_taken.insert((sender, attempt));
+            demand!(is_new, TakenOnce, "{to:?} has taken attempt {attempt} of {sender:?} again");
         }
         Ok(())
     }
@@ -89,7 +122,7 @@ impl World {
 
     /// Loses every datagram that the node sends, until the world is healed. Its calls and replies still pass.
     pub fn lose_datagrams_of(&mut self, node: NodeId) {
-        self.hosts[node.index()].black_hole = Some(0);
+        self.hosts[node].black_hole = Some(0);
     }
 
     pub(super) fn receive_call(
@@ -106,7 +139,7 @@ impl World {
         process.calls_taken += 1;
         let call = CallId(process.calls_taken);
         process.callers.insert(call, caller);
-        process.core.handle_call(clocks, caller.0.node, call, request);
+        process.replica().handle_call(clocks, caller.0.node, call, request);
     }
 
     pub(super) fn send_reply(&mut self, pid: Pid, clocks: Now, call: CallId, reply: TransferReply) -> Step {
@@ -140,7 +173,7 @@ impl World {
 
     /// A stream loses nothing, but now and then it waits long for a retransmission.
     fn stream_latency(&mut self, from: NodeId) -> Duration {
-        let is_troubled = !self.hosts[from.index()].faults.is_none() && self.rng.one_in(4);
+        let is_troubled = !self.hosts[from].faults.is_none() && self.rng.one_in(4);
         if is_troubled {
             self.rng.span(self.parameters.slots(1), self.parameters.slots(200))
         } else {

@@ -1,30 +1,34 @@
 //! The machines of one run, and the loop that moves them on.
 //!
 //! Time stands still while code runs, and jumps to whatever is due next. A process has an inbox of inputs, each
-//! with the time at which it arrives, so a datagram costs no entry in the world's own agenda.
+//! with the time at which it arrives, so a datagram costs no entry in the world's own event queue.
 
 mod arbiter;
+mod by_process;
 mod clocks;
 mod controls;
 mod damage;
 mod disk;
 mod faults;
 mod feed;
+mod gateway_links;
 mod gateways;
 mod host;
 mod iteration;
 mod links;
 mod nemesis;
-mod router;
+mod router_io;
+mod sessions;
 
 use std::fmt;
 use std::time::Duration;
 
 use rand::Rng;
 use storage::Job;
-use types::{ArbiterRequest, ClusterId, Configuration, Digest, Grid, HashKey, NodeId, NodeSet};
+use types::{ArbiterRequest, ClusterId, Configuration, Digest, Grid, HashKey, NodeId, NodeSet, ShardId};
 
 use self::arbiter::Arbiter;
+use self::by_process::ByProcess;
 pub use self::controls::{LinkFaults, Observation};
 use self::feed::FeedReader;
 pub use self::gateways::Purpose;
@@ -48,14 +52,14 @@ pub const HASH_KEY: HashKey = HashKey::new(*b"only simulated..");
 /// How many slots pass between two looks at every node's status.
 const PATROL_SLOTS: u32 = 16;
 
-/// Something in the world's agenda.
+/// Something in the world's event queue.
 enum WorldEvent {
     Iteration(Pid),
     DiskJob(Pid, Box<Job>),
     /// A request reaches the arbiter. It has an asker and a deadline unless that has given up already.
     AtArbiter(Option<(Pid, Duration)>, Box<ArbiterRequest>),
     Straggler {
-        from: NodeId,
+        from: Pid,
         to: NodeId,
         datagram: Vec<u8>,
     },
@@ -82,13 +86,15 @@ pub struct World {
     pub fingerprint: Digest,
     now: Duration,
     event_queue: EventQueue<WorldEvent>,
-    hosts: Vec<Host>,
+    hosts: ByProcess<Host>,
     arbiter: Arbiter,
     gateways: Gateways,
     reader: FeedReader,
     nemesis: Nemesis,
     /// The calls that a scenario keeps on their way, each with whom it is for.
     stalled_calls: Option<Vec<(Pid, Input)>>,
+    /// The datagrams that a script will have arrive again, each with its sender and its receiver.
+    recorded_datagrams: Vec<(Pid, NodeId, Vec<u8>)>,
     trace: Trace,
 }
 
@@ -103,12 +109,13 @@ impl World {
             fingerprint: Digest::default(),
             now: Duration::ZERO,
             event_queue: EventQueue::new(),
-            hosts: parameters.grid.nodes().iter().map(|_| Host::new(&parameters, &mut rng)).collect(),
+            hosts: ByProcess::new(parameters.grid, |_| Host::new(&parameters, &mut rng)),
             arbiter: Arbiter::new(&parameters, &mut rng),
             gateways: Gateways::new(&parameters, &mut rng),
             reader: FeedReader::new(parameters.grid.shards),
             nemesis: Nemesis::default(),
             stalled_calls: None,
+            recorded_datagrams: Vec::new(),
             parameters,
             rng,
             trace,
@@ -126,24 +133,60 @@ impl World {
         self.parameters.grid
     }
 
-    /// What the arbiter holds.
-    pub fn configuration(&self) -> &Configuration {
-        &self.arbiter.configuration
+    /// What the arbiter has for `shard`.
+    pub fn configuration(&self, shard: ShardId) -> &Configuration {
+        &self.arbiter.configurations[shard.index()]
     }
 
-    /// The protocol core of a node that is running.
+    /// The same for the shard of `node`.
+    pub fn configuration_of(&self, node: NodeId) -> &Configuration {
+        self.configuration(self.grid().shard_of(node))
+    }
+
+    /// The nodes that it names for `shard`.
+    pub fn members_of(&self, shard: ShardId) -> NodeSet {
+        self.grid().nodes_of(shard, self.configuration(shard).member_set())
+    }
+
+    /// The same for all shards.
+    pub fn members(&self) -> NodeSet {
+        self.grid().shard_ids().fold(NodeSet::EMPTY, |members, shard| members | self.members_of(shard))
+    }
+
+    /// The replica of a node that is running.
     pub fn node(&self, node: NodeId) -> Option<&protocol::Node> {
-        self.hosts[node.index()].process.as_ref().map(|process| &process.core)
+        self.hosts[node].process.as_ref()?.core.replica()
     }
 
-    /// The nodes that serve in the arbiter's epoch.
+    fn node_mut(&mut self, node: NodeId) -> Option<&mut protocol::Node> {
+        self.hosts[node].process.as_mut()?.core.replica_mut()
+    }
+
+    /// The nodes that serve in the epoch that the arbiter has for their shard.
     pub fn serving(&self) -> NodeSet {
         self.grid().nodes().filter(|node| {
             let is_current = |core: &protocol::Node| {
-                core.configuration().is_some_and(|it| it.epoch == self.configuration().epoch)
+                core.configuration().is_some_and(|it| it.epoch == self.configuration_of(node).epoch)
             };
             self.node(node).is_some_and(|core| core.is_serving() && is_current(core))
         })
+    }
+
+    /// Whether every node and every router serves, and has a replica of every shard to send to.
+    pub fn all_serve(&self) -> bool {
+        let serves =
+            |Process { core, .. }: &Process| core.is_serving() && core.forwarder().reaches_every_shard();
+        self.serving() == self.grid().nodes()
+            && self.hosts.iter().all(|host| host.process.as_ref().is_some_and(serves))
+    }
+
+    /// How many sessions the routers that run have given up.
+    pub fn sessions_lost(&self) -> u64 {
+        self.hosts
+            .iter()
+            .flat_map(|host| &host.process)
+            .map(|it| it.core.forwarder().status().counters.sessions_lost)
+            .sum()
     }
 
     /// Whether the node says that no next epoch can be proposed.
@@ -215,16 +258,16 @@ impl World {
     }
 
     fn process(&mut self, pid: Pid) -> Option<&mut Process> {
-        self.hosts[pid.node.index()].process.as_mut().filter(|process| process.pid == pid)
+        self.hosts[pid.node].process.as_mut().filter(|process| process.pid == pid)
     }
 
     fn pid_of(&self, node: NodeId) -> Option<Pid> {
-        self.hosts[node.index()].process.as_ref().map(|process| process.pid)
+        self.hosts[node].process.as_ref().map(|process| process.pid)
     }
 
     pub fn status(&self, node: NodeId) -> Option<protocol::Status> {
-        let host = &self.hosts[node.index()];
-        host.process.as_ref().map(|process| process.core.status(host.steady_now(self.now)))
+        let host = &self.hosts[node];
+        self.node(node).map(|replica| replica.status(host.steady_now(self.now)))
     }
 
     /// Takes the readings that no event brings, and lets the reader of the feed go on.
@@ -240,17 +283,22 @@ impl World {
                 self.reach(Probe::Throttled, node);
             }
         }
+        self.check_unanswered()?;
         self.read_feed()
     }
 
     /// Where everything stands, for a failure's message.
     pub fn describe(&self) -> String {
-        let Configuration { epoch, .. } = self.configuration();
-        let (members, errands) = (self.configuration().member_set(), self.unfinished_errands());
-        let heartbeat =
-            format!("  arbiter: epoch {epoch} with {members:?}; gateways: {errands} unfinished requests");
-        self.grid().nodes().iter().fold(heartbeat, |text, node| {
-            let status = self.status(node).map_or("down".to_owned(), |status| {
+        let epochs: Vec<_> = self.arbiter.configurations.iter().map(|it| it.epoch.0).collect();
+        let (members, errands) = (self.members(), self.unfinished_errands());
+        let heading =
+            format!("  arbiter: epochs {epochs:?} with {members:?}; gateways: {errands} unfinished requests");
+        self.grid().processes().iter().fold(heading + &self.describe_gateways(), |text, node| {
+            let router = self.hosts[node]
+                .process
+                .as_ref()
+                .map_or("down".to_owned(), |it| format!("{:?}", it.core.forwarder().status()));
+            let status = self.status(node).map_or(String::new(), |status| {
                 let protocol::Status { state, epoch, hears, applied, durable, unhealthy, stuck, .. } = status;
                 format!(
                     "{state:?} in epoch {epoch}, hears {hears:?}, applied {}, held {}, log {:.2} full, \
@@ -258,7 +306,7 @@ impl World {
                     applied.slot, durable.slot, status.log_fullness, status.throttle, status.progress
                 )
             });
-            format!("{text}\n  {}: {status}", self.grid().name(node))
+            format!("{text}\n  {}: {status} {router}", self.grid().name(node))
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Who strikes, whom and when.
 //!
 //! Faults at random times seldom land inside a change of epoch, which lasts a few slots. So in a storm others
-//! lie in wait for a cue, such as a seal or the start of a replica, and strike the node that gave it or a peer.
+//! lie in wait for a cue, such as a seal or the start of a copy, and strike the node that gave it or a peer.
 
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub struct Nemesis {
     ambushes_left: u32,
     /// Whether a node that crashes stays down until the world is healed.
     restarts_none: bool,
+    /// The only processes that faults may strike, if they may not strike all.
+    confined_to: Option<NodeSet>,
 }
 
 /// Something that the nemesis has planned.
@@ -68,6 +70,16 @@ impl World {
         self.plan(self.parameters.fault_schedule.gap / 2, Move::Rage);
     }
 
+    /// Until the world is healed, faults strike only these processes.
+    pub fn confine_faults_to(&mut self, processes: NodeSet) {
+        self.nemesis.confined_to = Some(processes);
+    }
+
+    /// The processes that faults may strike.
+    pub(super) fn targets(&self) -> NodeSet {
+        self.nemesis.confined_to.unwrap_or(self.grid().processes())
+    }
+
     /// Strikes with a fault that lasts until the world is healed.
     pub fn strike_for_good(&mut self, fault: Fault, node: NodeId) -> Step {
         self.keep_crashed_nodes_down();
@@ -85,15 +97,15 @@ impl World {
         self.nemesis = Nemesis { storm: self.nemesis.storm + 1, ..Nemesis::default() };
         self.arbiter.fault = None;
         self.set_wall_clocks_right();
-        for node in self.grid().nodes().iter() {
+        for node in self.grid().processes().iter() {
             self.set_layers(node, |faults| *faults = Faults::default());
             self.set_replicas(node, self.grid().replicas);
             self.clear_disk_traps(node);
             self.pause(node, Duration::ZERO);
-            let host = &mut self.hosts[node.index()];
+            let host = &mut self.hosts[node];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
             (host.starvation, host.stall_at_epochs, host.reaches_arbiter) = (None, None, true);
-            host.links.fill(LinkFaults::default());
+            host.links.iter_mut().for_each(|link| *link = LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fault_trigger = None);
             self.start(node)?;
         }
@@ -104,6 +116,7 @@ impl World {
     pub(super) fn reach(&mut self, probe: Probe, node: NodeId) {
         self.tally.reach(probe);
         if self.nemesis.ambushes_left == 0
+            || !self.targets().contains(node)
             || !self.parameters.fault_schedule.cues.contains(&probe)
             || self.rng.one_in(2)
         {
@@ -111,9 +124,9 @@ impl World {
         }
         self.nemesis.ambushes_left -= 1;
         self.tally.reach(Probe::Ambushed);
-        let (grid, fault) = (self.grid(), self.rng.weighted(&self.parameters.fault_schedule.faults));
-        let peers = grid.replicas_of(grid.shard_of(node)).without(node);
-        let victims = self.rng.weighted(&[(3, NodeSet::only(node)), (2, peers), (1, grid.nodes())]);
+        let fault = self.rng.weighted(&self.parameters.fault_schedule.faults);
+        let peers = self.peers_of(node).without(node);
+        let victims = self.rng.weighted(&[(3, NodeSet::only(node)), (2, peers), (1, self.targets())]);
         let victim = self.rng.node(victims).unwrap_or(node);
         if self.rng.one_in(2) {
             return self.strike(fault, victim);
@@ -128,7 +141,7 @@ impl World {
             Move::Rage => {
                 let gap = self.parameters.fault_schedule.gap.mul_f64(self.rng.random_range(0.0..2.0));
                 self.plan(gap, Move::Rage);
-                let victim = self.any_node();
+                let victim = self.rng.node(self.targets()).expect("faults have someone to strike");
                 let fault = self.rng.weighted(&self.parameters.fault_schedule.faults);
                 self.strike(fault, victim);
             }
@@ -155,7 +168,7 @@ impl World {
             outputs: self.rng.spread(1..=2 * self.parameters.grid.size() as u64) as u32,
             fault,
         };
-        match &mut self.hosts[node.index()].process {
+        match &mut self.hosts[node].process {
             Some(process)
                 if process.busy_until <= self.now + self.parameters.machines.iteration
                     && process.fault_trigger.is_none() =>
@@ -192,9 +205,9 @@ impl World {
     }
 
     fn flap(&mut self, node: NodeId, period: Duration, until: Duration) {
-        let is_cut = !self.hosts[node.index()].faults.network.cut_to.is_empty();
+        let is_cut = !self.hosts[node].faults.network.cut_to.is_empty();
         let is_over = self.now >= until;
-        let cut = if is_cut || is_over { NodeSet::EMPTY } else { self.grid().nodes() };
+        let cut = if is_cut || is_over { NodeSet::EMPTY } else { self.grid().processes() };
         self.set_layers(node, |faults| (faults.network.cut_to, faults.network.cut_from) = (cut, cut));
         if !is_over {
             let wait = self.rng.about(period);
@@ -212,7 +225,7 @@ impl World {
 
     fn end_fault(&mut self, fault: Fault, node: NodeId) {
         self.say_of(Trace::Events, node, format_args!("REPAIRED: {fault:?}"));
-        let host = &mut self.hosts[node.index()];
+        let host = &mut self.hosts[node];
         match fault {
             Fault::Stragglers => host.sends_stragglers = false,
             Fault::BlackHole => host.black_hole = None,

@@ -104,13 +104,53 @@ fn rule_12_forgetting_without_a_horizon_is_caught() {
 }
 
 #[test]
+fn delivering_a_gateways_datagram_twice_is_caught() {
+    demand_caught(Bug::DeliverPayloadTwice, Profile::Calm, &[Check::Messages]);
+}
+
+#[test]
+fn never_retransmitting_a_gateways_datagram_is_caught() {
+    demand_caught(Bug::NeverRetransmitPayload, Profile::Calm, &[Check::Calm]);
+}
+
+#[test]
+fn reusing_a_connections_index_too_soon_is_caught_by_the_routers_own_assertions() {
+    demand_caught(Bug::ReuseConnectionIndex, Profile::Storm, &[Check::Panic]);
+}
+
+#[test]
+fn leaking_the_in_flight_cost_of_a_closed_connection_is_caught() {
+    demand_caught(Bug::LeakCostOfClosedConnection, Profile::Storm, &[Check::Admission]);
+}
+
+#[test]
+fn rule_13_refusing_after_an_unanswered_attempt_is_caught() {
+    demand_caught(Bug::RefuseAfterLostAttempt, Profile::Storm, &[Check::History]);
+}
+
+#[test]
+fn rule_13_taking_an_attempt_twice_is_caught() {
+    demand_caught(Bug::TakeAnySession, Profile::Storm, &[Check::TakenOnce]);
+}
+
+#[test]
+fn rule_14_placing_a_command_before_its_arrival_is_caught() {
+    demand_caught(Bug::PlaceBeforeArrival, Profile::Calm, &[Check::History]);
+}
+
+#[test]
+fn rule_14_answering_before_the_skew_bound_has_passed_is_caught() {
+    demand_caught(Bug::ReleaseEarly, Profile::Calm, &[Check::History]);
+}
+
+#[test]
 fn feeding_what_is_not_committed_is_caught() {
     demand_caught_in_feed(Bug::FeedAhead);
 }
 
 #[test]
-fn trusting_an_idle_shard_across_epochs_is_caught() {
-    demand_caught_in_feed(Bug::IdleAcrossEpochs);
+fn rule_15_taking_an_idle_shard_to_be_level_is_caught() {
+    demand_caught_in_feed(Bug::IdleShardIsLevel);
 }
 
 #[test]

@@ -14,11 +14,11 @@ use storage::{Checkpoint, PartId};
 use tls::Credentials;
 use types::{Entry, HashKey, ShardId, Slot};
 
-use super::{PATIENCE, PAUSE};
+use super::{PAUSE, TIMEOUT};
 use crate::backup::BackupError;
 
 /// Committed entries, and whether they are all that there were.
-pub(super) struct Stretch {
+pub(super) struct LogRange {
     pub entries: Vec<Entry>,
     pub is_level: bool,
 }
@@ -81,16 +81,16 @@ impl BackupSources {
         Ok(part)
     }
 
-    /// `None` if the replica's log does not reach back to there.
-    pub fn entries_after(&mut self, after: Slot) -> Result<Option<Stretch>, BackupError> {
-        let stretch = self.ask(BackupReadRequest::Committed { after }, |reply| match reply {
-            TransferReply::Committed { entries, is_level } => Some(Some(Stretch { entries, is_level })),
+    /// `None` if the replica's log does not reach back to there. An idle shard commits an entry to get as far as `needed`.
+    pub fn entries_after(&mut self, after: Slot, needed: Slot) -> Result<Option<LogRange>, BackupError> {
+        let log_range = self.ask(BackupReadRequest::Committed { after, needed }, |reply| match reply {
+            TransferReply::Committed { entries, is_level } => Some(Some(LogRange { entries, is_level })),
             TransferReply::Gone => Some(None),
             _ => None,
         })?;
-        let entries = stretch.iter().flat_map(|stretch| &stretch.entries);
+        let entries = log_range.iter().flat_map(|log_range| &log_range.entries);
         self.spend(entries.map(|entry| entry.body.len()).sum());
-        Ok(stretch)
+        Ok(log_range)
     }
 
     fn spend(&mut self, bytes: usize) {
@@ -116,7 +116,7 @@ impl BackupSources {
                 Ok(_) => format!("{name} does not serve backups"),
                 Err(error) => format!("{name}: {error}"),
             };
-            if began.elapsed() > PATIENCE {
+            if began.elapsed() > TIMEOUT {
                 return Err(BackupError::ShardDown(self.shard, trouble));
             }
             tracing::debug!("turning to another replica, because {trouble}");

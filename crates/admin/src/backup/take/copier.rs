@@ -13,8 +13,8 @@ use ledger::PartKey;
 use storage::{Checkpoint, PartId};
 use types::{Entry, Point, Slot, UnixTime};
 
-use super::backup_sources::{BackupSources, Stretch};
-use super::{PATIENCE, PAUSE};
+use super::backup_sources::{BackupSources, LogRange};
+use super::{PAUSE, TIMEOUT};
 use crate::backup::files::Writer;
 use crate::backup::{BackupError, ShardFiles};
 
@@ -57,11 +57,12 @@ impl Copier {
         self.draft.as_ref()?.time
     }
 
-    /// Fetches a stretch of the log, which cannot wait. If that was all of it, fetches a part too. If either is gone,
+    /// Fetches a range of the log, which cannot wait. If that was all of it, fetches a part too. If either is gone,
     /// the draft is dropped, and the next step starts again.
     pub fn step(&mut self) -> Result<(), BackupError> {
         let mut draft = self.draft.take().map_or_else(|| self.start(), Ok)?;
-        let Some(Stretch { entries, is_level }) = self.backup_sources.entries_after(draft.files.end.slot)?
+        let Some(LogRange { entries, is_level }) =
+            self.backup_sources.entries_after(draft.files.end.slot, Slot(0))?
         else {
             return Ok(());
         };
@@ -127,16 +128,16 @@ impl Copier {
         }
     }
 
-    /// Follows the log up to `slot`, at or after which the shard has a committed entry. False if it has to start
-    /// again instead.
+    /// Follows the log up to `slot`, until a committed entry shows that nothing before it is still to come. False if it
+    /// has to start again instead.
     pub fn end_at(&mut self, slot: Slot) -> Result<bool, BackupError> {
         let Some(mut draft) = self.draft.take_if(|draft| draft.missing.is_empty()) else { return Ok(false) };
         let mut moved = Instant::now();
-        while let Some(Stretch { mut entries, .. }) =
-            self.backup_sources.entries_after(draft.files.end.slot)?
+        while let Some(LogRange { mut entries, .. }) =
+            self.backup_sources.entries_after(draft.files.end.slot, slot)?
         {
             let Some(last) = entries.last().map(|last| last.point.slot) else {
-                if moved.elapsed() > PATIENCE {
+                if moved.elapsed() > TIMEOUT {
                     return Err(BackupError::ShardDown(
                         self.backup_sources.shard(),
                         "its log stands still".into(),

@@ -3,10 +3,10 @@
 //! Each shard's checkpoint is copied, and its log is followed meanwhile, so the ring never has to wait. Once every
 //! checkpoint is here, a slot is chosen, and each log is followed to exactly there.
 //!
-//! A slot with no commands has no entry, so a shard's silence does not show that its log is whole up to a slot. The
-//! backup therefore sends each shard a read, and takes the earliest of their slots. Every log then has a committed
-//! entry at or after that slot, which proves that nothing before it is still to come. And whatever was answered
-//! before the reads were sent lies before it, as positions respect real time.
+//! The backup sends each shard a read, and takes the latest of their slots. Whatever a shard had answered lies before
+//! its own read, whatever the clocks do, and so before that slot. A shard's silence does not show that its log is whole
+//! up to there, so each is followed until it has a committed entry in that slot or a later one. An idle shard is asked
+//! for an empty one (Rule 15).
 
 mod backup_sources;
 mod copier;
@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use client::{Client, Endpoints, Options, Reply};
 use config::Cluster;
+use ledger::Places;
 use tls::Role;
 use types::{Grid, HashKey, ShardId, ShardMap, Slot};
 
@@ -26,7 +27,7 @@ use crate::backup::files::Writer;
 use crate::backup::{BackupError, Manifest, Place};
 
 /// How long a shard may be down before the backup is given up. A failover takes a hundredth of that.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause before asking again for what was not there.
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -37,7 +38,7 @@ pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manife
         return Err(BackupError::WrongRole(credentials.identity().clone()));
     }
     place.claim()?;
-    let addresses = cluster.nodes.iter().map(|node| &node.gateways);
+    let addresses = cluster.gateway_addresses();
     let client = Client::connect(
         Endpoints::resolve(credentials.clone(), cluster.grid, addresses)?,
         Options::default(),
@@ -60,7 +61,8 @@ pub fn take(cluster: &Cluster, place: &Place, bytes_per_s: u64) -> Result<Manife
     };
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
-    let manifest = Manifest { cluster: cluster.id, settings: cluster.settings, slot, time, shards, hash_key };
+    let (settings, places) = (cluster.settings, Places::ShardFirst);
+    let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key, places };
     manifest.write_to(place)?;
     Ok(manifest)
 }
@@ -81,12 +83,12 @@ fn copy_checkpoints(copiers: &mut [Copier]) -> Result<(), BackupError> {
     .map(drop)
 }
 
-/// Gives every shard a committed entry, and returns the earliest of their slots.
+/// Gives every shard a committed entry, and returns the latest of their slots.
 fn mark_slot(client: &Client, grid: Grid, hash_key: HashKey) -> Result<Slot, BackupError> {
     let map = ShardMap::new(hash_key, grid.shards);
     let slots =
         in_parallel(&mut grid.shard_ids().collect::<Vec<_>>(), |shard| read_from(client, map, *shard))?;
-    Ok(slots.into_iter().min().expect("a cluster has a shard"))
+    Ok(slots.into_iter().max().expect("a cluster has a shard"))
 }
 
 fn read_from(client: &Client, map: ShardMap, shard: ShardId) -> Result<Slot, BackupError> {
@@ -96,7 +98,7 @@ fn read_from(client: &Client, map: ShardMap, shard: ShardId) -> Result<Slot, Bac
     loop {
         match client.balance(account).wait() {
             Reply::Decided(decision) => return Ok(decision.position.slot),
-            _ if began.elapsed() < PATIENCE => thread::sleep(PAUSE),
+            _ if began.elapsed() < TIMEOUT => thread::sleep(PAUSE),
             _ => return Err(BackupError::ShardDown(shard, "it decides no requests".into())),
         }
     }

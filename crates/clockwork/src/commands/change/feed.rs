@@ -117,8 +117,8 @@ fn can_replace(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
 /// Whether `ours` reaches back as far as `theirs`, or nearly so and has no space for more. Full replicas never agree
 /// exactly, since each drops up to a sixteenth at a moment of its own.
 fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
-    let lacking = ours.oldest.0.saturating_sub(theirs.oldest.0);
-    let span = theirs.frontier.applied.0.saturating_sub(theirs.oldest.0);
+    let lacking = ours.oldest.0.saturating_sub(theirs.first_entry.0);
+    let span = theirs.frontier.applied.0.saturating_sub(theirs.first_entry.0);
     lacking == 0
         || ours.stranded_bytes == 0 && ours.bytes >= feed_bytes - feed_bytes / 8 && lacking <= span / 4
 }
@@ -126,16 +126,16 @@ fn is_level(ours: &Reach, theirs: &Reach, feed_bytes: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use types::Slot;
-    use types::feed::{Frontier, Stamp};
+    use types::feed::Frontier;
 
     use super::*;
 
     #[test]
     fn only_a_full_copy_may_lack_a_little() {
-        let (applied, stamp) = (Slot(2_000), Stamp::default());
-        let frontier = Frontier { applied, idle_through: stamp };
+        let frontier = Frontier { applied: Slot(2_000) };
         let reach = |oldest, bytes| Reach {
             oldest: Slot(oldest),
+            first_entry: Slot(oldest),
             since: None,
             bytes,
             stranded_bytes: 0,
@@ -146,13 +146,16 @@ mod tests {
         assert!(is_level(1_000, 20) && is_level(1_100, 150));
         assert!(!is_level(1_001, 100), "it has space for more");
         assert!(!is_level(1_900, 160), "it is full of what lies before a gap");
+        let from_the_start = Reach { oldest: Slot(1), ..reach(1_000, 160) };
+        assert!(super::is_level(&reach(1_100, 150), &from_the_start, 160), "unused slots do not count");
     }
 
     #[test]
     fn a_replica_with_a_gap_is_given_up_only_for_one_that_reaches_across_it() {
-        let frontier = Frontier { applied: Slot(2_000), idle_through: Stamp::default() };
+        let frontier = Frontier { applied: Slot(2_000) };
         let whole = |oldest| Reach {
             oldest: Slot(oldest),
+            first_entry: Slot(oldest),
             since: None,
             bytes: 20,
             stranded_bytes: 0,

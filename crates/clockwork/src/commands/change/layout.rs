@@ -9,8 +9,8 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use config::{Cluster, Draft, Override, Size};
 use serde_json::json;
-use tls::{Authority, DEFAULT_LIFETIME, Identity, TrustError};
-use types::{Grid, NodeSet};
+use tls::{Authority, DEFAULT_LIFETIME, Identity, Role, TrustError};
+use types::{Grid, NodeSet, ReplicaId};
 
 use super::drain::{drain, expect_spare};
 use super::feed::OlderFeed;
@@ -25,7 +25,7 @@ use crate::placement::Placement;
 pub struct MoveArgs {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Such as r1s0. It may be running, or gone for good
+    /// Such as r1s0 or router2. It may be running, or gone for good
     node: String,
     /// Its new host
     #[arg(long)]
@@ -77,7 +77,9 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let draft = || Draft::read(path).map(|draft| draft.with_node(&args.node, &addresses[0]));
     draft()?.check(path)?;
     expect_spare(&before, moved)?;
-    args.older_feed.expect_kept_without(&before, moved)?;
+    if (moved & before.grid.router_ids()).is_empty() {
+        args.older_feed.expect_kept_without(&before, moved)?;
+    }
     drain(&before, moved, args.timeout, args.output_mode)?;
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.output_mode)?;
@@ -98,16 +100,13 @@ pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
 
 fn add(file: &ClusterFile, hosts: &[String], port: u16, output_mode: OutputMode) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(file)?;
-    let Grid { replicas, shards } = before.grid;
-    ensure!(
-        hosts.len() == usize::from(shards),
-        "a replica set has {shards} nodes; give --hosts one for each"
-    );
-    let grid = config::grid(replicas + 1, shards)?;
+    let Grid { replicas, shards, routers } = before.grid;
+    ensure!(hosts.len() == usize::from(shards), "a replica has {shards} nodes; give --hosts one for each");
+    let grid = config::grid(replicas + 1, shards, routers.into())?;
     let added = grid.nodes() - before.grid.nodes();
     let mut draft = with_replicas(file, &before, grid.replicas)?;
     for (node, addresses) in added.iter().zip(addresses_on(hosts.iter().map(String::as_str), port)?) {
-        let (name, peer) = (grid.name(node), grid.name(grid.node(0, grid.shard_of(node))));
+        let (name, peer) = (grid.name(node), grid.name(grid.node(ReplicaId(0), grid.shard_of(node))));
         draft = draft.with_node(&name, &addresses).with_folder_like(&name, &peer);
     }
     draft.check(&file.path).with_context(|| {
@@ -166,7 +165,7 @@ fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
     }
 }
 
-/// `frame_bytes` is in the configuration, and its default depends on the number of nodes, so it is written down.
+/// `frame_bytes` is in the configuration, and its default depends on the number of replicas, so it is written down.
 fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow::Result<Draft> {
     let frame_bytes = Override::new("frame_bytes", Size(cluster.settings.frame_bytes.into()));
     Ok(Draft::read(&file.path)?.with(&[Override::new("replicas", replicas), frame_bytes]))
@@ -246,9 +245,13 @@ impl Change {
             "Copy the cluster file{list} to every host, gateways and edges too. Nothing needs a restart."
         ));
         if !self.new.is_empty() {
-            let steps = new().map(|node| {
-                let command =
-                    format!("clockwork node --name {} --cluster {}", node.name, file.path.display());
+            let steps = self.new.iter().zip(new()).map(|(id, node)| {
+                let command = format!(
+                    "clockwork {} --name {} --cluster {}",
+                    Role::of(id),
+                    node.name,
+                    file.path.display()
+                );
                 [node.frames.host().to_owned(), command]
             });
             output_mode.say("Give each new host authorities.pem, revoked.pem and its own file from holders/ as well. Then run:");

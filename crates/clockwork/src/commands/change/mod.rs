@@ -11,13 +11,13 @@ use std::process::ExitCode;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Have nodes hand over and exit. Refuses if a shard would be short of replicas
+    /// Have nodes or routers hand over and exit. Refuses if the cluster cannot spare them
     Drain(drain::Args),
-    /// Restart nodes in place, one at a time, each once the cluster is whole again
+    /// Restart nodes and routers in place and in turn, each once the cluster is whole again
     Restart(restart::Args),
-    /// Wait until every node serves, and has fetched the older feed
+    /// Wait until every node and router serves, and the older feed has been fetched
     Wait(wait::Args),
-    /// Drain a node, and give it another host in the cluster file
+    /// Drain a node or a router, and give it another host in the cluster file
     Move(layout::MoveArgs),
     /// Add a replica set (a node of every shard), or remove the last one
     #[command(subcommand)]

@@ -1,4 +1,4 @@
-//! `clockwork restart`. Each node drains and then executes its program again, so whatever supervises it sees one
+//! `clockwork restart`. Each node or router drains and then executes its program again, so whatever supervises it sees one
 //! process throughout, and no login to its host is needed.
 
 use std::time::Instant;
@@ -9,10 +9,10 @@ use serde_json::json;
 use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
-use super::drain::{expect_spare, read_configuration};
+use super::drain::{expect_spare, read_members, wait_for_spare_router};
 use super::output_mode::OutputMode;
 use super::wait::{Timeout, expect_whole};
-use crate::cluster_file::{ClusterFile, select};
+use crate::cluster_file::{ClusterFile, select_processes};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -21,7 +21,7 @@ use crate::cluster_file::{ClusterFile, select};
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Such as r1s0, or r1 for a whole replica set
+    /// Such as r1s0 or router2, or r1 for a whole replica set
     #[arg(default_value = "all", value_delimiter = ',')]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -32,7 +32,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let nodes = select(&cluster, args.nodes.iter().map(String::as_str))?;
+    let nodes = select_processes(&cluster, args.nodes.iter().map(String::as_str))?;
     if expect_whole(&cluster).is_err() {
         args.output_mode.say("Waiting until every node serves.");
         args.timeout.until_whole(&cluster).context("no node was restarted")?;
@@ -40,7 +40,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for node in nodes.iter() {
         let (name, started) = (cluster.grid.name(node), Instant::now());
         restart(&cluster, node, args.timeout).with_context(|| format!("stopped at {name}"))?;
-        let version = admin::status(&cluster, node)?.version;
+        let version = admin::process_status(&cluster, node)?.version;
         let seconds = started.elapsed().as_secs_f64();
         args.output_mode.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
         args.output_mode.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
@@ -49,6 +49,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<()> {
+    if node.is_router() {
+        wait_for_spare_router(cluster, NodeSet::only(node))?;
+        admin::drain(cluster, node, AfterDrain::Restart)?;
+        // The old process drains until it ends, so the cluster is whole only with the new one.
+        return timeout.until_whole(cluster);
+    }
     let before = expect_spare(cluster, NodeSet::only(node))?;
     admin::drain(cluster, node, AfterDrain::Restart)?;
     timeout.until(|| {
@@ -56,7 +62,7 @@ fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<
             anyhow::bail!("it is still draining: {stage}");
         }
         ensure!(
-            read_configuration(cluster)?.members.get(&node) != before.members.get(&node),
+            read_members(cluster, NodeSet::only(node))?.get(&node) != before.get(&node),
             "it has yet to leave"
         );
         Ok(())

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use config::Cluster;
 use protocol::State;
 use serde_json::json;
-use server::admin::{self, NodeReport};
+use server::admin::{self, AdminError, ProcessReport};
 
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
@@ -39,8 +39,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     args.timeout.until_whole(&cluster)?;
     args.older_feed.wait_until_whole(&cluster, args.timeout)?;
-    args.output_mode.say(format!("All {} nodes serve.", cluster.grid.size()));
-    args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.nodes()) }));
+    let routers = if cluster.grid.routers == 0 { "" } else { " and every router" };
+    args.output_mode.say(format!("All {} nodes{routers} serve.", cluster.grid.size()));
+    args.output_mode.report(&json!({ "serving": name_list(&cluster, cluster.grid.processes()) }));
     Ok(())
 }
 
@@ -53,7 +54,7 @@ impl Timeout {
     pub fn until(self, mut look: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
         let started = Instant::now();
         while let Err(obstacle) = look() {
-            if let Some(admin::AdminError::OtherVersion { .. }) = obstacle.downcast_ref() {
+            if let Some(AdminError::OtherVersion { .. }) = obstacle.downcast_ref() {
                 return Err(obstacle);
             }
             if started.elapsed().as_secs() >= self.seconds.into() {
@@ -65,21 +66,30 @@ impl Timeout {
     }
 }
 
-/// Whether every node serves, with all the others as members, and means to go on.
+/// Whether every node and router serves and means to go on, every node is a member, and gateways can reach every shard
+/// wherever they connect.
 pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
-    let all = cluster.grid.nodes();
-    let reports = survey(all, |node| admin::status(cluster, node));
-    let reports = reports.into_iter().map(|(_, report)| report).collect::<Result<Vec<_>, _>>()?;
-    for (node, NodeReport { status, .. }) in cluster.nodes.iter().zip(&reports) {
-        let name = &node.name;
-        ensure!(
-            status.replicas == cluster.grid.replicas,
-            "{name} has {} replicas in its file",
-            status.replicas
-        );
-        ensure!(status.state == State::Serving, "{name} is {}; see `clockwork status`", status.state.name());
-        ensure!(status.drain.is_none(), "{name} is draining");
+    let grid = cluster.grid;
+    let reports = survey(grid.processes(), |process| admin::process_status(cluster, process));
+    let reports: Vec<_> =
+        reports.into_iter().map(|(id, it)| Ok((id, it?))).collect::<Result<_, AdminError>>()?;
+    for (process, report) in &reports {
+        let (name, state) = (grid.name(*process), report.state_name());
+        let replicas = report.status.as_ref().map_or(grid.replicas, |status| status.replicas);
+        ensure!(replicas == grid.replicas, "{name} has {replicas} replicas in its file");
+        ensure!(!report.is_draining(), "{name} is draining");
+        ensure!(state == State::Serving.name(), "{name} is {state}; see `clockwork status`");
     }
-    let missing = reports.iter().map(|report| all - report.status.members).find(|nodes| !nodes.is_empty());
-    missing.map_or(Ok(()), |nodes| anyhow::bail!("{} has yet to be admitted", names(cluster, nodes)))
+    for (process, ProcessReport { status, forwarder, .. }) in &reports {
+        if let Some(status) = status {
+            let missing = grid.replicas_of(grid.shard_of(*process)) - status.members;
+            ensure!(missing.is_empty(), "{} has yet to be admitted", names(cluster, missing));
+        }
+        if let Some(shard) =
+            forwarder.unreachable_shards.first().filter(|_| grid.entry_points().contains(*process))
+        {
+            anyhow::bail!("{} does not reach shard {}", grid.name(*process), shard.0);
+        }
+    }
+    Ok(())
 }

@@ -8,21 +8,22 @@ use config::Cluster;
 use protocol::Stuck;
 use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting};
 use server::admin;
-use types::{ShardId, Slot};
+use types::{NodeSet, ShardId, Slot};
 
+use super::each_shard;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
 use crate::survey::survey;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// The shard that `clockwork status` says is waiting
-    #[arg(long)]
-    shard: u8,
+    /// Only these shards. By default, every shard that waits for a lost replica
+    #[arg(long, value_delimiter = ',')]
+    shard: Vec<u16>,
     /// Go ahead. Without this, the command only says what may be lost
     #[arg(long)]
     lose_acknowledged_answers: bool,
@@ -30,25 +31,52 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
-    let (shard, shards) = (ShardId(args.shard), cluster.grid.shards);
-    ensure!(shard.0 < shards, "there is no shard {}; give one from 0 to {}", shard.0, shards - 1);
-    let answers = survey(cluster.grid.nodes(), |node| admin::testify(cluster, node));
-    let testimonies: Testimonies =
-        answers.into_iter().filter_map(|(node, it)| Some((node, it.ok()?))).collect();
-    let (consent, stuck) = accept_loss(shard, cluster.grid.replicas_of(shard), &testimonies)
-        .map_err(|why| explain_refusal(cluster, shard, why))?;
-    explain_loss(cluster, consent, stuck, &testimonies);
+    let (mut shards, count): (Vec<_>, _) =
+        (args.shard.iter().copied().map(ShardId).collect(), cluster.grid.shards);
+    for shard in &shards {
+        ensure!(shard.0 < count, "there is no shard {}; give one from 0 to {}", shard.0, count - 1);
+    }
+    if shards.is_empty() {
+        shards = waiting(cluster, cluster.grid.nodes()).into_iter().map(|(shard, _)| shard).collect();
+        ensure!(
+            !shards.is_empty(),
+            "no shard that answers is waiting for a lost replica, so there is no loss to accept"
+        );
+    }
+    let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
+    each_shard(&shards, |shard| {
+        let (consent, running) = examine(cluster, shard)?;
+        if args.lose_acknowledged_answers { go_on(cluster, consent, running) } else { Ok(()) }
+    })?;
+    // Naming the shards keeps the second run from giving up one that has begun to wait since the first.
     ensure!(
         args.lose_acknowledged_answers,
-        "nothing was changed; if no better replica can be brought back, add --lose-acknowledged-answers"
+        "nothing was changed; if no better replica can be brought back, add --shard {} --lose-acknowledged-answers",
+        numbers.join(",")
     );
+    Ok(())
+}
 
-    let running = testimonies.keys().copied().collect();
+/// Says what the shard may lose. Returns the consent to that, and the nodes to give it to.
+fn examine(cluster: &Cluster, shard: ShardId) -> anyhow::Result<(Consent, NodeSet)> {
+    let answers = survey(cluster.grid.replicas_of(shard), |node| admin::testify(cluster, node));
+    let testimonies: Testimonies = answers
+        .into_iter()
+        .filter_map(|(node, it)| Some((cluster.grid.replica_of(node), it.ok()?)))
+        .collect();
+    let (consent, stuck) = accept_loss(shard, cluster.grid.replica_ids(), &testimonies)
+        .map_err(|why| explain_refusal(cluster, shard, why))?;
+    explain_loss(cluster, consent, stuck, &testimonies);
+    Ok((consent, cluster.grid.nodes_of(shard, testimonies.keys().copied().collect())))
+}
+
+fn go_on(cluster: &Cluster, consent: Consent, running: NodeSet) -> anyhow::Result<()> {
+    let shard = consent.shard;
     for (_, outcome) in survey(running, |node| admin::accept_loss(cluster, node, consent)) {
         outcome.context("not every node was told, so run this again if the shard still waits")?;
     }
-    let deadline = Instant::now() + PATIENCE;
-    while let Some(stuck) = still_waiting(cluster, shard) {
+    let deadline = Instant::now() + TIMEOUT;
+    while let Some((_, stuck)) = waiting(cluster, cluster.grid.replicas_of(shard)).pop() {
         ensure!(Instant::now() < deadline, "the nodes were told, but still {stuck}; see their logs");
         thread::sleep(Duration::from_millis(50));
     }
@@ -56,33 +84,40 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// It asks for no testimony, as each would cost the node a reply from the arbiter.
-fn still_waiting(cluster: &Cluster, shard: ShardId) -> Option<Stuck> {
-    let reports = survey(cluster.grid.nodes(), |node| admin::status(cluster, node));
-    let statuses = reports.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.status));
-    why_waiting(shard, statuses.map(|status| (status.epoch, status.stuck))).ok().map(|(_, stuck)| stuck)
+/// The shards of `nodes` that wait for replicas. It asks for no testimony, as each would cost the node a reply from the arbiter.
+fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
+    let reports = survey(nodes, |node| admin::status(cluster, node));
+    let why = |shard| {
+        let own = reports.iter().filter(|(node, _)| cluster.grid.shard_of(*node) == shard);
+        let statuses = own.filter_map(|(_, report)| Some(&report.as_ref().ok()?.status));
+        let (_, stuck) = why_waiting(shard, statuses.map(|status| (status.epoch, status.stuck))).ok()?;
+        Some((shard, stuck))
+    };
+    cluster.grid.shard_ids().filter_map(why).collect()
 }
 
 fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> anyhow::Error {
     let number = shard.0;
     match refusal {
         LossRefusal::NoAnswer => {
-            anyhow!("no node answers; start every node that can be started, and try again")
+            anyhow!(
+                "no replica of shard {number} answers; start every one that can be started, and try again"
+            )
         }
         LossRefusal::NotWaiting => {
             anyhow!("shard {number} is not waiting for a lost replica, so there is no loss to accept")
         }
         LossRefusal::WaitingForOther(other) => {
-            anyhow!("the cluster is not waiting for shard {number}; deal with this first: {other}")
+            anyhow!("shard {number} is not waiting for a lost replica; deal with this first: {other}")
         }
-        LossRefusal::NotReady(nodes) => anyhow!(
+        LossRefusal::NotReady(replicas) => anyhow!(
             "{} is still reading its disk or the arbiter's configuration, and may have everything; wait for it",
-            names(cluster, nodes)
+            names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
-        LossRefusal::NotLost(nodes) => anyhow!(
+        LossRefusal::NotLost(replicas) => anyhow!(
             "{} is not lost: it runs, but another node does not hear it; nothing was changed, so repair the network \
              between them, at the `frames` and `transfer` ports",
-            names(cluster, nodes)
+            names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
         LossRefusal::NoLog => anyhow!(
             "shard {number} has nothing to go on from; start one of {} with an intact data folder, however old",
@@ -94,8 +129,8 @@ fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> a
 fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: &Testimonies) {
     let Consent { shard, epoch, keep_through } = consent;
     say!("In epoch {epoch}, {stuck}.");
-    for (&node, testimony) in testimonies.iter().filter(|(node, _)| cluster.grid.shard_of(**node) == shard) {
-        let name = cluster.grid.name(node);
+    for (&replica, testimony) in testimonies {
+        let name = cluster.grid.name(cluster.grid.node(replica, shard));
         match testimony.standing.durable() {
             Some(end) => say!("  {name} has the log up to slot {}.", end.slot),
             None => say!("  {name} has an empty or damaged folder."),
@@ -105,8 +140,9 @@ fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: 
         say!("Going on LOSES THE WHOLE SHARD: every one of its accounts, and every answer given about them.");
     } else {
         say!(
-            "Going on MAY LOSE every answer for this shard's accounts with a position after slot {keep_through}, \
-             acknowledged or not.\nTheir debits and credits are then undone, and a retry of one is applied afresh."
+            "Going on MAY LOSE every answer for the accounts of shard {} with a position after slot {keep_through}, \
+             acknowledged or not.\nTheir debits and credits are then undone, and a retry of one is applied afresh.",
+            shard.0
         );
     }
     if let Stuck::Missing { missing, .. } = stuck {

@@ -5,11 +5,14 @@ mod rebuild_configuration;
 
 use std::process::ExitCode;
 
+use anyhow::ensure;
+use types::ShardId;
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Let a shard go on without replicas that will not come back. Shows first what may be lost
+    /// Let shards go on without replicas that will not come back. Shows first what may be lost
     AcceptLoss(accept_loss::Args),
-    /// Give an arbiter that has lost its configuration the newest one that the nodes have seen
+    /// For each shard whose configuration the arbiter has lost, give it the newest one that the nodes have seen
     RebuildConfiguration(rebuild_configuration::Args),
 }
 
@@ -19,4 +22,15 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
         Command::RebuildConfiguration(args) => rebuild_configuration::run(args)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A shard that cannot be recovered holds up no other. The error has a line for each such shard.
+fn each_shard(
+    shards: &[ShardId],
+    mut recover: impl FnMut(ShardId) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let errors: Vec<_> =
+        shards.iter().filter_map(|&shard| recover(shard).err()).map(|error| format!("{error:#}")).collect();
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    Ok(())
 }

@@ -6,7 +6,9 @@ use config::{Backend, Cluster};
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
 use server::admin;
 use tls::Role;
+use types::{Epoch, ShardId};
 
+use super::each_shard;
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::say;
 use crate::survey::survey;
@@ -24,28 +26,41 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    if let Some(configuration) = arbiter.report()?.configuration {
+    let (mut missing, mut newest) = (Vec::new(), Epoch(0));
+    for (shard, report) in cluster.grid.shard_ids().zip(arbiter.report_all(cluster.grid)?) {
+        match report.configuration {
+            Some(configuration) => newest = newest.max(configuration.epoch),
+            None => missing.push(shard),
+        }
+    }
+    if missing.is_empty() {
         let remove = match cluster.arbiter.backend {
             Backend::BuiltIn(_) => "stop the arbiter, move its folder aside, start it".to_owned(),
-            Backend::Etcd(_) => format!("delete etcd's key {}", arbiter::etcd::Key::of(cluster.id)),
+            Backend::Etcd(_) => {
+                let first = arbiter::etcd::Key::of(cluster.id, ShardId(0));
+                format!("delete etcd's key for that shard, such as {first},")
+            }
         };
         bail!(
-            "the arbiter has a configuration, of epoch {}; if the nodes have seen a later one, {remove} and run this again",
-            configuration.epoch
+            "the arbiter has a configuration for every shard, the newest of epoch {newest}; if a shard's nodes have \
+             seen a later one than its own, {remove} and run this again"
         );
     }
 
-    // Only now that the old configuration is known to be gone can no node come by a later one than it testifies to.
-    let testimonies = ask_every_node(cluster);
-    let newest = rebuild_configuration(cluster.grid.nodes(), excused, &testimonies)
-        .map_err(|why| explain(cluster, why))?;
-    arbiter.create(newest)?;
-    say!("The arbiter has the configuration of epoch {} again.", newest.epoch);
-    Ok(())
+    // Only now that an old configuration is known to be gone can no node come by a later one than it testifies to.
+    each_shard(&missing, |shard| {
+        let (grid, testimonies) = (cluster.grid, ask_replicas(cluster, shard));
+        let excused = grid.replica_ids().filter(|replica| excused.contains(grid.node(replica, shard)));
+        let newest = rebuild_configuration(grid.replica_ids(), excused, &testimonies)
+            .map_err(|why| explain(cluster, shard, why))?;
+        arbiter.create(newest)?;
+        say!("The arbiter has the configuration of epoch {} again, for shard {}.", newest.epoch, shard.0);
+        Ok(())
+    })
 }
 
-fn ask_every_node(cluster: &Cluster) -> Testimonies {
-    let answers = survey(cluster.grid.nodes(), |node| admin::testify(cluster, node));
+fn ask_replicas(cluster: &Cluster, shard: ShardId) -> Testimonies {
+    let answers = survey(cluster.grid.replicas_of(shard), |node| admin::testify(cluster, node));
     for (node, answer) in &answers {
         let name = cluster.grid.name(*node);
         match answer.as_ref().map(|testimony| testimony.vouched_configuration()) {
@@ -54,26 +69,32 @@ fn ask_every_node(cluster: &Cluster) -> Testimonies {
             Err(error) => say!("{name} cannot say what it has seen: {error}"),
         }
     }
-    answers.into_iter().filter_map(|(node, answer)| Some((node, answer.ok()?))).collect()
+    answers
+        .into_iter()
+        .filter_map(|(node, answer)| Some((cluster.grid.replica_of(node), answer.ok()?)))
+        .collect()
 }
 
-fn explain(cluster: &Cluster, refusal: RebuildRefusal) -> anyhow::Error {
+fn explain(cluster: &Cluster, shard: ShardId, refusal: RebuildRefusal) -> anyhow::Error {
+    let number = shard.0;
     match refusal {
         RebuildRefusal::NoConfiguration => anyhow!(
-            "no node has a configuration; start the nodes, or for a new cluster run `clockwork init --configuration`"
+            "no node has a configuration of shard {number}; start the nodes, or for a new cluster run `clockwork init --configuration`"
         ),
         RebuildRefusal::Forked(epoch) => anyhow!(
-            "the nodes have different configurations of epoch {epoch}; compare their folders with `clockwork inspect`, \
+            "the nodes of shard {number} have different configurations of epoch {epoch}; compare their folders with `clockwork inspect`, \
              and stop the nodes whose history is to be given up"
         ),
-        RebuildRefusal::Unheard { nodes, newest } if !(nodes - cluster.grid.nodes()).is_empty() => anyhow!(
-            "nothing was changed, as epoch {newest} has members that this cluster file lacks; use the file that \
+        RebuildRefusal::Unheard { nodes, newest } if !(nodes - cluster.grid.replica_ids()).is_empty() => {
+            anyhow!(
+                "nothing was changed for shard {number}, as epoch {newest} has members that this cluster file lacks; use the file that \
              the nodes have"
-        ),
+            )
+        }
         RebuildRefusal::Unheard { nodes, newest } => anyhow!(
-            "nothing was changed, as {silent} may have answered in a later epoch than {newest}; start them with \
+            "nothing was changed for shard {number}, as {silent} may have answered in a later epoch than {newest}; start them with \
              their data, or make sure that they stay stopped and add --risk-lost-answers-without {silent}",
-            silent = names(cluster, nodes)
+            silent = names(cluster, cluster.grid.nodes_of(shard, nodes))
         ),
     }
 }

@@ -1,6 +1,6 @@
 //! Changes of epoch told as scenes: who reported what, and what must come of it.
 
-use types::{ClusterId, Digest, Incarnation, Settings, Slot};
+use types::{ClusterId, Digest, HashKey, Incarnation, Settings, ShardId, Slot};
 
 use super::*;
 
@@ -25,34 +25,28 @@ fn caught_up(slot: u64) -> Option<Standing> {
 
 /// Epoch 5 began after slot 100. Everyone who is heard hears everyone.
 struct Scene {
-    grid: Grid,
     configuration: Configuration,
     heard: Vec<Option<Heard>>,
-    loss_accepted: Vec<Consent>,
+    loss_accepted: Option<Consent>,
 }
 
 impl Scene {
-    fn new(shards: u8, members: &[u8], standings: &[Option<Standing>]) -> Self {
-        let grid = Grid { replicas: standings.len() as u8 / shards, shards };
+    fn new(members: &[u8], standings: &[Option<Standing>]) -> Self {
         let configuration = Configuration {
             epoch: Epoch(5),
-            members: members.iter().map(|&node| (NodeId(node), NAMED)).collect(),
+            members: members.iter().map(|&node| (ReplicaId(node), NAMED)).collect(),
             first_slot: Slot(101),
-            first_time: UnixTime(1_000_000_000),
-            ended: vec![Ended { epoch: Epoch(4), cuts: vec![at(100); shards.into()] }],
-            ..Configuration::genesis(
-                ClusterId(7),
-                Settings { shards, ..Settings::default() },
-                types::HashKey::new([1; 16]),
-            )
+            ended: vec![Ended { epoch: Epoch(4), cut: at(100) }],
+            ..Configuration::genesis(ClusterId(7), ShardId(0), Settings::default(), HashKey::new([1; 16]))
         };
+        let hears = (0..standings.len() as u8).map(ReplicaId).collect();
         let word = |standing: Standing| Heard {
             incarnation: if standing.is_member() { NAMED } else { RESTARTED },
             epoch: configuration.epoch,
-            report: Report { standing, hears: grid.nodes(), ..Report::default() },
+            report: Report { standing, hears, ..Report::default() },
         };
         let heard = standings.iter().map(|standing| standing.map(word)).collect();
-        Self { grid, configuration, heard, loss_accepted: Vec::new() }
+        Self { configuration, heard, loss_accepted: None }
     }
 
     fn heard(&mut self, node: usize) -> &mut Heard {
@@ -60,107 +54,104 @@ impl Scene {
     }
 
     fn plan(&self) -> Result<Plan, Stuck> {
-        let Self { grid, configuration, heard, loss_accepted } = self;
-        plan(View { grid: *grid, configuration, heard, loss_accepted, time: UnixTime(0) })
+        plan(View {
+            configuration: &self.configuration,
+            heard: &self.heard,
+            loss_accepted: self.loss_accepted,
+        })
     }
 
-    /// The next members, and each shard's cut.
-    fn outcome(&self) -> (Vec<u8>, Vec<u64>) {
+    /// The next members, and the cut.
+    fn outcome(&self) -> (Vec<u8>, u64) {
         let configuration = self.plan().unwrap().configuration;
-        let cuts = self.grid.shard_ids().map(|shard| configuration.last_cut(shard).slot.0);
-        (configuration.members.keys().map(|node| node.0).collect(), cuts.collect())
+        (configuration.members.keys().map(|node| node.0).collect(), configuration.last_cut().slot.0)
     }
 }
 
 #[test]
-fn each_cut_is_the_least_that_the_sealed_replicas_hold() {
-    let scene = Scene::new(2, &[0, 1, 2, 3], &[sealed(110), sealed(120), sealed(108), None]);
-    assert_eq!(scene.outcome(), (vec![0, 1, 2], vec![108, 120]));
-    let configuration = scene.plan().unwrap().configuration;
-    assert_eq!(
-        (configuration.first_slot, configuration.first_time),
-        (Slot(121), scene.configuration.time_of(Slot(121)))
-    );
+fn the_cut_is_the_shortest_sealed_log_and_the_slots_after_it_are_used_again() {
+    let scene = Scene::new(&[0, 1, 2], &[sealed(110), sealed(108), None]);
+    assert_eq!(scene.outcome(), (vec![0, 1], 108));
+    assert_eq!(scene.plan().unwrap().configuration.first_slot, Slot(109));
 }
 
 #[test]
 fn a_joiner_never_lowers_a_cut() {
-    let scene = Scene::new(1, &[0], &[sealed(110), caught_up(109), caught_up(110)]);
-    assert_eq!(scene.outcome(), (vec![0, 2], vec![110]));
-    assert_eq!(scene.plan().unwrap().fetching, NodeSet::only(NodeId(1)));
+    let scene = Scene::new(&[0], &[sealed(110), caught_up(109), caught_up(110)]);
+    assert_eq!(scene.outcome(), (vec![0, 2], 110));
+    assert_eq!(scene.plan().unwrap().fetching, ReplicaSet::only(ReplicaId(1)));
 }
 
 #[test]
 fn a_joiner_cannot_take_over_from_a_silent_survivor() {
-    let scene = Scene::new(1, &[0], &[None, caught_up(900)]);
+    let scene = Scene::new(&[0], &[None, caught_up(900)]);
     assert!(matches!(scene.plan(), Err(Stuck::Missing { .. })));
 }
 
 #[test]
 fn a_report_from_another_epoch_counts_for_nothing() {
-    let mut scene = Scene::new(1, &[0], &[sealed(110), caught_up(110)]);
+    let mut scene = Scene::new(&[0], &[sealed(110), caught_up(110)]);
     scene.heard(1).epoch = Epoch(4);
-    assert_eq!(scene.outcome(), (vec![0], vec![110]));
+    assert_eq!(scene.outcome(), (vec![0], 110));
 }
 
 #[test]
 fn a_cold_start_waits_for_every_replica_and_takes_the_longest_log() {
-    let waiting = Scene::new(1, &[0, 1], &[restarted(110), Some(Standing::Recovering)]);
+    let waiting = Scene::new(&[0, 1], &[restarted(110), Some(Standing::Recovering)]);
     assert!(matches!(waiting.plan(), Err(Stuck::Missing { .. })));
-    assert_eq!(Scene::new(1, &[0, 1], &[restarted(110), restarted(112)]).outcome(), (vec![1], vec![112]));
-    assert_eq!(
-        Scene::new(1, &[0, 1], &[restarted(110), Some(Standing::Empty)]).outcome(),
-        (vec![0], vec![110])
-    );
+    assert_eq!(Scene::new(&[0, 1], &[restarted(110), restarted(112)]).outcome(), (vec![1], 112));
+    assert_eq!(Scene::new(&[0, 1], &[restarted(110), Some(Standing::Empty)]).outcome(), (vec![0], 110));
 }
 
 #[test]
 fn an_empty_disk_or_one_short_of_the_last_cut_is_never_the_truth() {
-    let scene = Scene::new(1, &[0, 1], &[restarted(99), Some(Standing::Empty)]);
+    let scene = Scene::new(&[0, 1], &[restarted(99), Some(Standing::Empty)]);
     assert_eq!(scene.plan(), Err(Stuck::NoGoodDisk { shard: ShardId(0) }));
 }
 
 #[test]
 fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
-    let mut scene = Scene::new(1, &[0], &[None, restarted(60)]);
-    scene.loss_accepted.push(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    let mut scene = Scene::new(&[0], &[None, restarted(60)]);
+    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
     let configuration = scene.plan().unwrap().configuration;
-    assert!(configuration.ended.iter().all(|ended| ended.cuts == [at(60)]));
-    assert!(configuration.first_slot > scene.configuration.first_slot);
+    assert!(configuration.ended.iter().all(|ended| ended.cut == at(60)));
+    assert_eq!(configuration.first_slot, scene.configuration.first_slot, "it never goes back with the cuts");
 }
 
 #[test]
 fn a_node_that_does_not_hear_the_log_which_the_operator_was_shown_goes_on_waiting() {
-    let mut scene = Scene::new(1, &[0, 1, 2], &[None, None, restarted(105)]);
-    scene.loss_accepted.push(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
+    let mut scene = Scene::new(&[0, 1, 2], &[None, None, restarted(105)]);
+    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
     assert!(matches!(scene.plan(), Err(Stuck::Missing { .. })));
 }
 
 #[test]
 fn a_node_that_sends_but_cannot_hear_is_the_one_left_out() {
-    let mut scene = Scene::new(1, &[0, 1, 2], &[sealed(105), sealed(110), sealed(110)]);
-    scene.heard(0).report.hears = NodeSet::only(NodeId(0));
-    assert_eq!(scene.outcome(), (vec![1, 2], vec![110]));
+    let mut scene = Scene::new(&[0, 1, 2], &[sealed(105), sealed(110), sealed(110)]);
+    scene.heard(0).report.hears = ReplicaSet::only(ReplicaId(0));
+    assert_eq!(scene.outcome(), (vec![1, 2], 110));
 }
 
 #[test]
 fn an_unhealthy_node_is_kept_only_if_its_shard_has_no_other_replica() {
-    let mut scene = Scene::new(2, &[0, 1, 2], &[sealed(110), sealed(110), sealed(110), None]);
-    (0..2).for_each(|node| scene.heard(node).report.unhealthy = Some(Unhealthy::Clock));
-    assert_eq!(scene.outcome().0, [1, 2]);
+    for (second, members) in [(sealed(110), [1]), (None, [0])] {
+        let mut scene = Scene::new(&[0, 1], &[sealed(110), second]);
+        scene.heard(0).report.unhealthy = Some(Unhealthy::Clock);
+        assert_eq!(scene.outcome().0, members);
+    }
 }
 
 #[test]
 fn nobody_chooses_between_logs_that_disagree() {
     let other = Some(Standing::Sealed { durable: Point { digest: Digest(666), ..at(110) } });
-    let scene = Scene::new(1, &[0, 1], &[sealed(110), other]);
+    let scene = Scene::new(&[0, 1], &[sealed(110), other]);
     assert_eq!(scene.plan(), Err(Stuck::Diverged { shard: ShardId(0) }));
 }
 
 #[test]
-fn replicas_that_drain_at_once_leave_their_shard_its_min_replicas() {
+fn replicas_that_drain_at_once_leave_their_shard_its_min_copies() {
     for (min_copies, members) in [(1, vec![0]), (2, vec![0, 1]), (3, vec![0, 1, 2])] {
-        let mut scene = Scene::new(1, &[0, 1, 2], &[sealed(110), sealed(110), sealed(110)]);
+        let mut scene = Scene::new(&[0, 1, 2], &[sealed(110), sealed(110), sealed(110)]);
         scene.configuration.settings.min_copies = min_copies;
         (0..3).for_each(|node| scene.heard(node).report.is_draining = true);
         assert_eq!(scene.outcome().0, members);
@@ -168,15 +159,15 @@ fn replicas_that_drain_at_once_leave_their_shard_its_min_replicas() {
 }
 
 #[test]
-fn a_draining_copy_stays_for_the_epoch_that_admits_its_successor() {
-    let mut scene = Scene::new(1, &[1], &[caught_up(110), sealed(110)]);
+fn a_draining_replica_stays_for_the_epoch_that_admits_its_successor() {
+    let mut scene = Scene::new(&[1], &[caught_up(110), sealed(110)]);
     scene.heard(1).report.is_draining = true;
     assert_eq!(scene.outcome().0, [0, 1]);
 }
 
 #[test]
-fn a_cold_start_waits_for_a_replica_in_a_replica_that_the_proposer_does_not_know() {
-    let scene = Scene::new(1, &[0, 1, 2], &[restarted(110), restarted(110)]);
-    let missing = Names::one(scene.grid, NodeId(2));
+fn a_cold_start_waits_for_a_member_that_the_proposer_does_not_know() {
+    let scene = Scene::new(&[0, 1, 2], &[restarted(110), restarted(110)]);
+    let missing = Names::one(ShardId(0), ReplicaId(2));
     assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));
 }

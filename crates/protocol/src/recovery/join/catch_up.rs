@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, NodeId, NodeSet, Point, Slot};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot};
 
 use super::pipeline::{Arrival, Pipeline};
 use super::{choose_source, time_left};
 use crate::context::Context;
 use crate::membership::trim::{Mark, still_counts};
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
-use crate::{CallId, Event, Fatal, Progress, Stage, Stretch, TransferReply};
+use crate::{CallId, Event, Fatal, LogRange, Progress, Stage, TransferReply};
 
 /// How often the joiner checks that it is gaining on its source.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -23,11 +23,11 @@ const REVIEW: Duration = Duration::from_millis(250);
 /// Why following the log cannot work.
 pub enum CatchUpFailure {
     /// The source's log does not reach back far enough.
-    TooFarBehind(NodeId),
+    TooFarBehind(ReplicaId),
     Fatal(Fatal),
 }
 
-/// The last stretch that came, less what has gone into the log since.
+/// The last range that came, less what has gone into the log since.
 #[derive(Default)]
 struct Fetched {
     entries: VecDeque<Entry>,
@@ -46,8 +46,8 @@ impl Fetched {
 }
 
 pub struct CatchUp {
-    source: Option<NodeId>,
-    last_source: NodeId,
+    source: Option<ReplicaId>,
+    last_source: ReplicaId,
     pipeline: Pipeline,
     /// When the source was last in this node's epoch.
     source_seen: Moment,
@@ -55,9 +55,9 @@ pub struct CatchUp {
     fetched: Fetched,
     /// In bytes of the source's log, like the lag.
     fetched_bytes: u64,
-    /// When a stretch last brought everything that the source held.
+    /// When a range last brought everything that was durable on the source.
     level_at: Option<Moment>,
-    /// The latest such moment whose stretch has nearly all been applied.
+    /// The latest such moment whose range has nearly all been applied.
     applied_level_at: Option<Moment>,
     /// When the lag was last reviewed, what it was then, and how much had been fetched.
     review: (Moment, u64, u64),
@@ -66,7 +66,7 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
+    pub fn new(cx: &Context, source: Option<ReplicaId>) -> Self {
         Self {
             source,
             last_source: cx.me(),
@@ -83,7 +83,7 @@ impl CatchUp {
         }
     }
 
-    pub fn source(&self) -> Option<NodeId> {
+    pub fn source(&self) -> Option<ReplicaId> {
         self.source
     }
 
@@ -93,14 +93,14 @@ impl CatchUp {
 
     /// Whether the members would wait only a moment for this node if they sealed now.
     ///
-    /// Under load each stretch briefly leaves much to apply. That does not count, as sealed members stop waiting for
+    /// Under load each range briefly leaves much to apply. That does not count, as sealed members stop waiting for
     /// a joiner the moment that it says no.
     pub fn is_ready(&self, cx: &Context) -> bool {
-        self.applied_level_at.is_some_and(|at| cx.since(at) < cx.limits.settle)
+        self.applied_level_at.is_some_and(|at| cx.since(at) < cx.timing.settle)
     }
 
     fn has_little_to_apply(cx: &Context, replica: &Replica) -> bool {
-        !replica.has_more_to_apply() || replica.tail_bytes() <= cx.stretch_bytes() / 2
+        !replica.has_more_to_apply() || replica.tail_bytes() <= cx.log_range_bytes() / 2
     }
 
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
@@ -119,12 +119,12 @@ impl CatchUp {
         cx: &mut Context,
         replica: &mut Replica,
         configuration: &Configuration,
-        sources: NodeSet,
+        sources: ReplicaSet,
     ) -> Result<(), CatchUpFailure> {
         let epoch = configuration.epoch;
         self.append_fetched(cx, replica, configuration);
-        // One stretch is applied while the next goes into the log. The others wait in the pipeline.
-        let is_behind = replica.has_more_to_apply() && replica.tail_bytes() > 2 * cx.stretch_bytes();
+        // One range is applied while the next goes into the log. The others wait in the pipeline.
+        let is_behind = replica.has_more_to_apply() && replica.tail_bytes() > 2 * cx.log_range_bytes();
         if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
             && let Some(arrival) = self.pipeline.take(cx, epoch, replica.end().slot)
         {
@@ -138,7 +138,7 @@ impl CatchUp {
         }
 
         // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
-        if self.pipeline.is_overdue(cx) || cx.since(self.source_seen) > cx.limits.settle {
+        if self.pipeline.is_overdue(cx) || cx.since(self.source_seen) > cx.timing.settle {
             self.leave_source(cx);
         }
         self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
@@ -154,9 +154,8 @@ impl CatchUp {
     }
 
     fn append_fetched(&mut self, cx: &mut Context, replica: &mut Replica, configuration: &Configuration) {
-        let counts = |entry: &Entry| {
-            still_counts(configuration, cx.shard(), Mark { epoch: entry.epoch, point: entry.point })
-        };
+        let counts =
+            |entry: &Entry| still_counts(configuration, Mark { epoch: entry.epoch, point: entry.point });
         if !self.fetched.entries.iter().all(counts) {
             self.fetched = Fetched::default();
         }
@@ -168,7 +167,7 @@ impl CatchUp {
 
     fn leave_source(&mut self, cx: &Context) {
         if let Some(source) = self.source.take() {
-            (self.last_source, self.next_call) = (source, cx.awake + cx.limits.slot * 5);
+            (self.last_source, self.next_call) = (source, cx.awake + cx.timing.slot * 5);
         }
         self.pipeline.clear();
     }
@@ -202,12 +201,12 @@ impl CatchUp {
         &mut self,
         cx: &mut Context,
         replica: &Replica,
-        source: NodeId,
+        source: ReplicaId,
         Arrival { reply, at, is_stale }: Arrival,
     ) -> Result<(), CatchUpFailure> {
         match reply {
-            Some(TransferReply::Entries(stretch)) => {
-                self.handle_stretch(cx, replica, source, stretch, (at, is_stale))
+            Some(TransferReply::Entries(log_range)) => {
+                self.handle_log_range(cx, replica, source, log_range, (at, is_stale))
             }
             _ if is_stale => Ok(()),
             Some(TransferReply::Gone) => {
@@ -221,12 +220,12 @@ impl CatchUp {
         }
     }
 
-    fn handle_stretch(
+    fn handle_log_range(
         &mut self,
         cx: &mut Context,
         replica: &Replica,
-        source: NodeId,
-        Stretch { entries, committed, durable, lag_bytes, covered_bytes, .. }: Stretch,
+        source: ReplicaId,
+        LogRange { entries, committed, durable, lag_bytes, covered_bytes, .. }: LogRange,
         (arrived, is_stale): (Moment, bool),
     ) -> Result<(), CatchUpFailure> {
         let mut fetched =
@@ -249,7 +248,7 @@ impl CatchUp {
             if self.level_at.replace(arrived).is_none() {
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
-            self.next_call = arrived + cx.limits.slot / 2;
+            self.next_call = arrived + cx.timing.slot / 2;
         }
         self.fetched = fetched;
         Ok(())
@@ -263,7 +262,7 @@ impl CatchUp {
         };
         Progress {
             stage,
-            source: self.source,
+            source: self.source.map(|source| cx.node(source)),
             bytes_done: self.fetched_bytes,
             bytes_left: self.fetched.lag_bytes,
             lag_slots: self.fetched.source_durable.0.saturating_sub(replica.ledger.applied().slot.0),

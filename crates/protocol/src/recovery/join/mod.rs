@@ -14,7 +14,7 @@ mod source;
 
 use std::time::Duration;
 
-use types::{NodeId, NodeSet};
+use types::{ReplicaId, ReplicaSet};
 
 pub use catch_up::{CatchUp, CatchUpFailure};
 pub use rebuild::Rebuild;
@@ -22,7 +22,7 @@ pub use source::Source;
 
 /// Keeps `current` if it is among the `sources`. Otherwise takes the next one after `last`, so that a
 /// source that fails is not asked again before the others.
-pub fn choose_source(current: Option<NodeId>, last: NodeId, sources: NodeSet) -> Option<NodeId> {
+pub fn choose_source(current: Option<ReplicaId>, last: ReplicaId, sources: ReplicaSet) -> Option<ReplicaId> {
     let next = || sources.iter().find(|&node| node > last).or(sources.iter().next());
     current.filter(|&node| sources.contains(node)).or_else(next)
 }

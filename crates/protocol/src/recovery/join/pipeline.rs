@@ -1,7 +1,7 @@
-//! A joiner's calls for stretches of the log, several at a time.
+//! A joiner's calls for ranges of the log, several at a time.
 //!
 //! One call is read, decoded, encrypted, sent and taken apart in turn, so alone it leaves every one of those idle most
-//! of the time. The joiner cannot tell where the next stretch begins until this one has come, but the source can:
+//! of the time. The joiner cannot tell where the next range begins until this one has come, but the source can:
 //! each reply names the starts of the next few.
 //!
 //! Replies are handed on in the order of the log, and only if they were asked for from the very end of the joiner's
@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use types::{Epoch, Moment, NodeId, Slot};
+use types::{Epoch, Moment, ReplicaId, Slot};
 
 use crate::context::{Context, Pace};
 use crate::{CallId, TransferReply, TransferRequest};
@@ -32,12 +32,12 @@ struct Call {
     ended: Option<(Moment, Option<TransferReply>)>,
 }
 
-/// Holds at most `copy_streams` calls, with their replies.
+/// Has at most `copy_streams` calls, with their replies.
 #[derive(Default)]
 pub struct Pipeline {
     /// In the order of the log.
     calls: VecDeque<Call>,
-    /// What the source last said about the stretches that come next.
+    /// What the source last said about the ranges that come next.
     starts: Vec<Slot>,
     /// What it last said about the lag.
     lag_bytes: u64,
@@ -46,15 +46,15 @@ pub struct Pipeline {
 
 impl Pipeline {
     /// Asks for what follows `end`, unless that is on its way.
-    pub fn ask_next(&mut self, cx: &mut Context, source: NodeId, epoch: Epoch, end: Slot) {
+    pub fn ask_next(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch, end: Slot) {
         if self.calls.is_empty() {
             self.ask(cx, source, epoch, end, end);
         }
     }
 
-    /// Asks for later stretches. Frames share the link, so these may gain on the source only as fast as a
+    /// Asks for later ranges. Frames share the link, so these may gain on the source only as fast as a
     /// checkpoint is copied. What its log grows by is free, as a member would be sent that too.
-    pub fn ask_ahead(&mut self, cx: &mut Context, source: NodeId, epoch: Epoch, end: Slot) {
+    pub fn ask_ahead(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch, end: Slot) {
         while self.calls.len() < cx.config.tuning.copy_streams.into()
             && self.pace.allows(cx.awake)
             && let Some(last) = self.calls.back()
@@ -64,7 +64,7 @@ impl Pipeline {
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, source: NodeId, epoch: Epoch, end: Slot, after: Slot) {
+    fn ask(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch, end: Slot, after: Slot) {
         let id = cx.call(source, TransferRequest::Entries { epoch, has: end, after });
         self.calls.push_back(Call { id, after, epoch, made: cx.awake, ended: None });
     }
@@ -82,14 +82,14 @@ impl Pipeline {
         }
         let call = self.calls.pop_front_if(|call| call.ended.is_some())?;
         let (at, reply) = call.ended?;
-        if let Some(TransferReply::Entries(stretch)) = &reply {
-            self.starts.clone_from(&stretch.next_starts);
+        if let Some(TransferReply::Entries(log_range)) = &reply {
+            self.starts.clone_from(&log_range.next_starts);
             let gained =
-                mem::replace(&mut self.lag_bytes, stretch.lag_bytes).saturating_sub(stretch.lag_bytes);
+                mem::replace(&mut self.lag_bytes, log_range.lag_bytes).saturating_sub(log_range.lag_bytes);
             if !self.calls.is_empty() {
                 self.pace.spend(
                     cx.awake,
-                    gained.min(cx.stretch_bytes() as u64),
+                    gained.min(cx.log_range_bytes() as u64),
                     cx.config.tuning.copy_bytes_per_s,
                 );
             }
@@ -98,7 +98,7 @@ impl Pipeline {
     }
 
     pub fn is_overdue(&self, cx: &Context) -> bool {
-        self.calls.iter().any(|call| call.ended.is_none() && cx.since(call.made) > cx.limits.hung * 2)
+        self.calls.iter().any(|call| call.ended.is_none() && cx.since(call.made) > cx.timing.hung * 2)
     }
 
     /// Gives up every call. Their replies will be ignored.

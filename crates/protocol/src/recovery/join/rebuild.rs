@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use storage::{Checkpoint, Done, Job, PartId};
 use types::planted::Bug;
-use types::{Configuration, Epoch, Moment, NodeId, NodeSet};
+use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet};
 
 use super::{choose_source, time_left};
 use crate::context::{Context, Pace};
@@ -38,8 +38,8 @@ struct Copying {
 
 pub struct Rebuild {
     step: Step,
-    source: Option<NodeId>,
-    last_source: NodeId,
+    source: Option<ReplicaId>,
+    last_source: ReplicaId,
     next_call: Moment,
     pace: Pace,
     /// When the disk last had nothing to do, or finished something.
@@ -49,7 +49,7 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn new(cx: &Context, source: Option<NodeId>) -> Self {
+    pub fn new(cx: &Context, source: Option<ReplicaId>) -> Self {
         let (step, pace) = (Step::Asking(None), Pace::default());
         Self {
             step,
@@ -62,7 +62,7 @@ impl Rebuild {
         }
     }
 
-    pub fn source(&self) -> Option<NodeId> {
+    pub fn source(&self) -> Option<ReplicaId> {
         self.source
     }
 
@@ -76,16 +76,16 @@ impl Rebuild {
 
     /// Whether a part has long been on its way to the disk.
     pub fn disk_is_hung(&self, cx: &Context) -> bool {
-        matches!(self.step, Step::Copying(_)) && cx.since(self.disk_moved) > cx.limits.hung * 5
+        matches!(self.step, Step::Copying(_)) && cx.since(self.disk_moved) > cx.timing.hung * 5
     }
 
-    /// `sources` are the members that hold this node's shard.
-    pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: NodeSet) {
+    /// `sources` are the members of this node's shard.
+    pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: ReplicaSet) {
         if cx.jobs_in_flight == 0 {
             self.disk_moved = cx.awake;
         }
         let has_source = self.source.is_some_and(|source| sources.contains(source));
-        let is_overdue = |made: Moment| cx.since(made) > cx.limits.hung * 5;
+        let is_overdue = |made: Moment| cx.since(made) > cx.timing.hung * 5;
         match &mut self.step {
             // A new cluster has nothing to copy.
             Step::Asking(_) if configuration.epoch == Epoch(0) => {
@@ -137,7 +137,7 @@ impl Rebuild {
 
     fn start_over(&mut self, cx: &Context) {
         self.last_source = self.source.take().unwrap_or(self.last_source);
-        self.next_call = cx.awake + cx.limits.slot * 10;
+        self.next_call = cx.awake + cx.timing.slot * 10;
         self.step = Step::Asking(None);
     }
 
@@ -154,7 +154,7 @@ impl Rebuild {
                 // Starting over reads every part again, which is too much for one broken connection.
                 (Some((id, _)), None) => {
                     copying.wanted.push(id);
-                    self.pace.rest_until(cx.awake + cx.limits.slot * 10);
+                    self.pace.rest_until(cx.awake + cx.timing.slot * 10);
                 }
                 (Some(_), Some(reply)) => {
                     self.replicas_lost =
@@ -198,7 +198,11 @@ impl Rebuild {
     }
 
     pub fn progress(&self, cx: &Context) -> Progress {
-        let at = |stage| Progress { stage, source: self.source, ..Progress::default() };
+        let at = |stage| Progress {
+            stage,
+            source: self.source.map(|source| cx.node(source)),
+            ..Progress::default()
+        };
         match &self.step {
             Step::Asking(_) => at(Stage::Waiting),
             Step::Offered(checkpoint) | Step::Clearing(checkpoint) => {

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use storage::{Checkpoint, Job, LogPosition};
-use types::{Entry, Epoch, Moment, NodeId, NodeSet, Slot};
+use types::planted::Bug;
+use types::{Entry, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::Context;
 use crate::membership::peers::Peers;
 use crate::ordering::replica::Replica;
-use crate::{Action, CallId, Event, Stretch, TransferReply, TransferRequest, Unhealthy};
+use crate::transport::datagram::Standing;
+use crate::{Action, CallId, Event, LogRange, TransferReply, TransferRequest, Unhealthy};
 
 /// What one joiner needs kept.
 struct Pin {
@@ -22,9 +24,9 @@ struct Pin {
 
 #[derive(Default)]
 pub struct Source {
-    pins: BTreeMap<NodeId, Pin>,
+    pins: BTreeMap<ReplicaId, Pin>,
     /// Replies that wait for their entries to be read. The driver bounds the calls in flight.
-    reading: BTreeMap<CallId, (Slot, Stretch)>,
+    reading: BTreeMap<CallId, (Slot, LogRange)>,
 }
 
 impl Source {
@@ -50,11 +52,15 @@ impl Source {
             }) {
                 pin.renewed = cx.awake;
             }
-            cx.since(pin.renewed) < cx.limits.hung / 2
+            // A pin that nobody needs would throttle the shard until it lapsed.
+            let has_finished =
+                report.is_some_and(|report| report.is_draining || report.standing == Standing::Open);
+            (!has_finished || Bug::PinOutlivesJoiner.is_planted())
+                && cx.since(pin.renewed) < cx.timing.hung / 2
         });
         let pins_log = |pin: &Pin| pin.position < replica.checkpoints.replay_from();
-        if replica.is_out_of_room() && replica.stalled_for(cx) > cx.limits.settle.min(cx.limits.hung / 2) {
-            let joiners: NodeSet =
+        if replica.is_out_of_space() && replica.stalled_for(cx) > cx.timing.settle.min(cx.timing.hung / 2) {
+            let joiners: ReplicaSet =
                 self.pins.extract_if(.., |_, pin| pins_log(pin)).map(|pin| pin.0).collect();
             if !joiners.is_empty() {
                 cx.tell(Event::Unpinned(cx.names(joiners)));
@@ -67,7 +73,7 @@ impl Source {
         &mut self,
         cx: &mut Context,
         (replica, epoch): (&Replica, Epoch),
-        (from, call): (NodeId, CallId),
+        (from, call): (ReplicaId, CallId),
         request: TransferRequest,
     ) {
         let reply = match request {
@@ -82,7 +88,7 @@ impl Source {
             TransferRequest::Feed(gap) => return cx.run(Job::ReadFeed { reader: call.0, gap }),
             TransferRequest::Entries { epoch: theirs, .. } if theirs != epoch => TransferReply::NotNow,
             TransferRequest::Entries { has, after, .. } => {
-                let read = replica.log.plan_read(after, cx.stretch_bytes());
+                let read = replica.log.plan_read(after, cx.log_range_bytes());
                 let Some((read, position)) = read.zip(replica.log.position_after(after)) else {
                     return cx.act(Action::Reply { call, reply: TransferReply::Gone });
                 };
@@ -91,9 +97,9 @@ impl Source {
                 self.pins.insert(from, Pin { position: needed, checkpoint: None, renewed: cx.awake });
                 let (committed, durable, lag_bytes) =
                     (replica.committed(), replica.durable(), replica.log.bytes_after(position));
-                let ends = replica.log.ends_of_reads(after, cx.stretch_bytes());
+                let ends = replica.log.ends_of_reads(after, cx.log_range_bytes());
                 let next_starts = ends.take(cx.config.tuning.copy_streams.into()).collect();
-                let stretch = Stretch {
+                let log_range = LogRange {
                     entries: Vec::new(),
                     committed,
                     durable,
@@ -102,10 +108,10 @@ impl Source {
                     next_starts,
                 };
                 if !read.is_empty() {
-                    self.reading.insert(call, (after, stretch));
+                    self.reading.insert(call, (after, log_range));
                     return cx.run(Job::ReadLog { reader: call.0, read });
                 }
-                TransferReply::Entries(stretch)
+                TransferReply::Entries(log_range)
             }
         };
         cx.act(Action::Reply { call, reply });
@@ -122,14 +128,14 @@ impl Source {
         call: CallId,
         entries: Option<Vec<Entry>>,
     ) {
-        let (after, stretch) = self.reading.remove(&call).expect("a read follows a call");
+        let (after, log_range) = self.reading.remove(&call).expect("a read follows a call");
         if let Some(replica) =
             replica.filter(|replica| entries.is_none() && after >= replica.checkpoints.fingerprint().slot)
         {
             replica.checkpoints.handle_corruption(cx, "the log".to_owned());
         }
         let reply = entries
-            .map_or(TransferReply::Gone, |entries| TransferReply::Entries(Stretch { entries, ..stretch }));
+            .map_or(TransferReply::Gone, |entries| TransferReply::Entries(LogRange { entries, ..log_range }));
         cx.act(Action::Reply { call, reply });
     }
 }

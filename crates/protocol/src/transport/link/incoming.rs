@@ -28,6 +28,10 @@ impl Incoming {
         self.received
     }
 
+    pub fn undelivered_bytes(&self) -> usize {
+        self.ready.len()
+    }
+
     pub fn add(&mut self, offset: u64, bytes: &[u8]) {
         if offset > self.received {
             if bytes.len() > self.early.get(&offset).map_or(0, Vec::len) {

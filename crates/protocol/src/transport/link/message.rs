@@ -1,54 +1,86 @@
-//! What travels in a link's stream: `tag u8 | slot u64 | length u32 | body`.
+//! What travels in a link's stream: `tag u8 | slot or attempt u64 | length u32 | body`.
 
-use types::{Digest, Malformed, Point, Reader, Slot};
+use types::{Digest, Malformed, Outcome, Point, Position, Reader, Slot};
+
+use crate::Reply;
 
 /// One message of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Message<'a> {
-    /// From a sequencer to a replica: all its commands for that shard in the slot.
+    /// From a member to the others: all its sequencer's commands in the slot.
     Commands(Slot, &'a [u8]),
-    /// From a replica to the shard's replicas: the entry is on its disk.
+    /// From a member to the others: the entry is on its disk.
     Durable(Point),
-    /// From one replica to a sequencer: the entry is on its disk, and these are the answers to the sequencer's
-    /// commands.
-    Results(Point, &'a [u8]),
-    /// From the other replicas to that sequencer: the digest of their logs there, followed by their answers.
+    /// From a member to a sequencer: the entry is on its disk, and this is the digest of its log there, followed by its
+    /// answers to that sequencer's commands.
     ResultsDigest(Slot, Digest),
+    /// From a chain's head to its tail: whose batches the commands of the slot are.
+    Senders(Slot, &'a [u8]),
+    /// From a router to a replica: the number of an attempt, and its requests.
+    Requests(u64, &'a [u8]),
+    /// From a replica to a router: how that attempt ended.
+    Reply(u64, Reply<&'a [u8]>),
 }
 
-impl<'a> Message<'a> {
-    const HEAD_BYTES: usize = 13;
+const COMMANDS: u8 = 1;
+const DURABLE: u8 = 2;
+const RESULTS_DIGEST: u8 = 3;
+const REQUESTS: u8 = 4;
+const APPLIED: u8 = 5;
+const UNDECIDED: u8 = 6;
+const SENDERS: u8 = 7;
+const HEADER_BYTES: usize = 13;
 
+impl<'a> Message<'a> {
     pub(super) fn encode(self, mut write: impl FnMut(&[u8])) {
-        let (tag, slot, digest, rest): (u8, _, &[u8], &[u8]) = match self {
-            Self::Commands(slot, commands) => (1, slot, &[], commands),
-            Self::Durable(point) => (2, point.slot, &point.digest.0.to_le_bytes(), &[]),
-            Self::Results(point, results) => (3, point.slot, &point.digest.0.to_le_bytes(), results),
-            Self::ResultsDigest(slot, digest) => (4, slot, &digest.0.to_le_bytes(), &[]),
+        let mut send = |tag, number: u64, body: &[&[u8]]| {
+            let mut header = [tag; HEADER_BYTES];
+            header[1..9].copy_from_slice(&number.to_le_bytes());
+            header[9..]
+                .copy_from_slice(&(body.iter().map(|part| part.len()).sum::<usize>() as u32).to_le_bytes());
+            write(&header);
+            body.iter().for_each(|part| write(part));
         };
-        let mut header = [tag; Message::HEAD_BYTES];
-        header[1..9].copy_from_slice(&slot.0.to_le_bytes());
-        header[9..].copy_from_slice(&((digest.len() + rest.len()) as u32).to_le_bytes());
-        write(&header);
-        write(digest);
-        write(rest);
+        match self {
+            Self::Commands(slot, commands) => send(COMMANDS, slot.0, &[commands]),
+            Self::Senders(slot, senders) => send(SENDERS, slot.0, &[senders]),
+            Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
+            Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
+            Self::Requests(attempt, requests) => send(REQUESTS, attempt, &[requests]),
+            Self::Reply(attempt, Reply::Undecided(outcome)) => send(UNDECIDED, attempt, &[&[outcome.0]]),
+            Self::Reply(attempt, Reply::Applied { first, results, was_framed_before }) => {
+                let [slot, place] = [first.slot.0, first.place].map(u64::to_le_bytes);
+                send(APPLIED, attempt, &[&slot, &place, &[was_framed_before.into()], results]);
+            }
+        }
     }
 
     /// The first message of `bytes` and its length, if all of it is there.
     pub(super) fn decode(bytes: &'a [u8]) -> Result<Option<(Self, usize)>, Malformed> {
         let mut reader = Reader::new(bytes);
-        let (Ok(tag), Ok(slot), Ok(body)) = (reader.u8(), reader.u64().map(Slot), reader.sized()) else {
+        let (Ok(tag), Ok(number), Ok(body)) = (reader.u8(), reader.u64(), reader.sized()) else {
             return Ok(None);
         };
         let mut fields = Reader::new(body);
-        let mut digest = || fields.u64().map(Digest);
         let message = match tag {
-            1 => Self::Commands(slot, body),
-            2 => Self::Durable(Point { slot, digest: digest()? }),
-            3 => Self::Results(Point { slot, digest: digest()? }, fields.rest()),
-            4 => Self::ResultsDigest(slot, digest()?),
+            COMMANDS => Self::Commands(Slot(number), body),
+            DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
+            RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
+            SENDERS => Self::Senders(Slot(number), body),
+            REQUESTS => Self::Requests(number, body),
+            APPLIED => Self::Reply(number, Self::decode_applied(fields)?),
+            UNDECIDED => Self::Reply(number, Reply::Undecided(Outcome(fields.u8()?))),
             _ => return Err(Malformed("a link carries a message of an unknown kind")),
         };
-        Ok(Some((message, Self::HEAD_BYTES + body.len())))
+        Ok(Some((message, HEADER_BYTES + body.len())))
+    }
+
+    fn decode_applied(mut fields: Reader<'a>) -> Result<Reply<&'a [u8]>, Malformed> {
+        let (first, was_framed_before) =
+            (Position { slot: Slot(fields.u64()?), place: fields.u64()? }, fields.u8()? != 0);
+        if first.place > i64::MAX.cast_unsigned() {
+            return Err(Malformed("a reply names a place that no shard has"));
+        }
+        Ok(Reply::Applied { first, results: fields.rest(), was_framed_before })
     }
 }

@@ -1,16 +1,16 @@
-//! The link between two members, which lasts for one epoch.
+//! The link between two members, which lasts for one epoch. A router's [session](super::session) uses one too.
 //!
 //! Commands, confirmations and results must all arrive, once and in order, so each direction is a stream of
 //! bytes that is cut into pieces to fit the path. There are no timers, because the schedule is the timer:
 //! a heartbeat goes out in every slot, says how far the stream has been sent, and lists the gaps in the opposite
-//! direction. A loss is thus noticed with the next frame that arrives, and asked for until it is repaired.
+//! direction. A loss is thus noticed with the next frame that arrives, and asked for until it is retransmitted.
 //!
-//! Only commands wait for a slot boundary. A confirmation, a result, a new gap or a repair is *news*: some
-//! request is waiting for it, so in a narrow grid it gets a frame of its own at once.
+//! Only commands wait for a slot boundary. A confirmation, a result, a new gap or a retransmission is *urgent*:
+//! some request is waiting for it, so it gets a frame of its own at once.
 //!
 //! That a slot is closed is not in the stream but in the heartbeat: "once you have the stream up to here, you
-//! have everything for the slots up to there". A lost frame that was empty therefore needs no repair, and
-//! silence still never stands for an empty slot (Rule 1).
+//! have everything for the slots up to there". A lost frame that was empty therefore needs no retransmission,
+//! and silence still never stands for an empty slot (Rule 1).
 
 mod incoming;
 mod message;
@@ -28,7 +28,7 @@ pub use message::Message;
 use outgoing::Outgoing;
 pub use outgoing::Piece;
 
-/// The most gaps that one heartbeat lists. Later ones are asked for as the first are repaired.
+/// The most gaps that one heartbeat lists. Later ones are asked for as the first are filled.
 const MAX_GAPS: usize = 8;
 /// No receiver lets more than this be in flight, and no sender assumes less.
 const WINDOWS: Range<u64> = 16 * 1024..16 * 1024 * 1024;
@@ -54,8 +54,15 @@ pub struct LinkState {
     gaps: Vec<Range<u64>>,
     /// The number of the newest heartbeat that this link had taken in when it looked for gaps. That is not always
     /// [`Heartbeat::newest_heartbeat`](crate::transport::datagram::Heartbeat::newest_heartbeat), which also counts
-    /// heartbeats of another epoch or incarnation, and so proves nothing about repairs.
+    /// heartbeats of another epoch or incarnation, and so proves nothing about retransmissions.
     as_of: u64,
+}
+
+impl LinkState {
+    /// The number of the newest heartbeat that has reached this end.
+    pub fn as_of(&self) -> u64 {
+        self.as_of
+    }
 }
 
 #[cfg(test)]
@@ -75,6 +82,8 @@ pub struct Link {
     newest_heartbeat: u64,
     /// Where the last gap that a heartbeat has listed ends.
     asked_to: u64,
+    /// How much the last heartbeat said had been received.
+    told_received: u64,
 }
 
 impl Link {
@@ -87,6 +96,7 @@ impl Link {
             window: window as u64,
             newest_heartbeat: 0,
             asked_to: 0,
+            told_received: 0,
         }
     }
 
@@ -105,9 +115,9 @@ impl Link {
         self.closed = Closed { slot, offset: self.outgoing.end() };
     }
 
-    /// The piece for datagram `number`, of at most `room` bytes. Repairs go first.
-    pub fn next_piece(&mut self, number: u64, room: usize) -> Piece {
-        self.outgoing.next_piece(number, room)
+    /// The piece for datagram `number`, of at most `space` bytes. Retransmissions go first.
+    pub fn next_piece(&mut self, number: u64, space: usize) -> Piece {
+        self.outgoing.next_piece(number, space)
     }
 
     pub fn has_more_to_send(&self) -> bool {
@@ -116,7 +126,8 @@ impl Link {
 
     /// Whether a frame sent now would carry anything that the other end is waiting for.
     pub fn has_urgent_messages(&self) -> bool {
-        self.has_more_to_send() || self.gaps().any(|gap| gap.end > self.asked_to)
+        let is_window_closing = self.incoming.received() - self.told_received > self.window / 4;
+        self.has_more_to_send() || is_window_closing || self.gaps().any(|gap| gap.end > self.asked_to)
     }
 
     fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
@@ -131,6 +142,7 @@ impl Link {
     pub fn state(&mut self) -> LinkState {
         let gaps: Vec<_> = self.gaps().collect();
         self.asked_to = self.asked_to.max(gaps.last().map_or(0, |gap| gap.end));
+        self.told_received = self.incoming.received();
         LinkState {
             closed: self.closed,
             sent: self.outgoing.sent(),
@@ -164,13 +176,14 @@ impl Link {
         Ok(())
     }
 
-    /// For a node's link to itself: delivers at once whatever was sent.
-    pub fn loop_back(&mut self) {
-        for bytes in self.outgoing.unreceived() {
-            self.incoming.add(self.incoming.received(), bytes);
-        }
-        self.outgoing.forget_all();
-        self.incoming.expect(self.outgoing.sent(), self.closed);
+    /// Whether all that was given to `send` has arrived, and nothing is missing in the other direction.
+    pub fn is_settled(&self) -> bool {
+        self.outgoing.is_received() && self.gaps().next().is_none()
+    }
+
+    /// The start of a message whose end has not arrived yet.
+    pub fn undelivered_bytes(&self) -> usize {
+        self.incoming.undelivered_bytes()
     }
 
     /// Hands over every whole message that has arrived, then says up to which slot the other end is known to
@@ -179,7 +192,7 @@ impl Link {
         self.incoming.deliver(handle)
     }
 
-    /// Whether the same repair has now been lost so often that chance cannot explain it. Asking starts the
+    /// Whether the same retransmission has now been lost so often that chance cannot explain it. Asking starts the
     /// count afresh.
     pub fn take_doubt(&mut self) -> bool {
         self.outgoing.take_doubt()

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use types::planted::Bug;
 
-/// This many lost rounds of one repair, each sent K+1 times, are not bad luck.
+/// This many lost rounds of one retransmission, each sent K+1 times, are not bad luck.
 const DOUBTFUL_ROUNDS: u32 = 8;
 
-/// A stretch of the stream that goes into one datagram. It may be empty.
+/// A range of the stream that goes into one datagram. It may be empty.
 #[derive(Clone, Debug, Default)]
 pub struct Piece {
     pub range: Range<u64>,
@@ -24,13 +24,13 @@ pub struct Outgoing {
     window: u64,
     /// Gaps that the receiver has asked for, lowest first.
     asked: VecDeque<Range<u64>>,
-    /// Repairs under way, each with the number of its datagram. The receiver asks in every frame, so without
+    /// Retransmissions under way, each with the number of its datagram. The receiver asks in every frame, so without
     /// this a gap would be sent once for each slot of the round trip.
     retransmitting: Vec<(u64, Range<u64>)>,
     loss_bound: u32,
-    /// How many more times the next piece of a repair is sent.
+    /// How many more times the next piece of a retransmission is sent.
     repeats: u32,
-    /// How many times in a row the repair that holds up the stream has been lost.
+    /// How many times in a row the retransmission that the stream waits for has been lost.
     rounds_lost: u32,
 }
 
@@ -69,11 +69,11 @@ impl Outgoing {
         !self.asked.is_empty() || self.sent < self.may_send_to()
     }
 
-    pub fn next_piece(&mut self, number: u64, room: usize) -> Piece {
+    pub fn next_piece(&mut self, number: u64, space: usize) -> Piece {
         // A piece as large as the window would, with its header, never fit the receiver's buffer.
         let most = if Bug::PieceFillsWindow.is_planted() { self.window } else { self.window / 2 };
-        let room = (room as u64).min(most);
-        let cut = |range: Range<u64>| range.start..range.end.min(range.start + room);
+        let space = (space as u64).min(most);
+        let cut = |range: Range<u64>| range.start..range.end.min(range.start + space);
         if let Some(gap) = self.asked.pop_front() {
             let range = cut(gap.clone());
             if self.repeats > 0 && !Bug::RetransmitOnce.is_planted() {
@@ -113,7 +113,7 @@ impl Outgoing {
 
     /// Takes the receiver's list of gaps, which it made after it had seen datagram `as_of`.
     pub fn handle_gaps(&mut self, gaps: &[Range<u64>], as_of: u64) {
-        // Losses that come in step with the requests could take every repair. So once the repair that holds up
+        // Losses that come in step with the requests could take every retransmission. So once the one that holds up
         // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
         let lost = self.retransmitting.iter().filter(|(_, range)| range.contains(&self.received));
         let is_lost = lost.map(|(number, _)| *number).max().is_some_and(|last| last <= as_of);
@@ -143,13 +143,7 @@ impl Outgoing {
         is_doubtful
     }
 
-    pub fn unreceived(&self) -> [&[u8]; 2] {
-        self.bytes.as_slices().into()
-    }
-
-    /// Takes the whole stream to be received.
-    pub fn forget_all(&mut self) {
-        self.sent = self.end();
-        self.handle_received(self.sent, self.window);
+    pub fn is_received(&self) -> bool {
+        self.bytes.is_empty()
     }
 }

@@ -78,7 +78,7 @@ fn a_slot_whose_commands_were_lost_stays_open_until_one_repair_arrives() {
     replica.receive_all(sequencer.frame(Slot(2), &[]));
     assert_eq!(replica.closed, Slot(0));
 
-    // The replica asks twice before the repair reaches it.
+    // The replica asks twice before the retransmission reaches it.
     sequencer.receive_all(replica.frame(Slot(2), &[]));
     let retransmit = sequencer.frame(Slot(3), &[]);
     sequencer.receive_all(replica.frame(Slot(3), &[]));

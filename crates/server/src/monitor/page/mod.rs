@@ -23,9 +23,13 @@ pub(super) fn get(path: &str, cluster: &Cluster) -> Option<Response> {
 
 fn grid(cluster: &Cluster) -> String {
     let describe = |id| {
-        let (node, replica) = (cluster.node(id), cluster.grid.replica_set_of(id));
-        json!({ "name": node.name, "replica": replica, "address": node.metrics.to_string() })
+        let (node, replica, shard) =
+            (cluster.node(id), cluster.grid.replica_of(id), cluster.grid.shard_of(id));
+        json!({ "name": node.name, "replica": replica, "shard": shard, "address": node.metrics.to_string() })
     };
     let nodes: Vec<_> = cluster.grid.nodes().iter().map(describe).collect();
-    json!({ "cluster": cluster.id.to_string(), "nodes": nodes }).to_string()
+    let describe =
+        |id| json!({ "name": cluster.node(id).name, "address": cluster.node(id).metrics.to_string() });
+    let routers: Vec<_> = cluster.grid.router_ids().iter().map(describe).collect();
+    json!({ "cluster": cluster.id.to_string(), "nodes": nodes, "routers": routers }).to_string()
 }

@@ -65,15 +65,18 @@ export function quantile(intervals, name, share) {
   return high === Infinity ? low : low + ((high - low) * (rank - below)) / (counts[index] - below);
 }
 
+/** A node, or a router that runs on its own and so has no `replica` and no `shard`. */
 export class Node {
   /** The latest scrape, unless the node is silent. */
   scrape;
   /** The latest interval, once there have been two scrapes of one process. */
   interval;
+  /** What the page last made of it, in a word. */
+  state;
   #isAsking = false;
 
-  constructor({ name, replica, address }) {
-    Object.assign(this, { name, replica, address });
+  constructor({ name, replica, shard, address }) {
+    Object.assign(this, { name, replica, shard, address });
   }
 
   async ask() {

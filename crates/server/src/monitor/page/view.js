@@ -4,9 +4,11 @@ import { SPAN_MILLIS, draw, linear, logarithmic } from "./chart.js";
 import { Node, quantile, sum } from "./nodes.js";
 
 const ROUND_MILLIS = 500;
+/** A large cluster is read less often, so that the browser keeps up. */
+const MILLIS_FOR_A_PROCESS = 10;
 const EPOCHS_SHOWN = 6;
 const MOST_LARGE_CARDS = 3;
-const TONES = { serving: "good", joining: "busy", sealed: "busy", "out of reach": "busy" };
+const TONES = { serving: "good", joining: "busy", sealed: "busy", draining: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
   waiting: () => "Looking for a replica to fetch from",
@@ -30,33 +32,54 @@ const wait = orDash((seconds) => (seconds < 1 ? `${+(seconds * 1000).toPrecision
 
 const isDecided = (answer) => answer.class === "decided";
 
+const isRouter = (process) => process.shard === undefined;
+const unreachable = (scrape) => scrape.samples("router_shard_unreachable").filter((it) => it.value).map((it) => +it.shard);
+const shardsNamed = (shards) => (shards.length > 3 ? `${shards.length} shards` : `shard${shards.length > 1 ? "s" : ""} ${shards.join(", ")}`);
+
 function say(element, text, tone) {
   element.textContent = text;
   element.dataset.tone = tone;
 }
 
-/** A node that does not answer this browser may be well all the same. Its peers know. */
+/** A node that does not answer this browser may be well all the same. Its peers know, and a router has none. */
 function stateOf(node, scrapes) {
   const hears = (scrape) => scrape.samples("peer_heard").some(({ peer, value }) => peer === node.name && value);
   if (node.scrape) return node.scrape.chosen("state").state;
-  return scrapes.some(hears) ? "out of reach" : scrapes.length ? "down" : "no answer";
+  return scrapes.some(hears) ? "out of reach" : scrapes.length && !isRouter(node) ? "down" : "no answer";
+}
+
+/** The shards that no node is seen to serve, and that no router reaches either. */
+function stoppedShards(nodes, scrapes) {
+  const lists = scrapes.map((scrape) => new Set(unreachable(scrape)));
+  const isStopped = ([shard, replicas]) =>
+    !replicas.some((node) => node.scrape?.value("ready")) && lists.every((list) => list.has(shard));
+  return [...Map.groupBy(nodes, (node) => node.shard)].filter(isStopped).map(([shard]) => shard);
 }
 
 /** The worst that can be said of the cluster, and its tone. */
-function verdict(states, scrapes) {
-  const serving = states.filter((state) => state === "serving").length;
+function verdict(processes, scrapes) {
+  const [nodes, routers] = [processes.filter((it) => !isRouter(it)), processes.filter(isRouter)];
+  const inState = (group, state) => group.filter((process) => process.state === state).length;
+  const stopped = stoppedShards(nodes, scrapes);
   if (!scrapes.length) return ["No node answers", "bad"];
-  if (states.includes("diverged")) return ["Replicas disagree", "bad"];
-  if (scrapes.some((scrape) => scrape.value("stuck"))) return ["No epoch can begin", "bad"];
+  if (inState(nodes, "diverged")) return ["Replicas disagree", "bad"];
   if (!scrapes.some((scrape) => scrape.value("ready"))) return ["Not serving", "bad"];
-  const unseen = states.filter((state) => state === "out of reach").length;
+  if (stopped.length) return [`No service on ${shardsNamed(stopped)}`, "bad"];
+  if (scrapes.some((scrape) => scrape.value("stuck"))) return ["No epoch can begin", "bad"];
+  if (routers.length && !inState(routers, "serving")) return ["No router is seen to serve", "bad"];
+  const cutOff = (routers.length ? routers : nodes).filter(({ scrape }) => scrape?.value("ready") && unreachable(scrape).length);
+  if (cutOff.length) return [`${cutOff[0].name} cannot reach ${shardsNamed(unreachable(cutOff[0].scrape))}`, "bad"];
+  const unseen = routers.length ? 0 : inState(nodes, "out of reach");
   const caveat = unseen ? `, and ${unseen} missing from the totals` : "";
-  if (serving < states.length) return [`${serving} of ${states.length} nodes serving${caveat}`, "busy"];
-  return [`All ${serving} nodes serving`, "good"];
+  const isWhole = inState(processes, "serving") === processes.length;
+  const share = (group, word) =>
+    `${isWhole ? "" : `${inState(group, "serving")} of `}${group.length} ${word}${group.length > 1 ? "s" : ""}`;
+  const groups = [share(nodes, "node"), routers.length && share(routers, "router")].filter(Boolean).join(" and ");
+  return isWhole ? [`All ${groups} serving`, "good"] : [`${groups} serving${caveat}`, "busy"];
 }
 
-function showHeader(states, scrapes) {
-  const [words, tone] = verdict(states, scrapes);
+function showHeader(processes, scrapes) {
+  const [words, tone] = verdict(processes, scrapes);
   say(find("#verdict"), words, tone);
   document.title = `${words} · Clockwork`;
   const looks = scrapes.map((scrape) => scrape.value("arbiter_up")).filter((isUp) => isUp !== undefined);
@@ -90,47 +113,73 @@ function showJoining(card, scrape, { stage, source }) {
 
 /** Returns what else there is to say of the member. */
 function showMember(card, scrape, interval) {
-  find(".rate", card).textContent = count(interval?.rate("answers_total", isDecided));
-  find(".connections", card).textContent = count(scrape.value("gateway_connections"));
+  find(".rate", card).textContent = count(interval?.rate("commands_applied_total"));
+  find(".epoch", card).textContent = count(scrape.value("epoch"));
   find(".sync", card).textContent = wait(interval && quantile([interval], "sync_seconds", 0.99));
   find(".late", card).textContent = percent(interval?.rate("slots_late_total") / interval?.rate("slots_closed_total"));
-  return [`${brief(scrape.value("accounts"))} accounts`, `log ${percent(scrape.value("log_fullness_ratio"))} full`];
+  const connections = scrape.value("entry_point") && `${count(scrape.value("gateway_connections"))} connections`;
+  return [`${brief(scrape.value("accounts"))} accounts`, `log ${percent(scrape.value("log_fullness_ratio"))} full`, connections];
 }
 
-function showNode({ name, address, scrape, interval }, state) {
+/** Returns what else there is to say of the router. */
+function showRouter(card, scrape, interval) {
+  find(".rate", card).textContent = count(interval?.rate("answers_total", isDecided));
+  find(".connections", card).textContent = count(scrape.value("gateway_connections"));
+  find(".wait", card).textContent = wait(interval && quantile([interval], "answer_seconds", 0.99));
+  find(".resent", card).textContent = count(interval?.rate("router_requests_resent_total"));
+  return [!unreachable(scrape).length && "Reaches every shard"];
+}
+
+function showProcess(process) {
+  const { name, address, scrape, interval, state } = process;
   const [card, joining, unhealthy] = [find(`#${name}`), scrape?.chosen("join_stage"), scrape?.chosen("unhealthy")];
   card.dataset.tone = TONES[state] ?? "bad";
   find(".state", card).textContent = state;
   find("dl", card).hidden = !scrape || Boolean(joining);
-  find(".join", card).hidden = !joining;
+  if (!isRouter(process)) find(".join", card).hidden = !joining;
   const notes = [unhealthy && `Unhealthy: ${unhealthy.reason}`, scrape?.value("faults_injected") && "Faults injected"];
+  if (scrape && unreachable(scrape).length) notes.push(`Cannot reach ${shardsNamed(unreachable(scrape))}`);
   if (joining) notes.push(...showJoining(card, scrape, joining));
-  else if (scrape) notes.push(...showMember(card, scrape, interval));
+  else if (scrape) notes.push(...(isRouter(process) ? showRouter : showMember)(card, scrape, interval));
   else notes.push(`No answer from ${address}`, state === "out of reach" && "its peers hear it");
   find(".note", card).textContent = notes.filter(Boolean).join(" · ");
 }
 
-function showNewEpoch(scrape, isNews) {
+function showNewEpoch({ shard, scrape }, isNews) {
   const row = document.createElement("li");
   const time = isNews ? new Date().toLocaleTimeString("en-GB") : "";
-  row.append(make("b", scrape.value("epoch")), make("span", scrape.chosen("epoch_info").reason), make("time", time));
+  const title = `shard ${shard}, epoch ${scrape.value("epoch")}`;
+  row.append(make("b", title), make("span", scrape.chosen("epoch_info").reason), make("time", time));
   find("#epochs").prepend(row);
   find("#epochs").children[EPOCHS_SHOWN]?.remove();
 }
 
-function layOut(cluster, nodes) {
+/** Lists each shard's epoch if it is newer than the one in `epochs`, and notes it there. */
+function followEpochs(nodes, epochs) {
+  const answering = nodes.filter((node) => node.scrape);
+  for (const node of answering.toSorted((a, b) => a.scrape.value("epoch") - b.scrape.value("epoch"))) {
+    if (node.scrape.value("epoch") <= (epochs.get(node.shard) ?? 0)) continue;
+    showNewEpoch(node, epochs.has(node.shard));
+    epochs.set(node.shard, node.scrape.value("epoch"));
+  }
+}
+
+function addRow(title, template, processes) {
+  const row = find("#grid").appendChild(copyOf("#row"));
+  find("h2", row).textContent = title;
+  for (const { name, address } of processes) {
+    const card = Object.assign(find(".nodes", row).appendChild(copyOf(template)), { id: name });
+    Object.assign(find("a", card), { textContent: name, href: `http://${address}/` });
+  }
+}
+
+function layOut(cluster, nodes, routers) {
   const replicas = Map.groupBy(nodes, (node) => node.replica);
   const shards = nodes.length / replicas.size;
   find("#cluster").textContent = `cluster ${cluster} · ${replicas.size} × ${shards} nodes`;
-  document.body.classList.toggle("wide", shards > MOST_LARGE_CARDS);
-  for (const [replica, members] of replicas) {
-    const row = find("#grid").appendChild(copyOf("#replica"));
-    find("h2", row).textContent = `Replica ${replica}`;
-    for (const { name, address } of members) {
-      const card = Object.assign(find(".nodes", row).appendChild(copyOf("#node")), { id: name });
-      Object.assign(find("a", card), { textContent: name, href: `http://${address}/` });
-    }
-  }
+  document.body.classList.toggle("wide", Math.max(shards, routers.length) > MOST_LARGE_CARDS);
+  if (routers.length) addRow("Routers", "#router", routers);
+  replicas.forEach((members, replica) => addRow(`Replica set ${replica}`, "#node", members));
 }
 
 function measure(nodes, epoch) {
@@ -141,25 +190,23 @@ function measure(nodes, epoch) {
 }
 
 const grid = await (await fetch("grid.json")).json();
-const nodes = grid.nodes.map((node) => new Node(node));
-let [moments, epoch] = [[], undefined];
-layOut(grid.cluster, nodes);
+const [nodes, routers] = [grid.nodes, grid.routers].map((list) => list.map((it) => new Node(it)));
+const [processes, epochs] = [[...nodes, ...routers], new Map()];
+let moments = [];
+layOut(grid.cluster, nodes, routers);
 
 for (;;) {
-  // A frozen node holds up no round.
-  const round = sleep(ROUND_MILLIS);
-  await Promise.race([Promise.all(nodes.map((node) => node.ask())), round]);
+  // A frozen process holds up no round.
+  const round = sleep(Math.max(ROUND_MILLIS, MILLIS_FOR_A_PROCESS * processes.length));
+  await Promise.race([Promise.all(processes.map((process) => process.ask())), round]);
 
-  const scrapes = nodes.map((node) => node.scrape).filter(Boolean);
-  const newest = scrapes.toSorted((a, b) => b.value("epoch") - a.value("epoch"))[0];
-  if (newest?.value("epoch") > (epoch ?? 0)) {
-    showNewEpoch(newest, epoch !== undefined);
-    epoch = newest.value("epoch");
-  }
-  moments = [...moments.filter(({ at }) => performance.now() - at < SPAN_MILLIS), measure(nodes, epoch)];
-  const states = nodes.map((node) => stateOf(node, scrapes));
-  showHeader(states, scrapes);
+  const scrapes = processes.map((process) => process.scrape).filter(Boolean);
+  followEpochs(nodes, epochs);
+  const moment = measure(routers.length ? routers : nodes, epochs.size ? sum([...epochs.values()]) : undefined);
+  moments = [...moments.filter(({ at }) => performance.now() - at < SPAN_MILLIS), moment];
+  processes.forEach((process) => (process.state = stateOf(process, scrapes)));
+  showHeader(processes, scrapes);
   showTraffic(moments);
-  nodes.forEach((node, index) => showNode(node, states[index]));
+  processes.forEach(showProcess);
   await round;
 }

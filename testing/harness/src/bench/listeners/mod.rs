@@ -1,6 +1,6 @@
 //! Measures one edge: single authorizations over TLS, open loop, with every answer checked.
 //!
-//! Request `n` is due at `n / rate` and belongs to connection `n % connections`. A wait runs from that time, so a
+//! Request `n` is due at `n / rate` and belongs to connection `n % connections`. Latency runs from that time, so a
 //! connection that falls behind counts against the edge.
 
 mod http;
@@ -25,14 +25,14 @@ use tokio::time::Instant;
 use types::{AccountId, Grid, Outcome, Position, RequestId};
 use zerocopy::FromZeros;
 
-const GRID: Grid = Grid { replicas: 2, shards: 1 };
+const GRID: Grid = Grid::new(2, 1);
 const ACCOUNTS: u64 = 100_000;
 /// Low enough that some payments are declined.
 const OPENING_BALANCE: i64 = 50_000;
 const LARGEST_AMOUNT: u64 = 10_000;
 /// How many accounts are opened or read at a time.
 const SWEEP: usize = 2_000;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The options of `clockwork bench-edge`.
 #[derive(Debug, clap::Args)]
@@ -79,7 +79,7 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let issuer = harness.cluster().credentials_for(Role::Issuer)?;
     let nodes = harness.cluster().nodes.iter().map(|node| &node.gateways);
     let client = Client::connect(Endpoints::resolve(issuer.clone(), GRID, nodes)?, Options::default())?;
-    let (client, clock) = (client.with_timeout(PATIENCE), Clock::start()?);
+    let (client, clock) = (client.with_timeout(TIMEOUT), Clock::start()?);
     sweep(clock, |account| client.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
 
     let gateway = harness.cluster().credentials_for(Role::Gateway)?;
@@ -119,10 +119,10 @@ fn connect(
     edge: &Credentials,
 ) -> anyhow::Result<(TcpStream, Session)> {
     let mut socket = TcpStream::connect(address.resolve()?)?;
-    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
     let mut session = Session::connect(caller, edge.identity())?;
     anyhow::ensure!(session.shake_hands(&mut socket)?, "the edge does not answer");
-    // Our last words wait for the first request, which may come later than the edge's patience ends.
+    // Our last words wait for the first request, which may come later than the edge's timeout.
     session.finish_handshake(&mut socket)?;
     Ok((socket, session))
 }

@@ -6,7 +6,7 @@ use check::{Class, Record};
 use procfs::process::Process;
 use serde::Serialize;
 
-/// The figures of one run. The waits are those of the decided requests.
+/// The figures of one run. The latencies are those of the decided requests.
 #[derive(Debug, Serialize)]
 pub struct Report {
     offered_per_s: u32,

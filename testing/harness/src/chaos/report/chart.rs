@@ -1,4 +1,4 @@
-//! A run's time line as SVG: throughput, waits and each node's states, over one axis, crossed by the faults.
+//! A run's time line as SVG: throughput, latencies and each node's states, over one axis, crossed by the faults.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
@@ -17,7 +17,7 @@ const THROUGHPUT_TOP: f64 = 70.0;
 const LATENCY_TOP: f64 = THROUGHPUT_TOP + PANEL + 40.0;
 const NODES_TOP: f64 = LATENCY_TOP + PANEL + 40.0;
 const ROW: f64 = 20.0;
-/// Waits are drawn from 10^-1 to 10^4 ms.
+/// Latencies are drawn from 10^-1 to 10^4 ms.
 const DECADES: std::ops::RangeInclusive<i32> = -1..=4;
 
 pub(super) struct Chart<'a> {

@@ -12,7 +12,7 @@ scenarios! {
         let before = harness.counts();
         harness.terminate("r0s1");
         harness.expect_drained("r0s1")?;
-        harness.expect_log("r1s0", "r0s1 drained")?;
+        harness.expect_log("r1s1", "r0s1 drained")?;
         harness.expect_service()?;
         harness.start("r0s1")?;
         harness.operate(&["wait"])?;
@@ -116,7 +116,7 @@ fn expect_last_replica(harness: &mut Harness, node: &str) -> Result<()> {
     harness.expect_service()
 }
 
-fn three_and_back(harness: &mut Harness) -> Result<()> {
+pub(super) fn three_and_back(harness: &mut Harness) -> Result<()> {
     let before = harness.counts();
     add_replica(harness)?;
     harness.expect_no_miss_since(before)?;

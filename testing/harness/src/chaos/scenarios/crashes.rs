@@ -73,13 +73,15 @@ scenarios! {
         harness.prove_alone("r0s0")
     }
 
-    /// One shard of a lone replica crashes, and the other shard's node waits for it.
+    /// One shard of a lone replica crashes, and the other shard serves without it.
     one_replica_of_two_shards(harness: grid(1, 2)) {
+        let bystanders = harness.bystanders_of(1)?;
         harness.kill("r0s1");
+        harness.expect_bystanders_to_serve(&bystanders)?;
         harness.expect_no_service("r0s1")
     }
 
-    /// Sixteen nodes lose one, and then a whole replica.
+    /// Sixteen nodes lose one, and then a whole replica set.
     eight_shards(harness: grid(2, 8).relaxed(Because::TooManyNodes).set("log_bytes", "8 MiB").set("slot_micros", 4_000).set("crash_after", 250)) {
         harness.kill("r0s3");
         harness.expect_service()?;
@@ -90,7 +92,7 @@ scenarios! {
     }
 }
 
-fn kill_each_node(harness: &mut Harness) -> Result<()> {
+pub(super) fn kill_each_node(harness: &mut Harness) -> Result<()> {
     for node in &harness.nodes() {
         harness.kill_and_fail_over(&[node])?;
         harness.expect_service()?;

@@ -18,7 +18,7 @@ scenarios! {
         harness.expect_undisturbed(before)
     }
 
-    /// One in twenty of the gateways' datagrams is lost, and each is repaired.
+    /// One in twenty of the gateways' datagrams is lost, and each is retransmitted.
     gateway_datagrams_lost(harness: grid(2, 2).relaxed(Because::NothingMayBeDisturbed)) {
         harness.divert_load("r0s0", Meddling::Lose(0.05))?;
         let before = harness.calm()?;

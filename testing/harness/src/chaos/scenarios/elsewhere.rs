@@ -33,7 +33,7 @@ scenarios! {
 
     /// Kafka, KIP-101 and KIP-279: a replica kept slots that were never committed, through two quick failovers.
     kafka_forked_logs(harness: grid(3, 1)) {
-        // Only r2s0 now gets every sequencer's frames, so it logs slots that the others never hold.
+        // Only r2s0 now gets every sequencer's frames, so it logs slots that the others never get.
         harness.kill_arbiter_while_all_serve()?;
         harness.cut("r2s0", "r0s0")?;
         harness.cut("r2s0", "r1s0")?;

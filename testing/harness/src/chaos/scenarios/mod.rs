@@ -24,15 +24,17 @@ mod datagram_transport;
 mod disks;
 mod elsewhere;
 mod etcd;
+mod isolation;
 mod network;
 mod operators;
 mod overload;
 mod pauses;
 mod random;
 mod rejoining;
+mod routers;
 mod security;
 
-/// A script of faults, with the cluster that it is told on.
+/// A script of faults, with the cluster that it runs on.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     /// What `--scenario` takes.
@@ -89,6 +91,8 @@ impl Scenario {
             network::SCENARIOS,
             clocks::SCENARIOS,
             overload::SCENARIOS,
+            isolation::SCENARIOS,
+            routers::SCENARIOS,
             rejoining::SCENARIOS,
             disks::SCENARIOS,
             operators::SCENARIOS,

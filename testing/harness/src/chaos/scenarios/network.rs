@@ -31,14 +31,14 @@ scenarios! {
         harness.expect_service()
     }
 
-    /// Three datagrams lost in a row are ordinary: repaired, with no suspicion and no refusal.
+    /// Three datagrams lost in a row are ordinary: retransmitted, with no suspicion and no refusal.
     three_losses_in_a_row(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let counters = lose_bursts(harness, 3)?;
         ensure!(counters.losses_beyond_bound == 0, "three losses were counted as a breach: {counters:?}");
         Ok(())
     }
 
-    /// Four are counted as a breach of the bound, and repaired all the same.
+    /// Four are counted as a breach of the bound, and retransmitted all the same.
     four_losses_in_a_row(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         let counters = lose_bursts(harness, 4)?;
         ensure!(counters.losses_beyond_bound > 0, "four losses were not counted as a breach: {counters:?}");
@@ -64,6 +64,16 @@ scenarios! {
             harness.wait_until_all_serve()?;
         }
         Ok(())
+    }
+
+    /// One shard's clocks are 20 ms ahead of the other's. Only the order between the two may suffer, and only meanwhile.
+    skew_between_shards(harness: grid(2, 2)) {
+        harness.skew("r0s1", 20)?;
+        harness.skew("r1s1", 20)?;
+        harness.let_run(1_000)?;
+        harness.expect_service()?;
+        harness.heal()?;
+        harness.let_run(1_000)
     }
 
     /// Skew beyond its bound and bursts of four losses, at the strictest settings, cost time and reorder nothing.

@@ -45,7 +45,7 @@ scenarios! {
         harness.roll_back("arbiter")?;
         harness.start("arbiter")?;
         harness.expect_service()?;
-        let seen = harness.calm()?.epoch;
+        let seen = harness.status("r0s0")?.epoch;
         ensure!(seen > old.epoch, "the saved configuration is still the newest");
 
         harness.kill("r1s0");

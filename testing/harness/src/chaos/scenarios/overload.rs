@@ -8,7 +8,7 @@ scenarios! {
     /// After a freeze, impatient gateways retry faster than a sequencer decides. A quiet one is served, and the storm ends.
     retry_storm(harness: grid(2, 1).set("frame_bytes", "1 KiB").set("checkpoint_every", "4 MiB")) {
         // Such frames carry under 30,000 requests a second, however fast the machine is.
-        let mut storm = harness.gather_storm()?;
+        let mut storm = harness.connect_storm()?;
         harness.freeze("r0s0");
         harness.freeze("r1s0");
         harness.send_retries_until(&mut storm, 80_000)?;

@@ -74,7 +74,7 @@ scenarios! {
 /// Pauses the node for 40 ms, and demands that nobody suspects it. Returns false, and demands nothing, if the host
 /// may have stretched that or any other silence to `crash_after`.
 ///
-/// A node's status comes from the thread that sends its frames, so the frames of a turn leave between one roll call
+/// A node's status comes from the thread that sends its frames, so the frames of an iteration leave between one roll call
 /// and the next, and no silence outlasts three of them.
 fn pause_under_watch(harness: &mut Harness, node: &str) -> Result<bool> {
     harness.wait_until_all_serve()?;

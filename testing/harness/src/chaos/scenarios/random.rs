@@ -2,8 +2,8 @@
 //!
 //! Faults that only stop or delay are piled up freely, far beyond f: the cluster may then refuse, but never be
 //! wrong. A disk is destroyed only once its node is dead and the arbiter's configuration has left it out, which is the
-//! one moment when it is sure to hold no answer's only replica. What is drawn never depends on what the cluster does,
-//! so a seed always tells the same scenario.
+//! one moment when it is sure to hold no answer's only copy. What is drawn never depends on what the cluster does,
+//! so a seed always gives the same faults.
 
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,7 @@ pub(super) const MIX: Scenario = Scenario {
 
 pub(super) const MIX_WITH_DRAINS: Scenario = Scenario {
     name: "random_with_drains",
-    about: "The same, but half of the blows are SIGTERM.",
+    about: "The same, but half of the kills are SIGTERM.",
     setup,
     script: |harness| script(harness, strike_or_drain),
 };

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use protocol::Counters;
+use types::{Class, Outcome};
 
 use crate::chaos::setup::{Because, grid};
 use crate::rig::Harness;
@@ -21,7 +22,7 @@ scenarios! {
         harness.prove_alone("r1s0")
     }
 
-    /// A restarted node loads its own checkpoint and log, and replicas nothing.
+    /// A restarted node loads its own checkpoint and log, and copies nothing.
     restart_from_own_checkpoint(harness: grid(2, 1).long_log()) {
         harness.wait_for_checkpoint("r1s0")?;
         harness.kill_and_fail_over(&["r1s0"])?;
@@ -36,10 +37,11 @@ scenarios! {
         begin_copy(harness, "r1s0")?;
         harness.expect_service()?;
         harness.wait("r1s0 serves", |harness| {
-            let status = harness.status("r1s0")?;
+            let server::admin::NodeReport { status, outcomes, .. } = harness.report("r1s0")?;
+            let decided: u64 = (0..=u8::MAX).zip(outcomes).filter(|&(code, _)| Outcome(code).class() == Class::Decided).map(|(_, count)| count).sum();
             // Only a member can be evicted, so after an eviction it has caught up once already.
             let is_joining = status.state == protocol::State::Joining && status.counters.evictions == 0;
-            ensure!(!is_joining || status.counters.decided == 0, "r1s0 answered before it had caught up");
+            ensure!(!is_joining || decided + status.counters.applied == 0, "r1s0 answered before it had caught up");
             Ok(!is_joining)
         })?;
         harness.prove_alone("r1s0")
@@ -58,7 +60,7 @@ scenarios! {
         harness.prove_alone("r0s0")
     }
 
-    /// A whole replica is replaced by empty disks.
+    /// A whole replica set is replaced by empty disks.
     empty_disks(harness: grid(2, 2)) {
         harness.wait_for_checkpoint("r1s0")?;
         harness.kill_and_fail_over(&["r0s0", "r0s1"])?;
@@ -118,7 +120,14 @@ scenarios! {
         harness.prove_alone("r1s0")
     }
 
-    /// A node of another shard dies halfway through a copy, so the epoch changes under the joiner.
+    /// A member that is not the source dies halfway through a copy, so the epoch changes under the joiner.
+    epoch_changes_during_a_copy(harness: grid(3, 1).slow_copy()) {
+        let other = if begin_copy(harness, "r2s0")? == "r0s0" { "r1s0" } else { "r0s0" };
+        harness.kill_and_fail_over(&[other])?;
+        harness.prove_alone("r2s0")
+    }
+
+    /// A node of another shard dies halfway through a copy.
     bystander_dies_during_a_copy(harness: grid(2, 2).slow_copy()) {
         begin_copy(harness, "r1s0")?;
         harness.kill_and_fail_over(&["r0s1"])?;

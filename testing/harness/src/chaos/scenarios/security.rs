@@ -1,4 +1,4 @@
-//! Strangers, thieves and eavesdroppers, and changing certificates and keys under load.
+//! Unauthenticated callers, thieves and eavesdroppers, and changing certificates and keys under load.
 
 use std::fs;
 use std::path::PathBuf;
@@ -185,14 +185,16 @@ fn expect_all_turned_away(harness: &mut Harness, holders: &[PathBuf], alert: &st
 
 /// Runs `clockwork certificate`, and waits until the processes whose files it changed have taken them up.
 fn change_certificates(harness: &mut Harness, words: &[&str]) -> Result<()> {
-    const NEWS: &str = "has taken up changed certificate files";
+    const RELOADED: &str = "has taken up changed certificate files";
     let folder = harness.cluster().certificates.folder.clone();
     let files =
         |name| [folder.holder(name), folder.authorities(), folder.revoked()].map(|it| fs::read(it).ok());
-    let before = PROCESSES.map(|name| (name, files(name), harness.count_in_log(name, NEWS)));
+    let before = PROCESSES.map(|name| (name, files(name), harness.count_in_log(name, RELOADED)));
     harness.operate(&[&["certificate"], words].concat())?;
     for (name, _, count) in before.into_iter().filter(|(name, old, _)| files(name) != *old) {
-        harness.wait(&format!("{name} {NEWS}"), |harness| Ok(harness.count_in_log(name, NEWS) > count))?;
+        harness.wait(&format!("{name} {RELOADED}"), |harness| {
+            Ok(harness.count_in_log(name, RELOADED) > count)
+        })?;
     }
     Ok(())
 }

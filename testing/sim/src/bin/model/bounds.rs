@@ -3,12 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use types::{Configuration, Grid};
+use types::{Configuration, Grid, ReplicaSet};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    pub grid: Grid,
-    /// Over all shards and epochs, those that are cut off included.
+    /// Of the one shard. Shards share nothing that a change of epoch touches.
+    pub replicas: u8,
+    /// Over all epochs, those that are cut off included.
     pub entries: u8,
     /// The last epoch. The search begins in epoch 1, with every node a member.
     pub epochs: u8,
@@ -18,6 +19,8 @@ pub struct Bounds {
     pub bad_disks: u8,
     /// Stands in for [`Configuration::ENDED_KEPT`], which no search could reach.
     pub cuts_kept: u8,
+    /// How many times a reader of the feed may ask how far the shard has got: 0 or 1.
+    pub reads: u8,
     /// The step that an operator may take, once.
     pub recover: Option<Recovery>,
 }
@@ -30,20 +33,32 @@ pub enum Recovery {
     RebuildConfiguration,
 }
 
+impl Bounds {
+    pub fn replicas(self) -> ReplicaSet {
+        Grid::new(self.replicas, 1).replica_ids()
+    }
+}
+
 impl FromStr for Bounds {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let number = |text: &str| text.parse::<u8>().map_err(|_| format!("`{text}` is not a small number"));
-        let mut fields = text.split(',');
-        let grid = fields.next().and_then(|grid| grid.split_once('x'));
-        let (replicas, shards) = grid.ok_or("begin with the grid, such as 2x1")?;
-        let grid = Grid { replicas: number(replicas)?, shards: number(shards)? };
         let cuts_kept = Configuration::ENDED_KEPT as u8;
-        let mut bounds =
-            Self { grid, entries: 2, epochs: 2, restarts: 0, bad_disks: 0, cuts_kept, recover: None };
-        for field in fields {
+        let mut bounds = Self {
+            replicas: 2,
+            reads: 0,
+            entries: 2,
+            epochs: 2,
+            restarts: 0,
+            bad_disks: 0,
+            cuts_kept,
+            recover: None,
+        };
+        for field in text.split(',') {
             match field.split_once('=') {
+                Some(("replicas", value)) => bounds.replicas = number(value)?,
+                Some(("reads", value)) => bounds.reads = number(value)?,
                 Some(("entries", value)) => bounds.entries = number(value)?,
                 Some(("epochs", value)) => bounds.epochs = number(value)?,
                 Some(("restarts", value)) => bounds.restarts = number(value)?,
@@ -56,8 +71,11 @@ impl FromStr for Bounds {
                 _ => return Err(format!("`{field}` is no bound; --help lists them")),
             }
         }
-        if !(1..=Grid::MAX_NODES).contains(&grid.size()) || bounds.cuts_kept == 0 {
-            return Err("have 1 to 64 nodes, and keep at least one cut".to_owned());
+        if !(1..=Grid::MAX_REPLICAS).contains(&bounds.replicas.into())
+            || bounds.reads > 1
+            || bounds.cuts_kept == 0
+        {
+            return Err("have 1 to 8 replicas and at most one read, and keep at least one cut".to_owned());
         }
         Ok(bounds)
     }
@@ -65,10 +83,9 @@ impl FromStr for Bounds {
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { grid: Grid { replicas, shards }, entries, epochs, restarts, bad_disks, cuts_kept, .. } =
-            self;
-        write!(f, "{replicas}x{shards},entries={entries},epochs={epochs},restarts={restarts},")?;
-        write!(f, "bad_disks={bad_disks},cuts_kept={cuts_kept}")?;
+        let Self { replicas, reads, entries, epochs, restarts, bad_disks, cuts_kept, .. } = self;
+        write!(f, "replicas={replicas},entries={entries},epochs={epochs},restarts={restarts},")?;
+        write!(f, "bad_disks={bad_disks},cuts_kept={cuts_kept},reads={reads}")?;
         f.write_str(match self.recover {
             None => "",
             Some(Recovery::AcceptLoss) => ",recover=accept-loss",

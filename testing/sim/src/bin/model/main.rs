@@ -1,4 +1,4 @@
-//! An exhaustive check of seal, cut, join and cold start, at small bounds: `cargo xtask model --help`.
+//! An exhaustive check of one shard's seal, cut, join and cold start, at small bounds: `cargo xtask model --help`.
 //!
 //! The simulator samples runs of the whole system. This tries *every* run of the part where a rare order of
 //! events could lose an answer. There are no clocks: a member may seal, a process may restart and an old report
@@ -9,14 +9,19 @@
 //! fetches from or how it takes up a configuration must be made here too**.
 //!
 //! Within an epoch, Rules 1 and 2 are taken as given: all replicas of a shard merge the same entries. Every
-//! member applies on arrival, and an entry counts as answered with its last confirmation. To wait for the commit
+//! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
+//!
+//! Two small models stand apart: [`attempts`] for Rule 13, and [`skew`] for Rule 14.
 
+mod attempts;
 mod bounds;
 mod model;
 mod operator;
 mod promises;
 mod proposals;
+mod search;
+mod skew;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -27,17 +32,19 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use stateright::Checker;
 
+use crate::attempts::Attempts;
 use crate::bounds::Bounds;
 use crate::model::Protocol;
+use crate::search::{Findings, search};
+use crate::skew::Skew;
 
 /// Checks every run within the bounds, and prints the steps that lead to any broken promise.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask model")]
 struct Args {
-    /// Such as 2x1,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1. Add recover=accept-loss or
-    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite.
+    /// Such as replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1,reads=1. Add recover=accept-loss or
+    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13 and 14.
     bounds: Vec<Bounds>,
     /// By default, one for each core.
     #[arg(long)]
@@ -45,42 +52,47 @@ struct Args {
 }
 
 /// Each spends its states on something else.
-const SUITE: [&str; 16] = [
-    "2x1,entries=2,epochs=3,restarts=2,bad_disks=2",
-    "2x1,entries=2,epochs=3,restarts=3,bad_disks=2,cuts_kept=1",
-    "2x1,entries=3,epochs=3,restarts=1,bad_disks=1",
-    "2x1,entries=1,epochs=4,restarts=2,bad_disks=2,cuts_kept=2",
-    "3x1,entries=2,epochs=3",
-    "3x1,entries=2,epochs=2,restarts=1,bad_disks=1",
-    "3x1,entries=1,epochs=3,restarts=1,bad_disks=1",
-    "3x1,entries=1,epochs=2,restarts=3,bad_disks=2",
-    "2x2,entries=2,epochs=3",
-    "2x2,entries=1,epochs=2,restarts=2,bad_disks=1",
-    "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss",
-    "3x1,entries=1,epochs=2,restarts=3,bad_disks=1,recover=accept-loss",
-    "2x2,entries=1,epochs=2,restarts=2,recover=accept-loss",
-    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-configuration",
-    "2x1,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-configuration",
-    "3x1,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-configuration",
+const SUITE: [&str; 15] = [
+    "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=2",
+    "replicas=2,entries=2,epochs=3,restarts=3,bad_disks=2,cuts_kept=1",
+    "replicas=2,entries=3,epochs=3,restarts=1,bad_disks=1",
+    "replicas=2,entries=1,epochs=4,restarts=2,bad_disks=2,cuts_kept=2",
+    "replicas=3,entries=2,epochs=3",
+    "replicas=3,entries=2,epochs=2,restarts=1,bad_disks=1",
+    "replicas=3,entries=1,epochs=3,restarts=1,bad_disks=1",
+    "replicas=3,entries=1,epochs=2,restarts=3,bad_disks=2",
+    "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,reads=1",
+    "replicas=3,entries=2,epochs=2,restarts=1,reads=1",
+    "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss",
+    "replicas=3,entries=1,epochs=2,restarts=3,bad_disks=1,recover=accept-loss",
+    "replicas=2,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-configuration",
+    "replicas=2,entries=2,epochs=3,restarts=1,bad_disks=1,recover=rebuild-configuration",
+    "replicas=3,entries=1,epochs=2,restarts=1,bad_disks=1,recover=rebuild-configuration",
 ];
 
 fn main() -> ExitCode {
     let mut args = Args::parse();
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let mut holds = true;
     if args.bounds.is_empty() {
         args.bounds = SUITE.map(|bounds| bounds.parse().expect("the suite is well written")).into();
+        holds = Attempts::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)))
+            && Skew::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)));
     }
-    for bounds in args.bounds {
-        #[allow(clippy::disallowed_types, reason = "the time is only printed")]
-        let began = std::time::Instant::now();
-        let checker = Protocol::new(bounds).check(threads);
-        let (states, seconds) = (checker.unique_state_count(), began.elapsed().as_secs_f32());
-        let witnessed = promises::witnessed(&checker).join(", ");
-        println!("{bounds}: {states} states in {seconds:.1} s; seen: {witnessed}");
-        if let Some((promise, trace)) = promises::broken(&checker) {
-            println!("It is not true that {promise}:\n{trace}");
-            return ExitCode::FAILURE;
-        }
+    holds =
+        holds && args.bounds.iter().all(|&it| report(&it.to_string(), || search(Protocol::new(it), threads)));
+    if holds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Prints what a search finds, and returns whether every promise holds.
+fn report(name: &str, search: impl FnOnce() -> Findings) -> bool {
+    #[allow(clippy::disallowed_types, reason = "the time is only printed")]
+    let began = std::time::Instant::now();
+    let Findings { states, witnessed, broken } = search();
+    let seconds = began.elapsed().as_secs_f32();
+    println!("{name}: {states} states in {seconds:.1} s; seen: {}", witnessed.join(", "));
+    if let Some((promise, trace)) = &broken {
+        println!("It is not true that {promise}:\n{trace}");
     }
-    ExitCode::SUCCESS
+    broken.is_none()
 }

@@ -1,12 +1,12 @@
 //! What must hold in every state, and what must happen in some, lest the search prove nothing.
 
-use stateright::{Checker, Expectation, Property};
-use types::{Configuration, Epoch, NodeSet};
+use stateright::Property;
+use types::{Configuration, Epoch, ReplicaSet};
 
 use crate::model::Protocol;
 use crate::steps::{NodeStep, Step};
 use crate::tree::{Entry, Log};
-use crate::world::{Arbiter, Node, Role, World};
+use crate::world::{Arbiter, Node, Reader, Role, World};
 
 pub fn all() -> Vec<Property<Protocol>> {
     vec![
@@ -22,10 +22,11 @@ pub fn all() -> Vec<Property<Protocol>> {
             "a node stops as forked only if it has what the operator gave up",
             forks_are_accepted,
         ),
-        Property::always("nodes never have two records of one epoch", |_, world: &World| {
+        Property::always("nodes never have two configurations of one epoch", |_, world: &World| {
             world.nodes.iter().all(|node| world.records.contains(&node.memory.configuration))
         }),
         Property::always("nodes that lost no disk can always agree on another epoch", has_a_way_on),
+        Property::always("a reader of the feed misses no entry", reader_misses_nothing),
         Property::sometimes("failover", |_, world| {
             serves_on(world, |replicas, old, _| {
                 !(old.member_set() - replicas).is_empty() && replicas.len() == 1
@@ -36,9 +37,9 @@ pub fn all() -> Vec<Property<Protocol>> {
         }),
         Property::sometimes("cold start", |protocol: &Protocol, world| {
             serves_on(world, |replicas, old, new| {
-                let grid = protocol.bounds.grid;
                 let has_stayed = |node| new.members.get(&node).is_some_and(|&life| old.names(node, life));
-                replicas.len() == usize::from(grid.replicas) && replicas.filter(has_stayed).is_empty()
+                replicas.len() == usize::from(protocol.bounds.replicas)
+                    && replicas.filter(has_stayed).is_empty()
             })
         }),
         Property::sometimes("rebuild", |_, world: &World| {
@@ -48,6 +49,14 @@ pub fn all() -> Vec<Property<Protocol>> {
                 .any(|it| it.role == Role::Open && it.born_in > Epoch(0) && it.disk.log != Log::EMPTY)
         }),
         Property::sometimes("trim", |_, world| trimmed(world).any(|entry| !entry.is_answered())),
+        Property::sometimes("reused slot", |_, world: &World| {
+            answered(world).any(|(_, new)| {
+                world.tree.iter().any(|(_, old)| old.slot == new.slot && old.epoch < new.epoch)
+            })
+        }),
+        Property::sometimes("reader", |_, world: &World| {
+            world.reader.is_some_and(|reader| answered(world).any(|(_, entry)| entry.epoch > reader.epoch))
+        }),
         Property::sometimes("forgotten cut", |_, world| {
             trimmed(world).any(|it| it.is_answered() && !it.is_given_up)
         }),
@@ -56,7 +65,7 @@ pub fn all() -> Vec<Property<Protocol>> {
             let is_later = |entry: &Entry| world.consent.is_some_and(|consent| entry.epoch > consent.epoch);
             world.tree.iter().any(is_lost) && answered(world).any(|(_, entry)| is_later(entry))
         }),
-        Property::sometimes("forgotten record", |_, world: &World| {
+        Property::sometimes("forgotten configuration", |_, world: &World| {
             let Arbiter::Rebuilt(forgotten) = &world.arbiter else { return false };
             forgotten
                 .first()
@@ -69,22 +78,34 @@ fn answered(world: &World) -> impl Iterator<Item = (Log, &Entry)> {
     world.tree.iter().filter(|(_, entry)| entry.is_answered() && !entry.is_given_up)
 }
 
-/// All that was ever applied or answered for a shard lies in one log.
+/// Rule 15: whatever is decided up to the slot that a reader has passed, then or later, is what the reader has.
+fn reader_misses_nothing(_: &Protocol, world: &World) -> bool {
+    let Some(Reader { log: read, through, .. }) = world.reader else { return true };
+    let mut decided =
+        world.tree.iter().filter(|(_, it)| (it.was_applied || it.is_answered()) && !it.is_given_up);
+    decided.all(|(log, entry)| {
+        if entry.slot <= through {
+            world.tree.begins_with(read, log)
+        } else {
+            world.tree.begins_with(log, read)
+        }
+    })
+}
+
+/// All that was ever applied or answered lies in one log.
 fn replicas_agree(_: &Protocol, world: &World) -> bool {
     let decided = world.tree.iter().filter(|(_, it)| (it.was_applied || it.is_answered()) && !it.is_given_up);
-    decided.clone().all(|(log, entry)| {
-        let mut older = decided.clone().filter(|(other, it)| *other < log && it.shard == entry.shard);
+    decided.clone().all(|(log, _)| {
+        let mut older = decided.clone().filter(|(other, _)| *other < log);
         older.all(|(other, _)| world.tree.begins_with(log, other))
     })
 }
 
-fn answers_last(protocol: &Protocol, world: &World) -> bool {
+fn answers_last(_: &Protocol, world: &World) -> bool {
     answered(world).all(|(log, entry)| {
         let later = world.records.iter().filter(|configuration| configuration.epoch > entry.epoch);
-        let cuts = later.map(|configuration| Log::at(configuration.last_cut(entry.shard)));
-        let replicas =
-            protocol.bounds.grid.replicas_of(entry.shard).iter().map(|node| &world.nodes[node.index()]);
-        let members = replicas.filter(|node| {
+        let cuts = later.map(|configuration| Log::at(configuration.last_cut()));
+        let members = world.nodes.iter().filter(|node| {
             matches!(node.role, Role::Open | Role::Sealed) && node.memory.configuration.epoch >= entry.epoch
         });
         let logs = members.flat_map(|node| [node.memory.log, node.disk.log]);
@@ -101,7 +122,7 @@ fn forks_are_accepted(_: &Protocol, world: &World) -> bool {
 
 /// A protocol that refused to go on would keep every other promise.
 fn has_a_way_on(protocol: &Protocol, world: &World) -> bool {
-    let (configuration, nodes) = (world.configuration(), protocol.bounds.grid.nodes());
+    let (configuration, nodes) = (world.configuration(), protocol.bounds.replicas());
     let has_stopped = |node: &Node| node.memory.configuration == configuration && node.role != Role::Open;
     let words = nodes.iter().filter_map(|node| protocol.word_of(world, node));
     world.bad_disks > 0
@@ -110,8 +131,8 @@ fn has_a_way_on(protocol: &Protocol, world: &World) -> bool {
         || !protocol.proposals(configuration, words.collect(), None).is_empty()
 }
 
-/// Whether a command is answered behind an earlier one, by replicas that pass a test of their record and the last.
-fn serves_on(world: &World, test: impl Fn(NodeSet, &Configuration, &Configuration) -> bool) -> bool {
+/// Whether a command is answered behind an earlier one, by replicas that pass a test of their configuration and the last.
+fn serves_on(world: &World, test: impl Fn(ReplicaSet, &Configuration, &Configuration) -> bool) -> bool {
     answered(world).filter(|(_, entry)| entry.follows != Log::EMPTY).any(|(_, entry)| {
         world
             .records
@@ -129,32 +150,19 @@ fn trimmed(world: &World) -> impl Iterator<Item = &Entry> {
         .filter_map(|it| world.tree.last_of(it.disk.log))
 }
 
-/// The names of the things that happened in some state.
-pub fn witnessed(checker: &impl Checker<Protocol>) -> Vec<&'static str> {
-    let (found, hoped) = (checker.discoveries(), all().into_iter());
-    let hoped = hoped.filter(|it| it.expectation == Expectation::Sometimes).map(|it| it.name);
-    hoped.filter(|name| found.contains_key(name)).collect()
-}
-
-/// A promise that was broken, and the steps that led there.
-pub fn broken(checker: &impl Checker<Protocol>) -> Option<(&'static str, String)> {
-    let mut found = checker.discoveries();
-    let mut promises = all().into_iter().filter(|it| it.expectation == Expectation::Always);
-    let (name, path) = promises.find_map(|promise| found.remove_entry(promise.name))?;
-    let grid = checker.model().bounds.grid;
+/// One step of a failing run, for people.
+pub fn describe(step: Step) -> String {
     let describe = |configuration: &Configuration| {
-        let cuts: Vec<_> = grid.shard_ids().map(|shard| Log::at(configuration.last_cut(shard))).collect();
-        let members =
-            configuration.members.iter().map(|(&node, life)| format!("{}#{}", grid.name(node), life.0));
-        format!("epoch {} of {} after {cuts:?}", configuration.epoch, members.collect::<Vec<_>>().join(" "))
+        let members = configuration.members.iter().map(|(node, life)| format!("r{}#{}", node.0, life.0));
+        let (members, cut) = (members.collect::<Vec<_>>().join(" "), Log::at(configuration.last_cut()));
+        format!("epoch {} of {members} after {cut:?}", configuration.epoch)
     };
-    let lines = path.into_actions().into_iter().map(|step| match step {
-        Step::Swap(configuration) => format!("  the arbiter stores {}\n", describe(&configuration)),
+    match step {
+        Step::Swap(configuration) => format!("the arbiter stores {}", describe(&configuration)),
         Step::By(node, NodeStep::Learn(configuration)) => {
-            format!("  {} learns of {}\n", grid.name(node), describe(&configuration))
+            format!("r{} learns of {}", node.0, describe(&configuration))
         }
-        Step::Operator(step) => format!("  {step:?}\n"),
-        Step::By(node, node_step) => format!("  {} {node_step:?}\n", grid.name(node)),
-    });
-    Some((name, lines.collect()))
+        Step::Operator(step) => format!("{step:?}"),
+        Step::By(node, node_step) => format!("r{} {node_step:?}", node.0),
+    }
 }

@@ -5,7 +5,7 @@ use protocol::datagram::Report;
 use protocol::plan::{Plan, View, plan};
 use protocol::recover::Consent;
 use protocol::{Heard, Unhealthy};
-use types::{Configuration, Grid, UnixTime};
+use types::{Configuration, Slot};
 
 use crate::model::{Flaw, Protocol};
 use crate::world::{Shared, Word};
@@ -30,7 +30,7 @@ impl Proposals {
 }
 
 impl Protocol {
-    /// The records that could follow `configuration`, once `words` have been said. A proposer may or may not have the
+    /// The configurations that could follow `configuration`, once `words` have been said. A proposer may or may not have the
     /// operator's `consent`.
     pub fn proposals(
         &self,
@@ -45,16 +45,8 @@ impl Protocol {
         let without_consent = consent.map_or(&[][..], |_| self.proposals(configuration, key.1.clone(), None));
         let mut found: Vec<Configuration> = without_consent.iter().map(|next| next.0.clone()).collect();
         let views = self.views(&key.1);
-        for (grid, heard) in views.iter().flat_map(|heard| self.grids(heard).map(move |grid| (grid, heard))) {
-            // With the clocks at zero, each epoch uses again the slots that lay past the last one's cuts.
-            let time = UnixTime(0);
-            let Ok(plan) = plan(View {
-                grid,
-                configuration: &configuration,
-                heard,
-                loss_accepted: consent.as_slice(),
-                time,
-            }) else {
+        for heard in views.iter().flat_map(|heard| as_known(heard)) {
+            let Ok(plan) = plan(View { configuration: &configuration, heard, loss_accepted: consent }) else {
                 continue;
             };
             let next = self.configuration_of(plan, heard);
@@ -66,17 +58,10 @@ impl Protocol {
         *self.proposals.by_words.entry(key).or_insert_with(|| found.leak())
     }
 
-    /// A proposer may know of fewer replicas than there are. It then hears nothing of the others.
-    fn grids(&self, heard: &[Option<Heard>]) -> impl Iterator<Item = Grid> {
-        let whole = self.bounds.grid;
-        let grids = (1..=whole.replicas).map(move |replicas| Grid { replicas, ..whole });
-        grids.filter(|grid| heard[grid.size()..].iter().all(Option::is_none))
-    }
-
-    /// Each node is unheard, or was last heard saying any of its words. It is fit, draining, or unhealthy, which
+    /// Each node is unheard, or was last heard saying any of its words. It is healthy, draining, or unhealthy, which
     /// stands for every other reason to leave out a node that was heard.
     fn views(&self, words: &[Word]) -> Vec<Vec<Option<Heard>>> {
-        let hears = self.bounds.grid.nodes();
+        let hears = self.bounds.replicas();
         let healthy = Report { hears, ..Report::default() };
         let healths = [
             healthy,
@@ -98,16 +83,20 @@ impl Protocol {
         if self.has(Flaw::JoinerLowersCut) {
             for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
                 let ended = configuration.ended.last_mut().expect("a plan ends an epoch");
-                let cut = &mut ended.cuts[self.bounds.grid.shard_of(node).index()];
+                let cut = &mut ended.cut;
                 *cut = heard.report.standing.durable().map_or(*cut, |durable| durable.min(*cut));
                 configuration.members.insert(node, heard.incarnation);
             }
         }
-        if self.has(Flaw::StartAfterLowestCut) {
-            let cuts = self.bounds.grid.shard_ids().map(|shard| configuration.last_cut(shard).slot);
-            configuration.first_slot = cuts.min().unwrap_or_default().next();
+        if self.has(Flaw::StartAtTheCut) {
+            configuration.first_slot = configuration.last_cut().slot.max(Slot(1));
         }
         configuration.ended.drain(..configuration.ended.len().saturating_sub(self.bounds.cuts_kept.into()));
         configuration
     }
+}
+
+/// A proposer's cluster file may have fewer replicas than there are. It then hears nothing of the others.
+fn as_known(heard: &[Option<Heard>]) -> impl Iterator<Item = &[Option<Heard>]> {
+    (1..=heard.len()).filter(|&known| heard[known..].iter().all(Option::is_none)).map(|known| &heard[..known])
 }

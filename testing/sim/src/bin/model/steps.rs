@@ -3,39 +3,41 @@
 use protocol::datagram::Standing;
 use protocol::trim::{Mark, trim};
 use types::planted::Bug;
-use types::{ArbiterRequest, Epoch, Incarnation, NodeId, NodeSet, Slot};
+use types::{ArbiterRequest, Epoch, Incarnation, ReplicaId, ReplicaSet, Slot};
 
 use crate::model::{Flaw, Protocol};
 use crate::operator::OperatorStep;
 use crate::tree::{Entry, Log};
-use crate::world::{Contents, Node, Role, Shared, Word, World};
+use crate::world::{Contents, Node, Reader, Role, Shared, Word, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     /// A proposal reaches the arbiter, whether or not its proposer still lives.
     Swap(Shared),
-    By(NodeId, NodeStep),
+    By(ReplicaId, NodeStep),
     Operator(OperatorStep),
 }
 
 /// What one node does, or suffers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum NodeStep {
-    /// It is the first to merge a slot that has a command. It holds and confirms the entry.
+    /// It is the first to merge a slot that has a command. It syncs and confirms the entry.
     Merge(Slot),
-    /// It holds and confirms an entry that another replica merged first.
+    /// It syncs and confirms an entry that another replica merged first.
     MakeDurable(Log),
     Commit,
     Seal,
+    /// It tells a reader how far the shard has got.
+    Tell(Reader),
     /// A reply from the arbiter arrives, perhaps late.
     Learn(Shared),
     /// It takes the source's next entry, if there is one, and the source's commit mark.
-    Fetch(NodeId),
+    Fetch(ReplicaId),
     /// It takes a committed entry from a reply that was made in an earlier epoch.
     FetchLate(Log),
     /// It fills its disk from a checkpoint.
     Install(Log),
-    /// It clears its disk, because its source's log does not reach back or has rotted.
+    /// It clears its disk, because its source's log does not reach back or is corrupted.
     GiveUp,
     Restart {
         has_written: bool,
@@ -52,11 +54,10 @@ impl Protocol {
             Step::Swap(configuration) => {
                 arbiter::decide(&world.configuration(), &ArbiterRequest::Swap(configuration.0.clone()))?;
                 let records = [&world.records[..], &[configuration]].concat();
-                let (words, damaged, rolled_back) = (Vec::new(), NodeSet::EMPTY, NodeSet::EMPTY);
+                let (words, damaged, rolled_back) = (Vec::new(), ReplicaSet::EMPTY, ReplicaSet::EMPTY);
                 let mut next = World { records, words, damaged, rolled_back, ..world.clone() };
                 for (log, entry) in next.tree.iter_mut() {
-                    entry.is_given_up &=
-                        !world.tree.begins_with(Log::at(configuration.last_cut(entry.shard)), log);
+                    entry.is_given_up &= !world.tree.begins_with(Log::at(configuration.last_cut()), log);
                 }
                 Some(next)
             }
@@ -78,7 +79,7 @@ impl Protocol {
     }
 
     /// `Node::refresh_report`. An open member's word changes no plan, so it is left out.
-    pub fn word_of(&self, world: &World, from: NodeId) -> Option<Word> {
+    pub fn word_of(&self, world: &World, from: ReplicaId) -> Option<Word> {
         if world.forked.contains(from) {
             return None;
         }
@@ -94,7 +95,7 @@ impl Protocol {
         Some(Word { from, incarnation, epoch, standing })
     }
 
-    pub fn speak(&self, world: &mut World, me: NodeId) {
+    pub fn speak(&self, world: &mut World, me: ReplicaId) {
         let matters = |word: &Word| word.epoch == world.configuration().epoch && !world.words.contains(word);
         if let Some(word) = self.word_of(world, me).filter(matters).filter(|_| self.can_end_epoch(world)) {
             world.words.insert(world.words.partition_point(|earlier| earlier.from <= me), word);
@@ -102,11 +103,11 @@ impl Protocol {
     }
 }
 
-/// One node in the middle of a deed.
+/// One node in the middle of a step.
 struct Transition<'a> {
     protocol: &'a Protocol,
     world: &'a mut World,
-    me: NodeId,
+    me: ReplicaId,
     node: Node,
 }
 
@@ -125,6 +126,7 @@ impl Transition<'_> {
                 self.commit(self.world.tree.slot(next.expect("there is an entry to commit")));
             }
             NodeStep::Seal => (self.node.role, self.node.disk) = (Role::Sealed, memory),
+            NodeStep::Tell(reader) => self.world.reader = Some(reader),
             NodeStep::Learn(configuration) => {
                 self.node.has_yet_to_see = None;
                 self.adopt(configuration);
@@ -151,12 +153,12 @@ impl Transition<'_> {
             NodeStep::Wipe => {
                 self.reincarnate();
                 self.lose_disk(self.world.configuration());
-                self.start_bare();
+                self.start_empty();
             }
             NodeStep::RollBack(log) => {
                 let then = self.world.records.iter().find(|it| it.epoch >= self.world.tree.epoch(log));
                 let configuration = then.copied().unwrap_or(memory.configuration);
-                if !self.protocol.is_plainly_old(self.world, self.me, log) {
+                if !self.protocol.is_plainly_old(self.world, log) {
                     self.world.rolled_back = self.world.rolled_back.with(self.me);
                 }
                 self.lose_disk(configuration);
@@ -169,18 +171,16 @@ impl Transition<'_> {
     /// The command is taken to have been sent as late as it could be: after every answer so far, but for those
     /// of this epoch's later slots, which no sequencer gives before this one is closed.
     fn merge(&mut self, slot: Slot) {
-        let (grid, Contents { configuration, log, .. }) = (self.protocol.bounds.grid, self.node.memory);
-        let shard = grid.shard_of(self.me);
+        let Contents { configuration, log, .. } = self.node.memory;
         let is_later = |it: &Entry| {
             it.is_answered() && !it.is_given_up && it.epoch != configuration.epoch && it.slot >= slot
         };
         let entry = Entry {
             follows: log,
-            shard,
             epoch: configuration.epoch,
             slot,
-            replicas: configuration.member_set() & grid.replicas_of(shard),
-            confirmed: NodeSet::EMPTY,
+            replicas: configuration.member_set(),
+            confirmed: ReplicaSet::EMPTY,
             was_applied: false,
             is_out_of_order: self.world.tree.iter().any(|(_, entry)| is_later(entry)),
             is_given_up: false,
@@ -219,7 +219,7 @@ impl Transition<'_> {
         }
     }
 
-    /// `CatchUp::handle_stretch`, and `CatchUp::advance`.
+    /// `CatchUp::handle_log_range`, and `CatchUp::advance`.
     fn fetch(&mut self, source: Contents) {
         let (tree, own) = (&self.world.tree, self.node.memory.log);
         let committed =
@@ -243,7 +243,7 @@ impl Transition<'_> {
         if is_named || !Bug::NoTrimming.is_planted() {
             self.trim();
         }
-        let cut = configuration.last_cut(self.protocol.bounds.grid.shard_of(self.me));
+        let cut = configuration.last_cut();
         if is_named && self.node.memory.log != Log::at(cut) {
             self.stop_as_forked();
         }
@@ -256,8 +256,7 @@ impl Transition<'_> {
         let mark = |log| Mark { epoch: tree.epoch(log), point: tree.point(log) };
         let mut tail: Vec<Mark> = tree.beginnings(log).take_while(|&it| it != committed).map(mark).collect();
         tail.reverse();
-        let shard = self.protocol.bounds.grid.shard_of(self.me);
-        match trim(&configuration, shard, mark(committed), tree.slot(committed), tail.into_iter()) {
+        match trim(&configuration, mark(committed), tree.slot(committed), tail.into_iter()) {
             Ok(trimmed) => {
                 self.node.memory.log = Log::at(trimmed.keep);
                 if !Bug::NoUndo.is_planted() {
@@ -272,7 +271,7 @@ impl Transition<'_> {
     fn restart(&mut self, disk: Contents) {
         self.reincarnate();
         if self.node.role == Role::Empty {
-            return self.start_bare();
+            return self.start_empty();
         }
         if let Some(&old) =
             disk.configuration.members.get(&self.me).filter(|_| Bug::RestartKeepsMembership.is_planted())
@@ -286,7 +285,7 @@ impl Transition<'_> {
 
     /// A process with no usable disk does nothing until it has read the arbiter's configuration. While there is none,
     /// it has at best an old one that it salvaged.
-    fn start_bare(&mut self) {
+    fn start_empty(&mut self) {
         let is_lost = self.world.is_configuration_lost();
         self.node.has_yet_to_see = is_lost.then(|| self.world.configuration().epoch);
         self.adopt(if is_lost { self.world.records[0] } else { self.world.configuration() });

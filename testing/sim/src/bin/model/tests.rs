@@ -2,84 +2,147 @@
 
 use types::planted::Bug;
 
+use crate::attempts::{self, Attempts};
 use crate::model::{Flaw, Protocol};
-use crate::promises;
+use crate::search::{Findings, search};
+use crate::skew::{self, Skew};
 
-const PAIR: &str = "2x1,entries=2,epochs=3,restarts=2,bad_disks=2";
-const TRIO: &str = "3x1,entries=2,epochs=2,restarts=1,bad_disks=1";
-const LOSS: &str = "2x1,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss";
+const PAIR: &str = "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=2";
+const TRIO: &str = "replicas=3,entries=2,epochs=2,restarts=1,bad_disks=1";
+const READER: &str = "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,reads=1";
+const LOSS: &str = "replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,recover=accept-loss";
 const LOST_CONFIGURATION: &str =
-    "2x1,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-configuration";
+    "replicas=2,entries=1,epochs=3,restarts=2,bad_disks=1,recover=rebuild-configuration";
 
 fn protocol(bounds: &str) -> Protocol {
     Protocol::new(bounds.parse().unwrap())
 }
 
 fn assert_holds(bounds: &str, expected: &[&str]) {
-    let checker = protocol(bounds).check(1);
-    if let Some((promise, trace)) = promises::broken(&checker) {
-        panic!("it is not true that {promise} (`cargo xtask model {bounds}`):\n{trace}");
+    assert_kept(bounds, search(protocol(bounds), 1), expected);
+}
+
+fn assert_kept(name: &str, findings: Findings, expected: &[&str]) {
+    if let Some((promise, trace)) = findings.broken {
+        panic!("it is not true that {promise} (`cargo xtask model`, {name}):\n{trace}");
     }
-    assert_eq!(promises::witnessed(&checker), expected);
+    assert_eq!(findings.witnessed, expected);
+}
+
+/// With `--nocapture`, this shows the shortest run that fails.
+fn broken_promise(findings: Findings) -> &'static str {
+    let (promise, trace) = findings.broken.expect("the mistake goes unnoticed");
+    println!("It is not true that {promise}:\n{trace}");
+    promise
 }
 
 #[test]
 fn two_replicas_keep_their_promises() {
-    let expected = ["failover", "rejoin", "cold start", "rebuild", "trim"];
-    assert_holds("2x1,entries=2,epochs=3,restarts=1,bad_disks=1", &expected);
+    let expected = ["failover", "rejoin", "cold start", "rebuild", "trim", "reused slot"];
+    assert_holds("replicas=2,entries=2,epochs=3,restarts=1,bad_disks=1", &expected);
 }
 
 #[test]
 fn two_lost_disks_cost_no_promise() {
     assert_holds(
-        "2x1,entries=2,epochs=2,restarts=2,bad_disks=2",
-        &["failover", "cold start", "rebuild", "trim"],
+        "replicas=2,entries=2,epochs=2,restarts=2,bad_disks=2",
+        &["failover", "cold start", "rebuild", "trim", "reused slot"],
     );
 }
 
 #[test]
 fn three_replicas_keep_their_promises() {
-    assert_holds("3x1,entries=1,epochs=2,restarts=1,bad_disks=1", &["rebuild", "trim"]);
+    assert_holds("replicas=3,entries=1,epochs=2,restarts=1,bad_disks=1", &["rebuild", "trim"]);
 }
 
 #[test]
-fn two_shards_keep_their_promises() {
-    assert_holds("2x2,entries=2,epochs=2", &["failover", "trim"]);
+fn a_reader_that_trusts_only_committed_entries_misses_none() {
+    assert_holds(
+        "replicas=2,entries=2,epochs=2,restarts=2,reads=1",
+        &["failover", "cold start", "trim", "reused slot", "reader"],
+    );
+}
+
+#[test]
+fn a_reader_that_trusts_less_than_a_committed_entry_is_caught() {
+    for flaw in [Flaw::TrustClosedSlot, Flaw::TrustDurableEntry] {
+        let findings = search(Protocol { flaw: Some(flaw), ..protocol(READER) }, 1);
+        assert_eq!(broken_promise(findings), "a reader of the feed misses no entry");
+    }
+}
+
+#[test]
+fn an_attempt_is_taken_once_and_a_reported_refusal_never_lands() {
+    let [model, ..] = Attempts::SUITE;
+    assert_kept(
+        "Rule 13",
+        search(model, 1),
+        &["refusal after two attempts", "unknown", "answer after a lost session"],
+    );
+}
+
+#[test]
+fn mistakes_in_sessions_are_caught() {
+    let [model, ..] = Attempts::SUITE;
+    for (model, promise) in [
+        (Attempts { bug: Some(Bug::TakeAnySession), ..model }, attempts::AT_MOST_ONCE),
+        (Attempts { flaw: Some(attempts::Flaw::ReuseSessionIds), ..model }, attempts::AT_MOST_ONCE),
+        (Attempts { flaw: Some(attempts::Flaw::RefuseAfterLostAttempt), ..model }, attempts::REFUSALS_STAND),
+        (Attempts { flaw: Some(attempts::Flaw::RefuseAfterUnknown), ..model }, attempts::REFUSALS_STAND),
+    ] {
+        assert_eq!(broken_promise(search(model, 1)), promise);
+    }
+}
+
+#[test]
+fn positions_follow_real_time_across_shards_within_the_skew_bound_and_within_a_shard_beyond_it() {
+    let [within, _, beyond] = Skew::SUITE;
+    assert_kept("Rule 14", search(within, 1), &["later request elsewhere"]);
+    assert_kept("Rule 14", search(beyond, 1), &["later request elsewhere", "overtaking"]);
+}
+
+#[test]
+fn mistakes_in_placing_and_releasing_are_caught() {
+    let [within, _, beyond] = Skew::SUITE;
+    for (model, flaw, promise) in [
+        (within, skew::Flaw::PlaceBeforeArrival, skew::ACROSS_SHARDS),
+        (within, skew::Flaw::ReleaseAtSlotEnd, skew::ACROSS_SHARDS),
+        (beyond, skew::Flaw::AnswerBeforeAllClose, skew::WITHIN_A_SHARD),
+    ] {
+        assert_eq!(broken_promise(search(Skew { flaw: Some(flaw), ..model }, 1)), promise);
+    }
 }
 
 #[test]
 fn a_configuration_that_forgets_cuts_costs_no_answer() {
     assert_holds(
-        "2x1,entries=2,epochs=3,restarts=2,cuts_kept=1",
-        &["failover", "rejoin", "cold start", "trim", "forgotten cut"],
+        "replicas=2,entries=2,epochs=3,restarts=2,cuts_kept=1",
+        &["failover", "rejoin", "cold start", "trim", "reused slot", "forgotten cut"],
     );
 }
 
 #[test]
 fn an_accepted_loss_costs_only_what_the_operator_was_told() {
     assert_holds(
-        "2x1,entries=2,epochs=2,restarts=2,bad_disks=1,recover=accept-loss",
-        &["failover", "cold start", "rebuild", "trim", "accepted loss"],
+        "replicas=2,entries=2,epochs=2,restarts=2,bad_disks=1,recover=accept-loss",
+        &["failover", "cold start", "rebuild", "trim", "reused slot", "accepted loss"],
     );
 }
 
 #[test]
 fn a_rebuilt_configuration_costs_no_answer() {
     assert_holds(
-        "2x1,entries=1,epochs=2,restarts=2,bad_disks=1,recover=rebuild-configuration",
-        &["rebuild", "trim", "forgotten record"],
+        "replicas=2,entries=1,epochs=2,restarts=2,bad_disks=1,recover=rebuild-configuration",
+        &["rebuild", "trim", "forgotten configuration"],
     );
 }
 
 /// The full suite shows that these bounds hold without the mistake.
-/// With `--nocapture`, each test shows the shortest run that fails.
 macro_rules! caught {
     ($($name:ident: $field:ident = $mistake:expr, $bounds:expr;)+) => {$(
         #[test]
         fn $name() {
-            let checker = Protocol { $field: Some($mistake), ..protocol($bounds) }.check(1);
-            let (promise, trace) = promises::broken(&checker).expect("the mistake goes unnoticed");
-            println!("It is not true that {promise}:\n{trace}");
+            broken_promise(search(Protocol { $field: Some($mistake), ..protocol($bounds) }, 1));
         }
     )+};
 }
@@ -96,7 +159,7 @@ caught! {
     overlooking_the_replicas_of_a_removed_replica_is_caught: bug = Bug::OverlookRemovedReplicas, PAIR;
     confirming_after_a_seal_is_caught: flaw = Flaw::ConfirmAfterSeal, PAIR;
     a_joiner_lowering_a_cut_is_caught: flaw = Flaw::JoinerLowersCut, PAIR;
-    starting_after_the_lowest_cut_is_caught: flaw = Flaw::StartAfterLowestCut, "2x2,entries=2,epochs=2";
+    using_the_slot_of_the_cut_again_is_caught: flaw = Flaw::StartAtTheCut, PAIR;
     a_joiner_applying_all_it_fetches_is_caught: flaw = Flaw::JoinerAppliesAll, PAIR;
     fetching_under_an_old_configuration_is_caught: flaw = Flaw::FetchBeforeReadingConfiguration, PAIR;
     believing_a_new_disk_is_caught: flaw = Flaw::NewDiskIsTrusted, PAIR;

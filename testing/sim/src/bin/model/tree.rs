@@ -1,7 +1,7 @@
 //! Every entry that was ever made. Each follows one other, so a whole log is named by its last entry, exactly
 //! as a running digest names it.
 
-use types::{Digest, Epoch, NodeSet, Point, ShardId, Slot};
+use types::{Digest, Epoch, Point, ReplicaSet, Slot};
 
 /// A log: the number of its last entry, counting from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,12 +19,11 @@ impl Log {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub follows: Log,
-    pub shard: ShardId,
     pub epoch: Epoch,
     pub slot: Slot,
     /// The shard's members in that epoch.
-    pub replicas: NodeSet,
-    pub confirmed: NodeSet,
+    pub replicas: ReplicaSet,
+    pub confirmed: ReplicaSet,
     pub was_applied: bool,
     /// Whether its command was sent after one with a later position had been answered.
     pub is_out_of_order: bool,

@@ -6,11 +6,11 @@ use std::ops::Deref;
 use protocol::Heard;
 use protocol::datagram::{Report, Standing};
 use protocol::recover::Consent;
-use types::{Configuration, Epoch, Incarnation, NodeId, NodeSet};
+use types::{Configuration, Epoch, Incarnation, ReplicaId, ReplicaSet, Slot};
 
 use crate::tree::{Log, Tree};
 
-/// The one replica of a configuration that all states share, so that its address stands for it.
+/// The one copy of a configuration that all states share, so that its address stands for it.
 #[derive(Clone, Copy, Debug)]
 pub struct Shared(pub &'static Configuration);
 
@@ -83,7 +83,7 @@ impl Node {
 /// What a node has said of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Word {
-    pub from: NodeId,
+    pub from: ReplicaId,
     pub incarnation: Incarnation,
     pub epoch: Epoch,
     pub standing: Standing,
@@ -100,7 +100,7 @@ impl Word {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Statement {
     pub configuration: Shared,
-    pub is_bare: bool,
+    pub is_empty: bool,
     pub has_read_arbiter: bool,
 }
 
@@ -113,6 +113,17 @@ pub enum Arbiter {
     Rebuilt(Vec<Shared>),
 }
 
+/// What a reader of the feed was told (Rule 15). It goes on to the other shards' later slots, and never looks back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reader {
+    /// The entries that it has.
+    pub log: Log,
+    /// It believes that there are no others up to here.
+    pub through: Slot,
+    /// The epoch of the replica that told it.
+    pub epoch: Epoch,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     /// Every configuration that the arbiter has held, from epoch 1 on.
@@ -123,16 +134,17 @@ pub struct World {
     pub words: Vec<Word>,
     pub bad_disks: u8,
     /// The nodes that have lost or given up a disk during the arbiter's epoch.
-    pub damaged: NodeSet,
+    pub damaged: ReplicaSet,
     /// Those of them whose disks show no sign of it.
-    pub rolled_back: NodeSet,
+    pub rolled_back: ReplicaSet,
     /// The nodes that have stopped with `Fatal::Forked`.
-    pub forked: NodeSet,
+    pub forked: ReplicaSet,
     /// The loss that the operator has accepted. It may reach any proposer at any later time.
     pub consent: Option<Consent>,
     pub arbiter: Arbiter,
+    pub reader: Option<Reader>,
     /// The nodes that may be waiting for a reply from an arbiter that has since lost its configuration.
-    pub awaiting_old_arbiter: NodeSet,
+    pub awaiting_old_arbiter: ReplicaSet,
 }
 
 impl World {
@@ -145,8 +157,8 @@ impl World {
         matches!(self.arbiter, Arbiter::Lost(_))
     }
 
-    /// The records that a reply from the arbiter could still bring to `node`.
-    pub fn records_on_their_way(&self, node: NodeId) -> impl Iterator<Item = &Shared> {
+    /// The configurations that a reply from the arbiter could still bring to `node`.
+    pub fn records_on_their_way(&self, node: ReplicaId) -> impl Iterator<Item = &Shared> {
         let hears_old = self.awaiting_old_arbiter.contains(node);
         let (stored, forgotten): (&[_], &[_]) = match &self.arbiter {
             Arbiter::Lost(_) if !hears_old => (&[], &[]),

@@ -1,20 +1,22 @@
-use types::{ArbiterReply, ClusterId, Grid, Incarnation, Moment, Point, Settings, Tuning, UnixTime};
+use types::{
+    ArbiterReply, ClusterId, Grid, HashKey, Incarnation, Moment, NodeId, Point, Settings, Tuning, UnixTime,
+};
 
 use super::*;
 use crate::{Config, Names, Node, Now};
 
-const GRID: Grid = Grid { replicas: 3, shards: 1 };
+const GRID: Grid = Grid::new(3, 1);
 const SHARD: ShardId = ShardId(0);
 
 fn configuration(epoch: u64) -> Configuration {
     Configuration {
         epoch: Epoch(epoch),
-        ..Configuration::genesis(ClusterId(7), Settings::default(), types::HashKey::new([1; 16]))
+        ..Configuration::genesis(ClusterId(7), SHARD, Settings::default(), HashKey::new([1; 16]))
     }
 }
 
-fn set(nodes: &[u8]) -> NodeSet {
-    nodes.iter().map(|&node| NodeId(node)).collect()
+fn set(nodes: &[u8]) -> ReplicaSet {
+    nodes.iter().map(|&node| ReplicaId(node)).collect()
 }
 
 fn testimony(epoch: u64, standing: Standing) -> Testimony {
@@ -28,13 +30,13 @@ fn restarted(epoch: u64, slot: u64) -> Testimony {
 
 fn waiting_for(nodes: &[u8], testimony: Testimony) -> Testimony {
     Testimony {
-        stuck: Some(Stuck::Missing { shard: SHARD, missing: Names::all(GRID, set(nodes)) }),
+        stuck: Some(Stuck::Missing { shard: SHARD, missing: Names::all(SHARD, set(nodes)) }),
         ..testimony
     }
 }
 
 fn from_the_first_nodes<const N: usize>(testimonies: [Testimony; N]) -> Testimonies {
-    (0..).map(NodeId).zip(testimonies).collect()
+    (0..).map(ReplicaId).zip(testimonies).collect()
 }
 
 #[test]
@@ -42,18 +44,18 @@ fn a_configuration_that_was_salvaged_from_a_damaged_folder_vouches_for_nothing()
     let salvaged = testimony(4, Standing::Empty);
     let heard = from_the_first_nodes([restarted(4, 9), salvaged.clone()]);
     let refusal = RebuildRefusal::Unheard { nodes: set(&[1]), newest: Epoch(4) };
-    assert_eq!(rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+    assert_eq!(rebuild_configuration(set(&[0, 1]), ReplicaSet::EMPTY, &heard), Err(refusal));
     assert_eq!(rebuild_configuration(set(&[0, 1]), set(&[1]), &heard), Ok(&configuration(4)));
     assert!(Testimony { has_read_arbiter: true, ..salvaged }.vouched_configuration().is_ok());
 }
 
 #[test]
 fn a_member_that_the_operator_does_not_know_of_must_vouch_too() {
-    let wider = Configuration { members: [(NodeId(2), Incarnation(1))].into(), ..configuration(5) };
+    let wider = Configuration { members: [(ReplicaId(2), Incarnation(1))].into(), ..configuration(5) };
     let heard =
         from_the_first_nodes([restarted(4, 9), Testimony { configuration: Some(wider), ..restarted(5, 9) }]);
     let refusal = RebuildRefusal::Unheard { nodes: set(&[2]), newest: Epoch(5) };
-    assert_eq!(rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard), Err(refusal));
+    assert_eq!(rebuild_configuration(set(&[0, 1]), ReplicaSet::EMPTY, &heard), Err(refusal));
 }
 
 #[test]
@@ -62,7 +64,7 @@ fn nobody_chooses_between_two_configurations_of_one_epoch() {
     let heard =
         from_the_first_nodes([restarted(4, 9), Testimony { configuration: Some(other), ..restarted(4, 9) }]);
     assert_eq!(
-        rebuild_configuration(set(&[0, 1]), NodeSet::EMPTY, &heard),
+        rebuild_configuration(set(&[0, 1]), ReplicaSet::EMPTY, &heard),
         Err(RebuildRefusal::Forked(Epoch(4)))
     );
 }
@@ -71,7 +73,7 @@ fn nobody_chooses_between_two_configurations_of_one_epoch() {
 fn a_loss_is_accepted_only_behind_the_longest_log_of_the_newest_epoch() {
     let decide = |second| {
         let heard = from_the_first_nodes([waiting_for(&[2], restarted(4, 9)), second]);
-        accept_loss(SHARD, GRID.nodes(), &heard).map(|(consent, _)| consent.keep_through)
+        accept_loss(SHARD, GRID.replica_ids(), &heard).map(|(consent, _)| consent.keep_through)
     };
     assert_eq!(decide(restarted(4, 12)), Ok(Slot(12)));
     assert_eq!(decide(restarted(3, 12)), Err(LossRefusal::NotReady(set(&[1]))));
@@ -87,7 +89,6 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         me: NodeId(0),
         settings: Settings::default(),
         tuning: Tuning::default(),
-        datagram_bytes: vec![Config::MIN_DATAGRAM_BYTES; GRID.size()],
         receive_buffer_bytes: 64 << 10,
         seed: 1,
     };

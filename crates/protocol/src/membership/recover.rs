@@ -5,14 +5,13 @@
 //! testify, which the model checks, and the command line only asks and reports. Neither depends on how long
 //! anything takes.
 //!
-//! [`accept_loss`] decides for one shard. [`rebuild_configuration`] decides for one configuration and the nodes that
-//! share it, and knows nothing of the grid.
+//! Both decide for one shard.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Configuration, Epoch, NodeId, NodeSet, ShardId, Slot};
+use types::{Configuration, Epoch, ReplicaId, ReplicaSet, ShardId, Slot};
 
 use crate::Stuck;
 use crate::transport::datagram::Standing;
@@ -31,15 +30,15 @@ pub struct Testimony {
 }
 
 /// The testimony of each node that answered.
-pub type Testimonies = BTreeMap<NodeId, Testimony>;
+pub type Testimonies = BTreeMap<ReplicaId, Testimony>;
 
-/// Why a node cannot vouch that it has acted on no later record than the one that it has.
+/// Why a node cannot vouch that it has acted on no later configuration than the one that it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unsure {
     /// It does not know yet.
     #[error("it is still reading its disk")]
     Reading,
-    /// A later record may have been in the part of its disk that is lost.
+    /// A later configuration may have been in the part of its disk that is lost.
     #[error("its folder is empty or damaged")]
     LostDisk,
 }
@@ -75,7 +74,7 @@ pub enum RebuildRefusal {
     /// Some nodes vouch for nothing, and may have answered requests in a later epoch.
     Unheard {
         /// Those nodes.
-        nodes: NodeSet,
+        nodes: ReplicaSet,
         /// The newest epoch that the others have seen.
         newest: Epoch,
     },
@@ -84,14 +83,14 @@ pub enum RebuildRefusal {
 /// The configuration to give an arbiter that has none. `nodes` are all that share the configuration, and the operator
 /// takes the risk of going on without those that are `excused`.
 ///
-/// An epoch has one configuration. If the arbiter were given an older one than some node has acted on, a second record
+/// An epoch has one configuration. If the arbiter were given an older one than some node has acted on, a second one
 /// could be stored for that node's epoch, and two sets of members could each answer. So every node must vouch. A
 /// configuration that the old arbiter stored but no node has is safely forgotten, as it can reach none any more: the
 /// testimonies must be taken after the arbiter was seen to have no configuration, and a node that testifies discards
 /// the reply that it is waiting for.
 pub fn rebuild_configuration(
-    nodes: NodeSet,
-    excused: NodeSet,
+    nodes: ReplicaSet,
+    excused: ReplicaSet,
     testimonies: &Testimonies,
 ) -> Result<&Configuration, RebuildRefusal> {
     let vouched_by = |node| testimonies.get(&node)?.vouched_configuration().ok();
@@ -143,9 +142,9 @@ pub enum LossRefusal {
     /// Something else does.
     WaitingForOther(Stuck),
     /// These replicas are reading their disks, or have yet to learn of the epoch. They may have everything.
-    NotReady(NodeSet),
+    NotReady(ReplicaSet),
     /// These replicas run, and are only cut off. They may well be serving, so going on would fork the shard.
-    NotLost(NodeSet),
+    NotLost(ReplicaSet),
     /// No replica has a log.
     NoLog,
 }
@@ -173,7 +172,7 @@ pub fn why_waiting(
 /// shard is waiting for. The operator must make sure that those which did not testify are off.
 pub fn accept_loss(
     shard: ShardId,
-    replicas: NodeSet,
+    replicas: ReplicaSet,
     testimonies: &Testimonies,
 ) -> Result<(Consent, Stuck), LossRefusal> {
     let (epoch, stuck) = why_waiting(shard, testimonies.values().map(|it| (it.epoch(), it.stuck)))?;
@@ -185,7 +184,8 @@ pub fn accept_loss(
     if !not_ready.is_empty() {
         return Err(LossRefusal::NotReady(not_ready));
     }
-    let awaited = if let Stuck::Missing { missing, .. } = stuck { missing.nodes } else { NodeSet::EMPTY };
+    let awaited =
+        if let Stuck::Missing { missing, .. } = stuck { missing.replicas } else { ReplicaSet::EMPTY };
     let running = (awaited & such_that(&|_| true)) | such_that(&|it| it.standing.is_member());
     if !running.is_empty() && !Bug::GiveUpRunningReplica.is_planted() {
         return Err(LossRefusal::NotLost(running));

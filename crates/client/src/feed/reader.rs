@@ -1,0 +1,189 @@
+//! Following the feed: a thread for each shard fetches a little ahead, and the caller's thread merges.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender, bounded, select_biased};
+use types::feed::{Call, Change, FeedPosition, Reply};
+use types::{ClusterId, Slot};
+
+use super::replicas::Replicas;
+use super::{Cursor, FeedError, FeedRange, Merge, Sources, UNFITTING};
+
+/// Pages of each shard that are fetched before they are wanted.
+const PAGES_AHEAD: usize = 4;
+/// A page shorter than this was the end of the feed, so the next call waits a little.
+const SHORT_PAGE_BYTES: usize = 256 << 10;
+const BETWEEN_SHORT_PAGES: Duration = Duration::from_millis(8);
+/// With many shards that pause grows, so that a reader that keeps up makes no more calls than this in all.
+const MOST_SHORT_PAGES_PER_S: u32 = 8_000;
+/// One read takes no further slot beyond this many changes.
+const BATCH_CHANGES: usize = 8_192;
+
+/// Follows the feed through failovers. It has a thread and a connection for each shard.
+#[derive(Debug)]
+pub struct FeedReader {
+    merge: Merge,
+    /// By shard.
+    fetched: Vec<Receiver<FeedRange>>,
+    /// They come apart from the pages, because the merge may wait for an idle shard for ever and look at no other.
+    failures: Receiver<FeedError>,
+    batch: Vec<Change>,
+    has_failed: bool,
+}
+
+impl FeedReader {
+    /// A reader whose first change is the first at or after `from`, which must not lie in the future.
+    pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
+        sources.expect_reached(from)?;
+        let (shards, needed) = (sources.grid.shards, Arc::new(AtomicU64::new(0)));
+        let ((failed, failures), mut fetched) = (bounded(shards.into()), Vec::new());
+        for shard in sources.grid.shard_ids() {
+            let ((sender, receiver), failed) = (bounded(PAGES_AHEAD), failed.clone());
+            let mut fetcher = Fetcher {
+                replicas: Replicas::new(sources, shard),
+                cluster: sources.credentials.identity().cluster(),
+                pause: BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards.into()) / MOST_SHORT_PAGES_PER_S),
+                needed: needed.clone(),
+                sender,
+            };
+            thread::Builder::new().name("feed".into()).spawn(move || {
+                if let Err(error) = fetcher.run(from) {
+                    _ = failed.send(error);
+                }
+            })?;
+            fetched.push(receiver);
+        }
+        Ok(Self { merge: Merge::new(shards, from), fetched, failures, batch: Vec::new(), has_failed: false })
+    }
+
+    /// The next changes, which end with a whole slot. There are none if none came within `wait`, which may be zero.
+    pub fn read(&mut self, wait: Duration) -> Result<&[Change], FeedError> {
+        if self.has_failed {
+            return Err(FeedError::Ended);
+        }
+        // What a failed read had gathered is lost, so a later one would leave a gap.
+        self.gather(wait).inspect_err(|_| self.has_failed = true)?;
+        Ok(&self.batch)
+    }
+
+    fn gather(&mut self, wait: Duration) -> Result<(), FeedError> {
+        let began = Instant::now();
+        self.batch.clear();
+        loop {
+            while self.merge.poll_slot(&mut self.batch)? {
+                if self.batch.len() >= BATCH_CHANGES {
+                    return Ok(());
+                }
+            }
+            if !self.batch.is_empty() {
+                return Ok(());
+            }
+            // Once the time is up this takes only what has been fetched. An idle shard's pages are paced, so that ends.
+            let shard = self.merge.awaited();
+            select_biased! {
+                recv(self.fetched[shard.index()]) -> range => match range {
+                    Ok(range) => self.merge.handle(shard, range),
+                    Err(_) => return Err(self.failures.try_recv().unwrap_or(FeedError::Ended)),
+                },
+                recv(self.failures) -> failure => return Err(failure.unwrap_or(FeedError::Ended)),
+                default(wait.saturating_sub(began.elapsed())) => return Ok(()),
+            }
+        }
+    }
+
+    /// Whether it has returned every change up to `slot`, which is one that [`Sources::answered`] gave.
+    pub fn has_passed(&self, slot: Slot) -> bool {
+        !self.has_failed && self.merge.passed() >= slot
+    }
+}
+
+/// One shard's thread.
+struct Fetcher {
+    replicas: Replicas,
+    cluster: ClusterId,
+    pause: Duration,
+    /// The latest slot in which any shard has shown a change. Every shard is asked to get that far (Rule 15).
+    needed: Arc<AtomicU64>,
+    sender: Sender<FeedRange>,
+}
+
+impl Fetcher {
+    /// Fetches until that fails or the reader is dropped.
+    fn run(&mut self, from: FeedPosition) -> Result<(), FeedError> {
+        let mut cursor = Cursor::new(from);
+        loop {
+            let (needed, mut bytes) = (Slot(self.needed.load(Ordering::Relaxed)), 0);
+            let range = self.replicas.ask(Call::Read { after: cursor.after(), needed }, |reply| {
+                let Reply::Page(page) = reply else { return Err(UNFITTING) };
+                bytes = page.blocks.len();
+                cursor.accept(page)
+            })?;
+            if let Some(backup) = range.restore_around(from, self.cluster) {
+                return Err(FeedError::LostInRestore(backup));
+            }
+            if !self.hand_over(range) {
+                return Ok(());
+            }
+            if bytes < SHORT_PAGE_BYTES {
+                thread::sleep(self.pause);
+            }
+        }
+    }
+
+    /// Returns whether the reader is still there.
+    fn hand_over(&self, range: FeedRange) -> bool {
+        if let Some(slot) = range.last_change() {
+            self.needed.fetch_max(slot.0, Ordering::Relaxed);
+            return self.sender.send(range).is_ok();
+        }
+        // Nothing is asked of the other shards for this, so the merge may never come for it. Waiting for that would
+        // hide this shard's next change.
+        !self.sender.try_send(range).is_err_and(|error| error.is_disconnected())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::feed::merge::tests::{START, range, request};
+
+    /// A reader of two shards, and its fetchers' ends.
+    fn reader() -> (FeedReader, [Sender<FeedRange>; 2], Sender<FeedError>) {
+        let ([(first, a), (second, b)], (failed, failures)) = ([bounded(4), bounded(4)], bounded(1));
+        let (merge, fetched) = (Merge::new(2, START), vec![a, b]);
+        (
+            FeedReader { merge, fetched, failures, batch: Vec::new(), has_failed: false },
+            [first, second],
+            failed,
+        )
+    }
+
+    #[test]
+    fn a_read_that_does_not_wait_still_takes_what_has_been_fetched() {
+        let (mut reader, fetchers, _failed) = reader();
+        fetchers.iter().for_each(|fetcher| fetcher.send(range(9, &[])).unwrap());
+        assert!(reader.read(Duration::ZERO).unwrap().is_empty());
+        assert!(reader.has_passed(Slot(9)));
+    }
+
+    #[test]
+    fn a_shard_without_an_entry_at_the_end_does_not_end_the_reading() {
+        let (mut reader, fetchers, _failed) = reader();
+        fetchers[0].send(range(9, &[request(9, 0, 0)])).unwrap();
+        fetchers[1].send(range(8, &[])).unwrap();
+        assert!(reader.read(Duration::ZERO).unwrap().is_empty());
+        assert!(!reader.has_passed(Slot(9)), "a later epoch may fill that slot");
+    }
+
+    #[test]
+    fn any_shards_failure_ends_a_reader_that_waits_for_an_idle_one_and_it_does_not_go_on() {
+        let (mut reader, fetchers, failed) = reader();
+        failed.send(UNFITTING.into()).unwrap();
+        assert!(matches!(reader.read(Duration::MAX), Err(FeedError::Malformed(_))));
+        fetchers.iter().for_each(|fetcher| fetcher.send(range(9, &[])).unwrap());
+        assert!(matches!(reader.read(Duration::ZERO), Err(FeedError::Ended)));
+    }
+}

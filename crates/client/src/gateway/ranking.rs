@@ -1,0 +1,101 @@
+//! The order in which a gateway prefers a cluster's entry points.
+
+use types::{Grid, NodeId, ReplicaId, ShardId};
+
+use super::links::MAX_CANDIDATES;
+
+/// The entry points that gateway `number` uses, best first. Neighbours in the order are of different replica sets, or
+/// are routers that are near different ones, as a whole zone may fail.
+pub fn ranking(grid: Grid, number: u32) -> Vec<NodeId> {
+    if grid.routers == 0 {
+        nodes(grid, number).take(MAX_CANDIDATES).collect()
+    } else {
+        routers(grid, number).take(MAX_CANDIDATES).collect()
+    }
+}
+
+/// How many connections a gateway keeps while nothing fails: to the first so many entry points in its order.
+///
+/// Among nodes, that is its home and every replica of one shard. Shards drain independently, so a home and a standby of
+/// different shards may leave together, but a shard's last replica never does. So no drain makes a gateway wait for a
+/// handshake, which a busy node puts behind its requests.
+pub fn kept_connections(grid: Grid) -> usize {
+    let wanted = if grid.routers == 0 { usize::from(grid.replicas) + 1 } else { 2 };
+    wanted.min(grid.entry_points().len())
+}
+
+/// Gateways that share a home move to one node of each other replica set. Scattered over all, they would give a
+/// survivor no less to do when a replica set is lost, and many more machines to talk to. That node is not their
+/// home's peer, which will be busy with bringing it back.
+fn nodes(grid: Grid, number: u32) -> impl Iterator<Item = NodeId> {
+    let (replicas, shards) = (u32::from(grid.replicas), u32::from(grid.shards));
+    let (home_replica, home_shard) = (number % replicas, number / replicas % shards);
+    let (round, others) = (number / (replicas * shards), replicas - 1);
+    let node = move |replica: u32, shard: u32| {
+        grid.node(ReplicaId((replica % replicas) as u8), ShardId((shard % shards) as u16))
+    };
+    (home_shard..home_shard + shards).flat_map(move |shard| {
+        let other = move |other| node(home_replica + 1 + (round + other) % others, shard + 1);
+        [node(home_replica, shard)].into_iter().chain((0..others).map(other))
+    })
+}
+
+/// Gateways that share a router scatter when it fails, so that no other router needs capacity for twice its own.
+fn routers(grid: Grid, number: u32) -> impl Iterator<Item = NodeId> {
+    let count = u32::from(grid.routers);
+    let router = |step: u32| NodeId::router(((number % count + step) % count) as u16);
+    let home = router(0);
+    let (mut near, mut far): (Vec<_>, Vec<_>) =
+        (1..count).map(router).partition(|&other| grid.home_of(other) == grid.home_of(home));
+    for others in [&mut near, &mut far] {
+        let first = (number / count) as usize % others.len().max(1);
+        others.rotate_left(first);
+    }
+    let alternating =
+        (0..count as usize).flat_map(move |rank| [far.get(rank).copied(), near.get(rank).copied()]);
+    [home].into_iter().chain(alternating.flatten())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn every_gateway_ranks_a_few_dozen_entry_points_or_all_and_none_twice() {
+        let shapes =
+            [(1, 1, 0), (1, 5, 0), (2, 1, 0), (3, 8, 0), (2, 512, 0), (2, 2, 1), (1, 2, 5), (3, 9, 512)];
+        for grid in shapes.map(|(replicas, shards, routers)| Grid { replicas, shards, routers }) {
+            for number in (0..200).chain([u32::MAX]) {
+                let (order, all) = (ranking(grid, number), grid.entry_points());
+                assert_eq!(order.len(), all.len().min(MAX_CANDIDATES));
+                assert_eq!(all.filter(|node| order.contains(&node)).len(), order.len());
+            }
+        }
+    }
+
+    #[test]
+    fn gateways_of_one_router_spread_evenly_over_the_routers_of_the_other_zone() {
+        let grid = Grid { replicas: 2, shards: 3, routers: 8 };
+        let mut pairs = BTreeMap::new();
+        for order in (0..8 * 4 * 5).map(|number| ranking(grid, number)) {
+            assert_ne!(grid.home_of(order[0]), grid.home_of(order[1]));
+            *pairs.entry((order[0], order[1])).or_insert(0) += 1;
+        }
+        assert_eq!(pairs.into_values().collect::<Vec<_>>(), [5; 8 * 4]);
+    }
+
+    #[test]
+    fn gateways_of_one_home_spread_evenly_over_one_node_of_each_other_replica() {
+        let grid = Grid::new(3, 4);
+        let mut pairs = BTreeMap::new();
+        for number in 0..12 * 8 * 5 {
+            let order = ranking(grid, number);
+            assert_ne!(grid.replica_of(order[0]), grid.replica_of(order[1]));
+            assert_ne!(grid.shard_of(order[0]), grid.shard_of(order[1]));
+            *pairs.entry((order[0], order[1])).or_insert(0) += 1;
+        }
+        assert_eq!(pairs.into_values().collect::<Vec<_>>(), [20; 12 * 2]);
+    }
+}

@@ -1,0 +1,68 @@
+//! Routers that run on their own: planning them, running them, and what their certificates allow.
+
+use client::{AccountId, Client, Endpoints, Options, Reply};
+use config::Cluster;
+use harness::Layout;
+use harness::rig::Harness;
+use tls::Role;
+use types::{Grid, NodeId};
+
+use crate::support::{CommandLine, clockwork, eventually, wait_until_stopped};
+
+const PEAK: &str =
+    "init --accounts 80000000 --rate 3000000 --gateways 2000 --cores 8 --memory 32GiB --disk 64GiB";
+
+#[test]
+fn init_advises_routers_for_a_large_load_and_gives_each_a_table_and_a_certificate() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    clockwork(folder, PEAK)
+        .exits(0)
+        .says("16 routers of 4 cores each (--routers) in front of 2 replicas of 4 shards");
+
+    let hosts =
+        "--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --routers 192.0.2.5,192.0.2.5 --data-dir /srv";
+    clockwork(folder, &format!("init {hosts}")).exits(0).says("clockwork router --name router1");
+    let cluster = Cluster::load(&folder.join("cluster.toml")).unwrap();
+    let addresses: Vec<_> = cluster.gateway_addresses().map(ToString::to_string).collect();
+    assert_eq!(addresses, ["192.0.2.5:7401", "192.0.2.5:7411"]);
+    cluster.credentials_of(&cluster.identity_of(NodeId::router(1))).unwrap();
+
+    clockwork(folder, "node --name router0").fails_with("run `clockwork router --name router0`");
+    clockwork(folder, "router --name r0s0").fails_with("run `clockwork node --name r0s0`");
+}
+
+#[test]
+fn a_gateway_pays_on_every_shard_while_its_routers_pause_die_and_drain() {
+    let mut harness = Harness::started(&Layout::small(Grid { replicas: 2, shards: 3, routers: 3 }));
+    let cluster = harness.cluster().clone();
+    let endpoints =
+        Endpoints::follow(cluster.credentials_for(Role::Issuer).unwrap(), cluster.follow_gateways());
+    let client = Client::connect(endpoints.unwrap(), Options::default()).unwrap();
+    let decided = |send: &dyn Fn() -> client::Pending| {
+        eventually("a decision", || {
+            if let Reply::Decided(decision) = send().wait() { Some(decision) } else { None }
+        })
+    };
+    let accounts = || (1..=30).map(|account| (AccountId(account), client.new_id()));
+    accounts().for_each(|(account, id)| assert!(decided(&|| client.open(account, id, 10, 0, &[])).is_ok()));
+    let expect_payments = |balance, not_through: &[NodeId]| {
+        for (account, id) in accounts() {
+            let decision = decided(&|| client.authorize(account, id, 1));
+            assert_eq!(decision.balance, balance);
+            assert!(decision.node.is_router() && !not_through.contains(&decision.node));
+        }
+    };
+
+    let [first, second, third] = [0, 1, 2].map(NodeId::router);
+    expect_payments(9, &[]);
+    harness.freeze(first);
+    wait_until_stopped(harness.local().pid(first).unwrap());
+    expect_payments(8, &[first]);
+    harness.kill(second);
+    expect_payments(7, &[first, second]);
+    harness.thaw(first);
+    harness.terminate(third);
+    assert!(eventually("the drain", || harness.exit_status(third)).success());
+    expect_payments(6, &[second, third]);
+}

@@ -1,0 +1,66 @@
+//! The one defence against epochs that never last: a replica that keeps being left out must wait longer each time.
+//!
+//! While it waits, the shard runs with the members that it has. Those can only get fewer, down to one, which waits for
+//! nobody. That alone would miss a member that ends each epoch and is back in time for the next, so one that is blamed for
+//! two epochs running is left out too. So the shard makes progress whatever the others do.
+
+use std::time::Duration;
+
+use types::planted::Bug;
+use types::{Grid, Moment, ReplicaId, ReplicaSet};
+
+use crate::Timing;
+use crate::context::Context;
+
+/// How often a replica was left out lately, and when last.
+#[derive(Clone, Copy)]
+struct History {
+    doublings: u32,
+    last: Moment,
+}
+
+#[derive(Default)]
+pub struct BackOff {
+    histories: [Option<History>; Grid::MAX_REPLICAS],
+    /// The members that were blamed for the end of the last epoch and are still in, and when that was.
+    pardoned: (ReplicaSet, Moment),
+}
+
+impl BackOff {
+    /// Notes members that an epoch has evicted, and joiners that missed their admission.
+    pub fn note_left_out(&mut self, cx: &Context, replicas: ReplicaSet) {
+        for replica in replicas.iter() {
+            let history = &mut self.histories[replica.index()];
+            let recent = history.filter(|history| cx.since(history.last) < cx.timing.forgiveness);
+            let doublings = recent.map_or(0, |history| (history.doublings + 1).min(Timing::MAX_DOUBLINGS));
+            *history = Some(History { doublings, last: cx.awake });
+        }
+    }
+
+    /// Notes the members of a new epoch that were blamed for the end of the last.
+    pub fn note_pardoned(&mut self, cx: &Context, members: ReplicaSet) {
+        self.pardoned = (members, cx.awake);
+    }
+
+    /// Those of `blamed` that have now ended two epochs in quick succession.
+    pub fn repeat_offenders(&self, cx: &Context, blamed: ReplicaSet) -> ReplicaSet {
+        let (pardoned, at) = self.pardoned;
+        let is_soon = cx.since(at) < cx.timing.crash + cx.timing.hung && !Bug::PardonEveryTime.is_planted();
+        if is_soon { blamed & pardoned } else { ReplicaSet::EMPTY }
+    }
+
+    /// Whether `replica` may be admitted again.
+    pub fn has_waited(&self, cx: &Context, replica: ReplicaId) -> bool {
+        self.histories[replica.index()]
+            .is_none_or(|it| cx.since(it.last) >= cx.timing.readmission * (1 << it.doublings))
+    }
+
+    /// How long sealed members wait for these joiners' last entries. That grows too, or a replica whose disk takes longer
+    /// than the first wait to sync could never be admitted under load.
+    pub fn wait_for(&self, cx: &Context, joiners: ReplicaSet) -> Duration {
+        let histories = joiners.iter().filter_map(|joiner| self.histories[joiner.index()]);
+        let doublings =
+            histories.map(|it| it.doublings).max().filter(|_| !Bug::FixedWaitForJoiner.is_planted());
+        (cx.timing.joiner * (1 << doublings.unwrap_or(0))).min(cx.timing.hung)
+    }
+}

@@ -1,0 +1,252 @@
+//! A replica's side of its routers: their batches in, and replies and the state of the shard out.
+
+use bytes::Bytes;
+use types::planted::Bug;
+use types::{Digest, Malformed, Moment, NodeId, Outcome, ReplicaSet, Request, Requests};
+
+use super::Node;
+use crate::ordering::in_flight::{batch_cost, sequencer_limit};
+use crate::ordering::sequencer::{Batch, Origin, Reply};
+use crate::transport::datagram::{Header, Standing};
+use crate::transport::link::Message;
+use crate::transport::session::{DialId, Session, SessionHeader, SessionId, ShardView, Side, Wait};
+use crate::transport::{MIN_DATAGRAM_BYTES, session_window};
+use crate::{Event, Now};
+
+/// One router in another process.
+pub(super) struct RouterPeer {
+    session: Option<Session>,
+    heard_at: Moment,
+    datagram_bytes: usize,
+    /// A try whose session is gone, if the router has yet to be told.
+    reset: Option<DialId>,
+}
+
+impl Default for RouterPeer {
+    fn default() -> Self {
+        Self { session: None, heard_at: Moment(0), datagram_bytes: MIN_DATAGRAM_BYTES, reset: None }
+    }
+}
+
+impl Node {
+    /// Takes a batch from the router in this process. Its reply comes from [`poll_reply`](Self::poll_reply).
+    pub fn submit(&mut self, now: Now, batch: Batch) {
+        self.accept(now, Origin::Local, batch);
+    }
+
+    /// The next reply to the router in this process, with the number of its attempt.
+    pub fn poll_reply(&mut self) -> Option<(u64, Reply)> {
+        self.local_replies.pop_front()
+    }
+
+    /// What it tells routers of its shard.
+    pub fn view(&self) -> ShardView {
+        let configuration = self.configuration.as_ref();
+        ShardView {
+            epoch: self.epoch(),
+            members: configuration.map_or(ReplicaSet::EMPTY, |it| it.member_set()),
+            is_member: self.is_member(),
+            is_serving: self.is_serving(),
+            shard_map: configuration.map(|it| it.shard_map()),
+        }
+    }
+
+    /// Changes the size of the largest datagram for a router, whose network path has been found or has changed.
+    pub(super) fn set_router_datagram_bytes(&mut self, router: NodeId, bytes: usize) {
+        self.routers.entry(router).or_default().datagram_bytes = bytes;
+    }
+
+    /// `now` must have been read after the batch arrived (Rule 14).
+    fn accept(&mut self, now: Now, origin: Origin, batch: Batch) {
+        let Some(configuration) = self.configuration.as_ref().filter(|_| self.takes_requests) else {
+            return self.sequencer.refuse(origin, &batch, Outcome::UNAVAILABLE);
+        };
+        // A router keeps itself within the limit, but may have given up on attempts that still wait here.
+        let limit = 2 * sequencer_limit(&self.cx.config.settings, &self.cx.config.tuning);
+        self.sequencer.accept(
+            origin,
+            batch,
+            configuration.schedule().slot_at(self.schedule_time(now)),
+            limit,
+        );
+    }
+
+    /// Takes a datagram from a router. One that breaks the protocol ends its session.
+    pub fn handle_router_datagram(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        datagram @ (header, _): (&SessionHeader, &[u8]),
+    ) -> Result<(), Malformed> {
+        self.observe(now);
+        if header.opens_session(self.session_of(from).map(|session| session.dial())) {
+            self.open_session(from, header);
+        }
+        let (most, mut batches) = (batch_cost(&self.cx.config.settings).max(Request::MAX_COST), Vec::new());
+        let is_its_own = |it: &&mut Session| header.belongs_to(it.dial(), it.id());
+        let Some(session) = self.session_of(from).filter(is_its_own) else {
+            self.routers.entry(from).or_default().reset = Some(header.dial);
+            self.routers_due.insert(from);
+            return Ok(());
+        };
+        let origin = Origin::Remote(from, session.id().expect("a replica's session has an ID"));
+        let receipt = session.newest_receipt();
+        let received =
+            session.receive(now, datagram, |message| read_batch(message, most).map(|it| batches.push(it)));
+        let is_reached = session.newest_receipt() > receipt;
+        if received.is_err() || session.has_output() {
+            self.routers_due.insert(from);
+        }
+        if is_reached && self.as_peer(from).is_none() {
+            self.reached_router_at = Some(self.cx.awake);
+        }
+        if let Err(malformed) = received {
+            self.close_session(from);
+            self.routers.entry(from).or_default().reset = Some(header.dial);
+            self.cx.tell(Event::SessionBroken { router: self.cx.grid().name(from), why: malformed.0 });
+            return Err(malformed);
+        }
+        self.new_attempts.extend(batches.iter().map(|batch| batch.attempt));
+        self.routers.entry(from).or_default().heard_at = self.cx.awake;
+        batches.into_iter().for_each(|batch| self.accept(now, origin, batch));
+        Ok(())
+    }
+
+    /// The numbers of the attempts that it has taken from other processes since the last [`advance`](Self::advance).
+    pub fn new_attempts(&self) -> &[u64] {
+        &self.new_attempts
+    }
+
+    /// Whether it is a member whose epoch is ending, and no router elsewhere has since shown that it is heard.
+    pub(super) fn may_be_unreachable(&self) -> bool {
+        let (grid, misses_member) = (self.cx.grid(), !(self.view().members - self.report.hears).is_empty());
+        let is_ending = self.is_member() && (misses_member || self.report.standing != Standing::Open);
+        let has_routers = (grid.routers > 0 || grid.shards > 1) && !Bug::ProposeUnheardByRouters.is_planted();
+        is_ending && has_routers && self.reached_router_at.is_none_or(|at| at <= self.whole_at)
+    }
+
+    /// Such a member asks its routers, until it says that it does not serve. From then on they ask it.
+    fn wait_for_routers(&self) -> Wait {
+        if self.report.may_be_unreachable && !self.is_stalled() { Wait::Asking } else { Wait::Idle }
+    }
+
+    fn session_of(&mut self, router: NodeId) -> Option<&mut Session> {
+        self.routers.get_mut(&router)?.session.as_mut()
+    }
+
+    fn open_session(&mut self, router: NodeId, header: &SessionHeader) {
+        self.close_session(router);
+        self.sessions_opened += 1;
+        let fresh = SessionId(Digest(self.cx.config.seed).then(&self.sessions_opened.to_le_bytes()).0);
+        let config = &self.cx.config;
+        let window = session_window(config.receive_buffer_bytes, config.grid.routers_of_a_replica());
+        let session =
+            Session::new(header.dial, header.session.or(Some(fresh)), window, config.tuning.loss_bound);
+        self.routers.entry(router).or_default().session = Some(session);
+    }
+
+    fn close_session(&mut self, router: NodeId) {
+        let closed = self.routers.get_mut(&router).and_then(|peer| peer.session.take());
+        if let Some(id) = closed.and_then(|session| session.id()) {
+            self.sequencer.forget(Origin::Remote(router, id));
+        }
+    }
+
+    /// A router that has died would otherwise be asked in every slot, for ever, whether it has its last replies.
+    fn close_hung_sessions(&mut self) {
+        let is_hung = |peer: &RouterPeer| {
+            self.cx.since(peer.heard_at) > self.cx.timing.hung
+                && peer.session.as_ref().is_some_and(|it| !it.is_settled())
+        };
+        let hung: Vec<_> =
+            self.routers.iter().filter(|(_, peer)| is_hung(peer)).map(|(&router, _)| router).collect();
+        hung.into_iter().for_each(|router| self.close_session(router));
+    }
+
+    /// Puts each of the sequencer's replies on the session that it is for, and tells all routers if the shard has changed.
+    pub(super) fn serve_routers(&mut self, is_tick: bool) {
+        self.new_attempts.clear();
+        while let Some((origin, attempt, reply)) = self.sequencer.poll_reply() {
+            match origin {
+                Origin::Local => self.local_replies.push_back((attempt, reply)),
+                Origin::Relayed(router) if router == self.cx.config.me => {
+                    self.local_replies.push_back((attempt, reply))
+                }
+                Origin::Relayed(router) => {
+                    if let Some(session) = self.session_of(router) {
+                        session.send(Message::Reply(attempt, reply.with_results(|bytes| bytes)));
+                        self.routers_due.insert(router);
+                    }
+                }
+                Origin::Remote(router, id) => {
+                    if let Some(session) = self.session_of(router).filter(|session| session.id() == Some(id))
+                    {
+                        session.send(Message::Reply(attempt, reply.with_results(|bytes| bytes)));
+                        self.routers_due.insert(router);
+                    }
+                }
+            }
+        }
+        if is_tick && !Bug::KeepHungSessions.is_planted() {
+            self.close_hung_sessions();
+        }
+        let view = self.view();
+        let has_changed = std::mem::replace(&mut self.told_view, view) != view;
+        if !(is_tick || has_changed) {
+            return;
+        }
+        let wait = self.wait_for_routers();
+        for (&router, session) in
+            self.routers.iter_mut().filter_map(|(id, peer)| Some((id, peer.session.as_mut()?)))
+        {
+            if is_tick {
+                session.tick(wait);
+            }
+            if has_changed {
+                session.hurry();
+            }
+            if session.has_output() {
+                self.routers_due.insert(router);
+            }
+        }
+    }
+
+    pub(super) fn has_output_for_routers(&self) -> bool {
+        !self.routers_due.is_empty() || !self.local_replies.is_empty()
+    }
+
+    /// Replaces `out` with the next datagram for a router, and says which.
+    pub(super) fn poll_router_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
+        self.routers_due.first()?;
+        let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now));
+        while let Some(&router) = self.routers_due.first().filter(|_| !self.cx.stopped) {
+            let peer = self.routers.get_mut(&router).expect("only known routers are due");
+            if let Some(dial) = peer.reset.take() {
+                let header = SessionHeader { dial, session: None, number: 0, offset: 0, heartbeat: None };
+                Header::ToRouter(header).encode([&[], &[]], out);
+                return Some(router);
+            }
+            if let Some(session) = peer.session.as_mut().filter(|session| session.has_output()) {
+                session.write(now, side, peer.datagram_bytes, out);
+                return Some(router);
+            }
+            self.routers_due.pop_first();
+        }
+        None
+    }
+}
+
+/// Checks a router's batch, so that the ledger will find exactly as many commands in it as the router awaits answers.
+fn read_batch(message: Message<'_>, most_cost: usize) -> Result<Batch, Malformed> {
+    let Message::Requests(attempt, commands) = message else {
+        return Err(Malformed("a router sent something other than requests"));
+    };
+    let (mut count, mut cost, mut bytes) = (0, 0, 0);
+    for request in Requests::new(commands) {
+        (count, cost, bytes) = (count + 1, cost + request.cost(), bytes + request.encoded_len());
+    }
+    if count == 0 || bytes != commands.len() || (cost > most_cost && count > 1) {
+        return Err(Malformed("a router's batch is empty, malformed or too large"));
+    }
+    Ok(Batch { attempt, commands: Bytes::copy_from_slice(commands), count, cost })
+}

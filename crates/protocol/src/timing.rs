@@ -1,0 +1,135 @@
+//! The one table of timeouts, for replicas and routers alike.
+//!
+//! No answer depends on any of them: one that is too short or too long only costs time. The figures in brackets are
+//! those of the default settings.
+
+use std::time::Duration;
+
+use types::{Moment, Settings, Tuning};
+
+/// The timeouts, worked out once from the settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The length of a slot (1 ms).
+    pub slot: Duration,
+    /// A sequencer closes a slot this long before its end (0.25 ms). A command may not go into a slot that has ended
+    /// (Rule 14), so a sequencer that aimed at the very end would always be too late for the newest requests.
+    pub close_lead: Duration,
+    /// A router's requests are to arrive this long before that (0.2 ms).
+    pub send_lead: Duration,
+    /// How far two slot clocks may differ. An answer waits this long after the end of its slot (Rule 14).
+    pub skew_bound: Duration,
+    /// A member whose clock stays further than this from the others' is unhealthy (2 ms). A smaller skew delays its shard
+    /// less than a change of epoch would.
+    pub intolerable_skew: Duration,
+    /// While a reader waits, an idle shard commits an empty entry this often (Rule 15).
+    pub empty_entry: Duration,
+
+    /// A silence this long marks a replica as crashed, for its peers (50.5 ms).
+    pub crash: Duration,
+    /// Long enough for a report to reach every replica, and for the arbiter to reply (50 ms). Trouble that a member only
+    /// hears of must last this long before it acts.
+    pub settle: Duration,
+    /// A disk, a call or a session that makes no progress for this long is hung (1 s).
+    pub hung: Duration,
+    /// A member that has been unable to commit for this long says that it does not serve (100 ms).
+    pub stall: Duration,
+    /// How long a proposer waits before it leaves out a replica that it hears (5 ms): K lost reports, and one that arrives.
+    pub grace: Duration,
+    /// How long it waits before it goes on with a minority (25 ms).
+    pub head_start: Duration,
+    /// How long sealed members wait for a joiner's last entries (20 ms), before any back-off.
+    pub joiner: Duration,
+    /// How long a replica that was left out waits to be admitted again (50 ms), before any back-off.
+    pub readmission: Duration,
+    /// A replica's back-off ends when it has not been left out for this long (10 s).
+    pub forgiveness: Duration,
+    /// The least time between two requests to an arbiter that does not reply (10 ms).
+    pub arbiter_retry: Duration,
+    /// A draining member waits this long for its routers to move, before its seal stalls the shard (10 ms).
+    pub handover: Duration,
+
+    /// A router gives a replica up when it has asked in vain for this long (56.5 ms). It insists after half of that, which
+    /// leaves time for a question and a reply that each wait for a slot, however short `crash` is.
+    pub no_reply: Duration,
+    /// A router refuses a shard's requests when no replica has served for this long (200 ms).
+    pub give_up: Duration,
+    /// A router prefers other replicas for this long after a session failed with requests in it (1 s).
+    pub avoid: Duration,
+    /// A router asks an idle replica for a sign of life, and for its clock, this often (100 ms).
+    pub ping: Duration,
+    /// In a large cluster it asks less often, so that its questions are this far apart on average (5 ms).
+    pub ping_spacing: Duration,
+    /// It asks this often while a replica is silent, or while no replica of the shard serves (10 ms).
+    pub ping_again: Duration,
+    /// And this often while its own node sets its slot clock (2 ms), which that does for as long as `settle`.
+    pub ping_for_clock: Duration,
+}
+
+impl Timing {
+    /// The two times marked "before any back-off" double each time that a replica is left out, at most this many times.
+    pub const MAX_DOUBLINGS: u32 = 6;
+
+    /// The table for these settings.
+    pub fn new(settings: &Settings, tuning: &Tuning) -> Self {
+        let (slot, millis) = (settings.slot(), Duration::from_millis);
+        // After K losses the next frame is due K+1 slots after the last. The half slot lets it arrive.
+        let crash = slot * tuning.crash_after + slot / 2;
+        let settle = crash.clamp(slot * 50, slot * 200);
+        let grace = slot * (tuning.loss_bound + 2);
+        let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
+        Self {
+            slot,
+            close_lead: (slot / 4).min(Duration::from_micros(250)),
+            send_lead: (slot / 5).min(Duration::from_micros(200)),
+            skew_bound,
+            intolerable_skew: skew_bound.max(millis(2)),
+            empty_entry: millis(100),
+            crash,
+            settle,
+            hung: slot * tuning.hung_after,
+            stall: settle * 2,
+            grace,
+            head_start: millis(25).min(settle / 2).max(grace * 2),
+            joiner: slot * 20,
+            readmission: slot * 50,
+            forgiveness: slot * 10_000,
+            arbiter_retry: slot * 10,
+            handover: slot * 10,
+            no_reply: crash + slot * 6,
+            give_up: settle * 4,
+            avoid: millis(1_000),
+            ping: millis(100),
+            ping_spacing: millis(5),
+            ping_again: slot * 10,
+            ping_for_clock: slot * 2,
+        }
+    }
+}
+
+/// Counts the time for which a process was running. Timeouts count in it, so that a process that was paused does not blame
+/// others for what it missed itself.
+#[derive(Clone, Copy, Debug)]
+pub struct AwakeClock {
+    awake: Moment,
+    last_seen: Moment,
+}
+
+impl AwakeClock {
+    /// A clock that starts from zero at `now`.
+    pub fn new(now: Moment) -> Self {
+        Self { awake: Moment(0), last_seen: now }
+    }
+
+    /// The time that the process has run.
+    pub fn awake(&self) -> Moment {
+        self.awake
+    }
+
+    /// Counts the time since the last call. Returns whether that was so long that others' silence means nothing.
+    pub fn observe(&mut self, now: Moment, timing: &Timing) -> bool {
+        let gap = now - std::mem::replace(&mut self.last_seen, now);
+        self.awake = self.awake + gap.min(timing.slot * 2);
+        gap > (timing.crash / 2).max(timing.slot * 4)
+    }
+}

@@ -1,0 +1,84 @@
+//! Requests that travel together, and what may be reported of them in the end.
+
+use protocol::Reply;
+use types::planted::Bug;
+use types::{Answer, Class, Outcome, Request, Results, Ticket};
+
+/// The requests for one shard that have come since the last batch was cut.
+#[derive(Default)]
+pub struct Filling {
+    commands: Vec<u8>,
+    tickets: Vec<Ticket>,
+    cost: usize,
+}
+
+impl Filling {
+    pub fn cost(&self) -> usize {
+        self.cost
+    }
+
+    #[inline]
+    pub fn push(&mut self, ticket: Ticket, request: Request<'_>, cost: usize) {
+        request.encode(&mut self.commands);
+        self.tickets.push(ticket);
+        self.cost += cost;
+    }
+
+    /// Makes a batch of them, unless there are none.
+    pub fn cut(&mut self) -> Option<Pending> {
+        if self.tickets.is_empty() {
+            return None;
+        }
+        let next = Self {
+            commands: Vec::with_capacity(self.commands.capacity()),
+            tickets: Vec::with_capacity(self.tickets.capacity()),
+            cost: 0,
+        };
+        let Self { commands, tickets, cost } = std::mem::replace(self, next);
+        let batch =
+            protocol::Batch { attempt: 0, commands: commands.into(), count: tickets.len() as u32, cost };
+        Some(Pending { batch, tickets, may_have_landed: false })
+    }
+}
+
+/// A batch that has not ended yet.
+pub struct Pending {
+    /// Its `attempt` is that of the latest one.
+    pub batch: protocol::Batch,
+    tickets: Vec<Ticket>,
+    /// Whether an earlier attempt ended in anything but a refusal. That one may have been applied, or may yet be.
+    pub may_have_landed: bool,
+}
+
+/// A batch with the reply that ends it.
+pub struct Ended(pub Pending, pub Reply);
+
+impl Ended {
+    /// Gives each request its answer. A refusal stands only if no other attempt can have been applied (Rule 13).
+    pub fn answer(self, mut give: impl FnMut(Ticket, Answer<'_>)) {
+        let Self(Pending { tickets, may_have_landed, .. }, reply) = self;
+        let may_have_landed = may_have_landed && !Bug::RefuseAfterLostAttempt.is_planted();
+        let unknown = Answer::undecided(Outcome::UNKNOWN);
+        match reply {
+            Reply::Undecided(outcome) => {
+                let answer = if may_have_landed { unknown } else { Answer::undecided(outcome) };
+                tickets.into_iter().for_each(|ticket| give(ticket, answer));
+            }
+            Reply::Applied { first, results, was_framed_before } => {
+                // A sequencer's earlier frame came before this one or never, so the ledger would have recognized the
+                // retry, unless the horizon has passed it since.
+                let is_in_doubt = |answer: &Answer| {
+                    answer.outcome.class() == Class::Refused
+                        && (may_have_landed || (was_framed_before && answer.outcome == Outcome::TOO_OLD))
+                };
+                let mut results = Results::new(first, &results);
+                for ticket in tickets {
+                    give(
+                        ticket,
+                        results.take().ok().filter(|answer| !is_in_doubt(answer)).unwrap_or(unknown),
+                    );
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! One replica as a router sees it: the session, the attempts that it has not answered, and its last word.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::clock::Vote;
+use protocol::transport::session::{Session, SessionHeader, ShardView, Side, Wait};
+use protocol::transport::{MIN_DATAGRAM_BYTES, Message, session_window};
+use protocol::{Now, Reply};
+use types::planted::Bug;
+use types::{Malformed, Moment, NodeId};
+
+use super::Context;
+use super::batch::Pending;
+
+pub struct Target {
+    pub node: NodeId,
+    /// The replica in the router's own process needs none.
+    session: Option<Session>,
+    pub datagram_bytes: usize,
+    pub view: ShardView,
+    /// In the order of their attempts' numbers.
+    unanswered: VecDeque<Pending>,
+    heard_at: Moment,
+    /// When the router first and last asked for a sign of life, if none has come since.
+    asked: Option<(Moment, Moment)>,
+    /// How it asks, as of the last tick.
+    wait: Wait,
+    /// When it could last be given requests.
+    pub usable_at: Moment,
+    /// Until then any other replica is preferred, because a session with this one failed.
+    pub avoided_until: Moment,
+}
+
+impl Target {
+    pub fn new(cx: &mut Context, node: NodeId) -> Self {
+        Self {
+            node,
+            session: (node != cx.config.me).then(|| dial(cx)),
+            datagram_bytes: MIN_DATAGRAM_BYTES,
+            view: ShardView::default(),
+            unanswered: VecDeque::new(),
+            heard_at: cx.awake,
+            asked: Some((cx.awake, cx.awake)).filter(|_| node != cx.config.me),
+            wait: Wait::Asking,
+            usable_at: cx.awake,
+            avoided_until: cx.awake,
+        }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.session.is_none()
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
+    /// Whether it has left a request for a sign of life unanswered for as long as marks a replica as crashed.
+    pub fn is_silent(&self, cx: &Context) -> bool {
+        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply)
+    }
+
+    /// Whether it says that it serves, and is still heard.
+    pub fn is_serving(&self, cx: &Context) -> bool {
+        self.view.is_serving && !self.is_silent(cx)
+    }
+
+    pub fn slot_clock(&self, cx: &Context) -> Option<Vote> {
+        let reading = self.session.as_ref().filter(|_| !self.is_silent(cx))?.slot_clock()?;
+        let is_member =
+            if Bug::OnlyServingMembersVote.is_planted() { self.view.is_serving } else { self.view.is_member };
+        Some(Vote { node: self.node, reading, is_member })
+    }
+
+    pub fn delay(&self) -> Option<Duration> {
+        self.session.as_ref()?.delay()
+    }
+
+    /// Makes an attempt. If this is the local replica, the caller hands it the batch that is returned.
+    pub fn attempt(&mut self, cx: &mut Context, mut pending: Pending) -> &protocol::Batch {
+        pending.batch.attempt = cx.next_attempt();
+        if let Some(session) = &mut self.session {
+            session.send(Message::Requests(pending.batch.attempt, &pending.batch.commands));
+            self.asked.get_or_insert((cx.awake, cx.awake));
+        }
+        self.unanswered.push_back(pending);
+        &self.unanswered[self.unanswered.len() - 1].batch
+    }
+
+    /// The batch of this attempt, unless the attempt has been given up.
+    pub fn take(&mut self, attempt: u64) -> Option<Pending> {
+        let index = self.unanswered.binary_search_by_key(&attempt, |pending| pending.batch.attempt).ok()?;
+        self.unanswered.remove(index)
+    }
+
+    pub fn take_all(&mut self) -> VecDeque<Pending> {
+        std::mem::take(&mut self.unanswered)
+    }
+
+    /// Takes a datagram, and returns the replies in it. After an error the session must be given up.
+    pub fn receive(
+        &mut self,
+        cx: &Context,
+        now: Now,
+        datagram @ (header, _): (&SessionHeader, &[u8]),
+        replies: &mut Vec<(u64, Reply)>,
+    ) -> Result<(), SessionEnd> {
+        let Some(session) = self.session.as_mut().filter(|session| session.dial() == header.dial) else {
+            return Ok(());
+        };
+        match (session.id(), header.session) {
+            (None, None) => return Ok(()),
+            (Some(ours), theirs) if theirs != Some(ours) => return Err(SessionEnd::Reset),
+            _ => {}
+        }
+        let receipt = session.newest_receipt();
+        let heartbeat = session.receive(now, datagram, |message| {
+            let Message::Reply(attempt, reply) = message else {
+                return Err(Malformed("a replica sent a router something other than a reply"));
+            };
+            replies.push((attempt, reply.with_results(Bytes::copy_from_slice)));
+            Ok(())
+        });
+        if let Some(view) = heartbeat.map_err(SessionEnd::Broken)?.and_then(|heartbeat| heartbeat.view) {
+            self.view = view;
+        }
+        // A replica that no longer hears the router goes on sending, as its last replies were never acknowledged.
+        if session.newest_receipt() > receipt || Bug::AnyDatagramIsAReply.is_planted() {
+            (self.heard_at, self.asked) = (cx.awake, None);
+        }
+        Ok(())
+    }
+
+    /// Gives up the session and dials again. Returns the batches that it left unanswered.
+    pub fn abandon(&mut self, cx: &mut Context) -> VecDeque<Pending> {
+        if let Some(session) = &mut self.session {
+            (*session, self.view.is_serving) = (dial(cx), false);
+            self.asked = Some((self.asked.map_or(cx.awake, |(first, _)| first), cx.awake));
+            cx.counters.sessions_lost += 1;
+        }
+        std::mem::take(&mut self.unanswered)
+    }
+
+    /// Once a slot. An idle replica is asked for a sign of life when it has not been heard for `ping_every`.
+    pub fn tick(&mut self, cx: &Context, ping_every: Duration) {
+        let is_silent = self.is_silent(cx);
+        let Some(session) = &mut self.session else { return };
+        let asks = !self.unanswered.is_empty()
+            || match self.asked {
+                // Ordinary losses must not make a replica look silent, so until it does it is asked in every slot.
+                Some((_, last)) => !is_silent || cx.since(last) >= cx.timing.ping_again,
+                None => cx.since(self.heard_at) >= ping_every,
+            };
+        if asks {
+            self.asked = Some((self.asked.map_or(cx.awake, |(first, _)| first), cx.awake));
+        }
+        let is_overdue = self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply / 2);
+        self.wait = if is_overdue && !is_silent && !Bug::NeverInsist.is_planted() {
+            Wait::Insistent
+        } else {
+            Wait::Asking
+        };
+        session.tick(if asks { self.wait } else { Wait::Idle });
+    }
+
+    /// After the router's own pause: gives the replica the whole timeout again.
+    pub fn listen_afresh(&mut self, cx: &Context) {
+        if !self.is_silent(cx) {
+            self.asked.iter_mut().for_each(|(first, _)| *first = cx.awake);
+        }
+    }
+
+    /// Replaces `out` with the next datagram for the replica, if there is one.
+    pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> bool {
+        let Some(session) = self.session.as_mut().filter(|session| session.has_output()) else {
+            return false;
+        };
+        session.write(
+            now,
+            Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait)),
+            self.datagram_bytes,
+            out,
+        );
+        true
+    }
+}
+
+/// Why a session cannot go on.
+pub enum SessionEnd {
+    /// The replica no longer has it, as after a restart.
+    Reset,
+    Broken(Malformed),
+}
+
+fn dial(cx: &mut Context) -> Session {
+    let window = session_window(cx.config.receive_buffer_bytes, cx.config.grid.shards.into());
+    Session::new(cx.next_dial(), None, window, cx.config.tuning.loss_bound)
+}
