@@ -146,8 +146,6 @@ keys! {
         reserve_disk: bool = true,
         /// Whether every ID that is older than the retry window is refused, as it would be once `id_memory` is full.
         enforce_retry_window: bool = Tuning::default().enforce_retry_window,
-        /// Whether only a shard's first member sequences, while its last returns the answers. It exists to be measured.
-        chain: bool = false,
     }
 }
 

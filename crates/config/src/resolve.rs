@@ -178,7 +178,6 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             size => size_within("feed_bytes", size, MIB, TIB)?,
         },
         enforce_retry_window: file.testing.enforce_retry_window,
-        chain: file.testing.chain,
     })
 }
 

@@ -90,8 +90,6 @@ pub struct Tuning {
     pub feed_bytes: u64,
     /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
-    /// Whether only a shard's first member sequences, while its last returns the answers. All processes must agree.
-    pub chain: bool,
 }
 
 impl Tuning {
@@ -119,7 +117,6 @@ impl Default for Tuning {
             scrub_bytes_per_s: 8 * MIB,
             feed_bytes: 0,
             enforce_retry_window: false,
-            chain: false,
         }
     }
 }

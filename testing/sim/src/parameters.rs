@@ -311,7 +311,6 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         scrub_bytes_per_s: part_bytes * rng.spread(30..=500),
         feed_bytes: 0,
         enforce_retry_window: false,
-        chain: false,
     }
 }
 

@@ -338,7 +338,7 @@ impl Node {
                 verdict = open.deliver(&mut self.sequencer).and_then(|()| {
                     is_cut_short = open.append(cx, configuration, replica, allowed, has_time);
                     open.confirm(cx.me(), &mut self.sequencer, replica.durable().slot.min(allowed))?;
-                    open.commit(replica, &mut self.sequencer)
+                    open.commit(replica)
                 });
             }
         }

@@ -169,15 +169,6 @@ impl Node {
         while let Some((origin, attempt, reply)) = self.sequencer.poll_reply() {
             match origin {
                 Origin::Local => self.local_replies.push_back((attempt, reply)),
-                Origin::Relayed(router) if router == self.cx.config.me => {
-                    self.local_replies.push_back((attempt, reply))
-                }
-                Origin::Relayed(router) => {
-                    if let Some(session) = self.session_of(router) {
-                        session.send(Message::Reply(attempt, reply.with_results(|bytes| bytes)));
-                        self.routers_due.insert(router);
-                    }
-                }
                 Origin::Remote(router, id) => {
                     if let Some(session) = self.session_of(router).filter(|session| session.id() == Some(id))
                     {

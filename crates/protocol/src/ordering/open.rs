@@ -34,22 +34,7 @@ struct Member {
     confirmed: VecDeque<Point>,
 }
 
-/// The two ends of a chain: only its head sequences, and its tail returns the answers, one hop sooner than the head could.
-#[derive(Clone, Copy)]
-pub struct Chain {
-    pub head: ReplicaId,
-    pub tail: ReplicaId,
-}
-
-impl Chain {
-    pub fn of(cx: &Context, members: ReplicaSet) -> Option<Self> {
-        let (head, tail) = (members.iter().next()?, members.iter().last()?);
-        (cx.config.tuning.chain && head != tail).then_some(Self { head, tail })
-    }
-}
-
 pub struct OpenEpoch {
-    chain: Option<Chain>,
     member_set: ReplicaSet,
     members: Vec<Member>,
     /// The last slot that this member's sequencer has closed.
@@ -80,14 +65,12 @@ impl OpenEpoch {
             link: (id != cx.me()).then(|| Link::new(window, cx.config.tuning.loss_bound)),
             confirmed: VecDeque::new(),
         };
-        let chain = Chain::of(cx, member_set);
         Self {
-            chain,
             member_set,
             members: member_set.iter().map(member).collect(),
             closed,
             has_closed_any: false,
-            merge: Merge::new(chain.map_or(member_set, |chain| ReplicaSet::only(chain.head)), closed),
+            merge: Merge::new(member_set, closed),
             unconfirmed: VecDeque::new(),
             last_confirmed: None,
             pending_results: PendingResults::default(),
@@ -136,19 +119,12 @@ impl OpenEpoch {
         cx.counters.slots_late += counted - 1;
         let first = open.0 - count.min(MAX_SLOTS_FILLED);
         let last = Slot(open.0 - 1);
-        if self.chain.is_some_and(|chain| chain.head != cx.me()) {
-            self.closed = last;
-            return;
-        }
         for slot in (first..open.0).map(Slot) {
             let is_wanted = slot == last && logged < self.wanted && cx.awake >= self.next_empty_entry;
             let commands = sequencer.frame(slot, self.member_set, throttle).or(is_wanted.then(Vec::new));
             let Some(commands) = commands else { continue };
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
             let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
-            if let Some(link) = self.chain.and_then(|chain| self.link(chain.tail)) {
-                link.send(Message::Senders(slot, &sequencer.senders_of(slot, cx.config.me)));
-            }
             self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
             self.merge.handle_commands(cx.me(), slot, commands).expect("a slot is closed once (Rule 2)");
         }
@@ -176,7 +152,6 @@ impl OpenEpoch {
                     Message::Commands(slot, commands) => {
                         self.merge.handle_commands(*id, slot, commands.to_vec())
                     }
-                    Message::Senders(slot, senders) => sequencer.relay(slot, self.member_set, senders),
                     Message::Durable(point) => {
                         confirmed.push_back(point);
                         Ok(())
@@ -188,10 +163,7 @@ impl OpenEpoch {
                 });
             });
             verdict?;
-            let closed = closed.map_err(|malformed| Disagreement::Protocol(malformed.0))?;
-            if self.chain.is_none_or(|chain| chain.head == *id) {
-                self.merge.handle_closed(*id, closed);
-            }
+            self.merge.handle_closed(*id, closed.map_err(|malformed| Disagreement::Protocol(malformed.0))?);
         }
         Ok(())
     }
@@ -211,10 +183,7 @@ impl OpenEpoch {
         {
             let (body, time) = (self.merge.take(next), configuration.schedule().time_of(slot));
             assert!(slot >= configuration.first_slot, "an epoch logs only its own slots");
-            assert!(
-                slot <= self.closed || self.chain.is_some(),
-                "a slot is logged only once this member has closed it too (Rule 1)"
-            );
+            assert!(slot <= self.closed, "a slot is logged only once this member has closed it too (Rule 1)");
             let entry = Entry::new(replica.end().digest, configuration.epoch, slot, time, body);
             self.unconfirmed.push_back(entry.point);
             // Whichever sequencer made it, it serves the readers of every replica.
@@ -246,16 +215,16 @@ impl OpenEpoch {
         while let Some(ResultsOf { sequencer: whose, slot, digest, results }) =
             self.pending_results.release(confirmable)
         {
-            self.link(whose).into_iter().for_each(|link| link.send(Message::ResultsDigest(slot, digest)));
-            if results.is_some() {
-                sequencer.handle_results(me, slot, digest, results)?;
+            match self.link(whose) {
+                Some(link) => link.send(Message::ResultsDigest(slot, digest)),
+                None => sequencer.handle_results(me, slot, digest, results)?,
             }
         }
         Ok(())
     }
 
     /// Commits each entry that every member has confirmed with the same digest.
-    pub fn commit(&mut self, replica: &mut Replica, sequencer: &mut Sequencer) -> Result<(), Disagreement> {
+    pub fn commit(&mut self, replica: &mut Replica) -> Result<(), Disagreement> {
         if Bug::AnswerBeforeCommit.is_planted() {
             replica.commit(replica.end().slot);
         }
@@ -271,18 +240,12 @@ impl OpenEpoch {
             );
             self.members.iter_mut().for_each(|member| _ = member.confirmed.pop_front());
             replica.commit(point.slot);
-            sequencer.note_committed(point.slot);
         }
         Ok(())
     }
 
     /// Takes what the ledger made of `sequencer`'s commands in an entry of this epoch. `confirm` passes it on.
     pub fn return_results(&mut self, me: ReplicaId, sequencer: ReplicaId, point: Point, results: &[u8]) {
-        self.pending_results.push(
-            sequencer,
-            point,
-            results,
-            sequencer == me || self.chain.is_some_and(|chain| chain.tail == me),
-        );
+        self.pending_results.push(sequencer, point, results, sequencer == me);
     }
 }

@@ -14,7 +14,6 @@ use types::{Digest, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, S
 use crate::Disagreement;
 use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, frame_cost};
-use crate::ordering::open::Chain;
 use crate::transport::session::SessionId;
 
 /// A throttled shard gets a frame in at least one of this many slots.
@@ -27,8 +26,6 @@ pub enum Origin {
     #[default]
     Local,
     Remote(NodeId, SessionId),
-    /// A router that sent the batch to the head of this replica's chain.
-    Relayed(NodeId),
 }
 
 /// Requests for one shard that a router sends together. They are sequenced together, and answered together.
@@ -99,7 +96,6 @@ struct Frame {
 }
 
 pub struct Sequencer {
-    chain: Option<Chain>,
     me: ReplicaId,
     shard: ShardId,
     /// Only routers with unanswered batches have one.
@@ -124,7 +120,6 @@ pub struct Sequencer {
 impl Sequencer {
     pub fn new(cx: &Context) -> Self {
         Self {
-            chain: None,
             me: cx.me(),
             shard: cx.shard(),
             queues: BTreeMap::new(),
@@ -143,9 +138,6 @@ impl Sequencer {
 
     /// Queues a batch that arrived while the clock showed `slot`, unless its router has `limit` here already.
     pub fn accept(&mut self, origin: Origin, batch: Batch, slot: Slot, limit: usize) {
-        if self.chain.is_some_and(|chain| chain.head != self.me) {
-            return self.refuse(origin, &batch, Outcome::UNAVAILABLE);
-        }
         if self.queues.get(&origin).is_some_and(|queue| queue.cost >= limit) {
             return self.refuse(origin, &batch, Outcome::OVERLOADED);
         }
@@ -264,59 +256,6 @@ impl Sequencer {
         Ok(())
     }
 
-    /// For a chain's tail: the router, attempt and size of each batch in the frame of `slot`.
-    pub fn senders_of(&self, slot: Slot, own_router: NodeId) -> Vec<u8> {
-        let mut senders = Vec::new();
-        for Queued { origin, batch, .. } in
-            self.frames.back().iter().filter(|it| it.slot == slot).flat_map(|it| &it.batches)
-        {
-            let router = if let Origin::Remote(router, _) = origin { *router } else { own_router };
-            senders.extend_from_slice(&router.0.to_le_bytes());
-            senders.extend_from_slice(&batch.attempt.to_le_bytes());
-            senders.extend_from_slice(&batch.count.to_le_bytes());
-        }
-        senders
-    }
-
-    /// Takes on the answering of a frame of the chain's head.
-    pub fn relay(&mut self, slot: Slot, members: ReplicaSet, senders: &[u8]) -> Result<(), Disagreement> {
-        let mut reader = types::Reader::new(senders);
-        let batches: Vec<_> = std::iter::from_fn(|| {
-            let (router, attempt, count) = (reader.u16().ok()?, reader.u64().ok()?, reader.u32().ok()?);
-            let batch = Batch { attempt, commands: Bytes::new(), count, cost: 0 };
-            Some(Queued {
-                origin: Origin::Relayed(NodeId(router)),
-                batch,
-                not_before: slot,
-                was_framed: false,
-            })
-        })
-        .collect();
-        if self.chain.is_none_or(|chain| chain.tail != self.me) {
-            return Err(Disagreement::Protocol("a member takes the shard for a chain"));
-        }
-        if !batches.is_empty() {
-            self.frames.push_back(Frame {
-                slot,
-                batches,
-                cost: 0,
-                awaited: members,
-                digest: None,
-                results: Bytes::new(),
-            });
-        }
-        Ok(())
-    }
-
-    /// A chain's tail needs only the others' confirmations. The head compares the results afterwards.
-    pub fn note_committed(&mut self, slot: Slot) {
-        if self.chain.is_some_and(|chain| chain.tail == self.me)
-            && let Ok(index) = self.frames.binary_search_by_key(&slot, |frame| frame.slot)
-        {
-            self.frames[index].awaited = self.frames[index].awaited & ReplicaSet::only(self.me);
-        }
-    }
-
     /// The slot of the oldest frame, if every member has given its word on it and it waits only for the clock.
     pub fn next_to_release(&self) -> Option<Slot> {
         self.frames.front().filter(|frame| frame.awaited.is_empty()).map(|frame| frame.slot)
@@ -330,8 +269,7 @@ impl Sequencer {
             self.framed_cost -= frame.cost;
             let is_resend = frame.batches[0].was_framed;
             self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
-            let mut first =
-                Position::new(frame.slot, self.shard, self.chain.map_or(self.me, |chain| chain.head), 0);
+            let mut first = Position::new(frame.slot, self.shard, self.me, 0);
             let mut rest = Results::new(first, &frame.results);
             for queued in frame.batches {
                 let before = rest.rest();
@@ -355,10 +293,6 @@ impl Sequencer {
     /// further epochs can waste then adds up to that of the first, and a batch each. Answers open the window again, as
     /// in TCP's slow start.
     pub fn begin_epoch(&mut self, cx: &mut Context, members: ReplicaSet) {
-        // Routers send everything again when a chain changes, as its old tail may have had their replies.
-        if std::mem::replace(&mut self.chain, Chain::of(cx, members)).or(self.chain).is_some() {
-            self.give_up();
-        }
         if self.frames.front().is_some_and(|oldest| oldest.batches[0].was_framed) {
             self.resend_window = Some(self.framed_cost.div_ceil(2));
         }
@@ -368,8 +302,7 @@ impl Sequencer {
             self.resends.push_front(Queued { was_framed: true, ..queued });
         }
         (self.framed_cost, self.next_frame) = (0, Slot(0));
-        self.frame_cost =
-            frame_cost(&cx.config.settings) * cx.replicas().len() / self.chain.map_or(members.len(), |_| 1);
+        self.frame_cost = frame_cost(&cx.config.settings) * cx.replicas().len() / members.len();
     }
 
     /// Ends every batch: refused if it was never framed, or else unknown.
@@ -384,17 +317,12 @@ impl Sequencer {
     }
 
     fn end(&mut self, queued: &Queued, reply: Reply) {
-        if let Origin::Relayed(_) = queued.origin {
-            return self.replies.push_back((queued.origin, queued.batch.attempt, reply));
-        }
         let Some(queue) = self.queues.get_mut(&queued.origin) else { return };
         queue.cost -= queued.batch.cost;
         if queue.cost == 0 {
             self.queues.remove(&queued.origin);
         }
-        if self.chain.is_none() {
-            self.replies.push_back((queued.origin, queued.batch.attempt, reply));
-        }
+        self.replies.push_back((queued.origin, queued.batch.attempt, reply));
     }
 
     /// The next reply, with the session and the attempt that it is for.

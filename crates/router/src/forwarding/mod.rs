@@ -134,8 +134,7 @@ impl Forwarder {
             route_limit: sequencer_limit(settings, tuning),
             is_setting_clock: false,
             dials: 0,
-            // A chain's tail knows an attempt by its number alone.
-            attempts: if tuning.chain { config.seed >> 1 } else { 0 },
+            attempts: 0,
             counters: ForwarderCounters::default(),
             ended: Vec::new(),
             config,

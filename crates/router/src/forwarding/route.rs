@@ -25,8 +25,6 @@ pub struct Route {
     /// The newest epoch that any of them has named, and its members.
     epoch: Epoch,
     members: ReplicaSet,
-    /// The epoch and the count of lost sessions, when it last looked whether a chain has changed.
-    chain_state: (Epoch, u64),
     filling: Filling,
     /// Batches that wait for their next attempt, oldest first.
     queue: VecDeque<Pending>,
@@ -45,7 +43,6 @@ impl Route {
             targets: Vec::new(),
             epoch: Epoch(0),
             members: ReplicaSet::EMPTY,
-            chain_state: (Epoch(0), 0),
             filling: Filling::default(),
             queue: VecDeque::new(),
             has_resends: false,
@@ -111,14 +108,6 @@ impl Route {
 
     /// The replica that new batches go to, if any serves.
     pub fn choice(&self, cx: &Context) -> Option<ReplicaId> {
-        if cx.config.tuning.chain {
-            // The tail can reply only on a session that is open.
-            return self
-                .members
-                .iter()
-                .next()
-                .filter(|_| self.members.iter().all(|it| self.is_usable(cx, it)));
-        }
         let (count, home) = (self.targets.len(), cx.config.grid.home_of(cx.config.me).index());
         self.replicas().filter(|&replica| self.is_usable(cx, replica)).min_by_key(|replica| {
             let is_avoided = cx.awake < self.targets[replica.index()].avoided_until;
@@ -164,8 +153,7 @@ impl Route {
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, from: ReplicaId, attempt: u64, reply: Reply) {
-        let asked = self.members.iter().next().filter(|_| cx.config.tuning.chain).unwrap_or(from);
-        let Some(mut pending) = self.targets[asked.index()].take(attempt) else { return };
+        let Some(mut pending) = self.targets[from.index()].take(attempt) else { return };
         match reply {
             // This replica has left the shard or cannot serve it, but another may. Its heartbeats say whether it is
             // still so, as a reply may be older than they are.
@@ -201,22 +189,10 @@ impl Route {
         }
     }
 
-    fn take_back(&mut self, cx: &mut Context, replica: ReplicaId) {
-        for mut pending in self.targets[replica.index()].take_all() {
-            pending.may_have_landed = true;
-            self.resend(cx, pending);
-        }
-    }
-
     /// Gives up the attempts that will not be answered, and sends what is due.
     pub fn advance(&mut self, cx: &mut Context, is_tick: bool) {
         if !is_tick && self.is_idle() {
             return;
-        }
-        // The reply of a chain's tail is lost with its session or its epoch.
-        let chain_state = (self.epoch, cx.counters.sessions_lost);
-        if cx.config.tuning.chain && std::mem::replace(&mut self.chain_state, chain_state) != chain_state {
-            self.replicas().for_each(|replica| self.take_back(cx, replica));
         }
         let choice = self.choice(cx);
         for replica in self.replicas() {

@@ -95,10 +95,6 @@ impl Target {
         self.unanswered.remove(index)
     }
 
-    pub fn take_all(&mut self) -> VecDeque<Pending> {
-        std::mem::take(&mut self.unanswered)
-    }
-
     /// Takes a datagram, and returns the replies in it. After an error the session must be given up.
     pub fn receive(
         &mut self,

@@ -14,8 +14,6 @@ pub enum Message<'a> {
     /// From a member to a sequencer: the entry is on its disk, and this is the digest of its log there, followed by its
     /// answers to that sequencer's commands.
     ResultsDigest(Slot, Digest),
-    /// From a chain's head to its tail: whose batches the commands of the slot are.
-    Senders(Slot, &'a [u8]),
     /// From a router to a replica: the number of an attempt, and its requests.
     Requests(u64, &'a [u8]),
     /// From a replica to a router: how that attempt ended.
@@ -28,7 +26,6 @@ const RESULTS_DIGEST: u8 = 3;
 const REQUESTS: u8 = 4;
 const APPLIED: u8 = 5;
 const UNDECIDED: u8 = 6;
-const SENDERS: u8 = 7;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -43,7 +40,6 @@ impl<'a> Message<'a> {
         };
         match self {
             Self::Commands(slot, commands) => send(COMMANDS, slot.0, &[commands]),
-            Self::Senders(slot, senders) => send(SENDERS, slot.0, &[senders]),
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
             Self::Requests(attempt, requests) => send(REQUESTS, attempt, &[requests]),
@@ -66,7 +62,6 @@ impl<'a> Message<'a> {
             COMMANDS => Self::Commands(Slot(number), body),
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
             RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
-            SENDERS => Self::Senders(Slot(number), body),
             REQUESTS => Self::Requests(number, body),
             APPLIED => Self::Reply(number, Self::decode_applied(fields)?),
             UNDECIDED => Self::Reply(number, Reply::Undecided(Outcome(fields.u8()?))),
