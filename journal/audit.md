@@ -477,7 +477,7 @@ The scripts that first showed the defects of 54921b7 showed none of them, in 13 
     survivors then caught up each at its own pace. The limit on that pace, which was made meanwhile, mends it. **Open:** ledger time can stay up to 1 s behind for minutes. Starting from the node's own wall
     clock was tried and withdrawn, as one wrong clock then led by 630 ms (seed 1264).
 34. **A node that had drained or rejoined still pinned its source's log,** which stalled a shard with a small log for up to 1.7 s ([bugs.md](bugs.md)). The same code is in release 0.1, and may explain finding 27.
-35. **The audit's own changes, not yet reviewed.** `faults_within_the_bounds` now sets the old default skew bound of 2 ms, and keeps its skew of 1 ms. Scenarios with clock faults declare them. The new check of
+35. **The audit's own changes,** which a ninth auditor has reviewed in the table below. `faults_within_the_bounds` now sets the old default skew bound of 2 ms, and keeps its skew of 1 ms. Scenarios with clock faults declare them. The new check of
     slots first allowed 250 ms, and now a second more with etcd (finding 33). `routers_are_cut_off` passed with long timeouts, under which routers hardly gave up, and now has the default ones.
 36. **Drains on two shards took a gateway's home and its standby together** ([bugs.md](bugs.md)). `upkeep_drains_at_once_2x2` (seed 1704) missed 5,198 requests, 4,263 of them sent after `r1s0` and `r0s1`
     began to drain. All were of the 8 gateways, of 16, whose two connections led to those nodes; the other 8 missed none, on either shard. Two of the 8 were served again after 0.3 and 0.5 s, one after 2.3 s
@@ -491,7 +491,7 @@ The scripts that first showed the defects of 54921b7 showed none of them, in 13 
 | Change | Verdict |
 | --- | --- |
 | The excuse in `check`, and the harness's declaration of it | **Within what the design allows.** It needs different shards and accounts, both moments in the fault, and a gap within the skew. It does not ask which shards were skewed, and a dead node's skew counts until its restart. |
-| The simulator's excuse | **Right for each pair, but it believes the nodes' own slot clocks,** so bad steering excuses itself, except in `calm` and under `forbid skew`. **Open.** It was used in 55 of 1,500 runs, and in none of 400 of `failover`. |
+| The simulator's excuse | **Right for each pair, but it believed the nodes' own slot clocks,** so bad steering excused itself, except in `calm` and under `forbid skew`. It was used in 55 of 1,500 runs, and in none of 400 of `failover`. **Tightened** by the ninth auditor: it now needs a recent fault too. The old form excused `IgnoreOtherShardsClocks` in `bad-steering-is-no-excuse`, and the new one catches it. Any such fault still excuses every pair of shards while it lasts. |
 | The two tests of divergence | **Stricter:** the card must get no decision, and the other shard must give one. |
 | `rejoin_while_slots_keep_filling`; the harness's `calm` and "all serve" | **As strict or stricter.** They count the router's answers too, every shard's epoch, and routers. |
 | The arbiter's fixture | **Stricter:** another shard's node and a router must be refused. |
@@ -500,3 +500,16 @@ The scripts that first showed the defects of 54921b7 showed none of them, in 13 
 | Scripts with other steps or sizes | **Right.** Six old forms were run against the new code, three without their transcripts, and pass. Three of them let their planted bug through, which the new forms catch. |
 | Two scripts without a `revert` | Right: the code of those bugs is gone. `an-epoch-for-each-joiner` now allows one epoch for each shard, by design. |
 | `bystander_dies_during_a_copy` | It no longer changes the joiner's epoch. `epoch_changes_during_a_copy` keeps that. |
+| Finding 35: `faults_within_the_bounds` | **Right and as strict.** Bound and skew are the old ones, and `shards_within_the_default_bound` covers the new default. This row and the rest are by the ninth auditor, from reading the changes. |
+| Finding 35: declared clock faults | **Within what Rule 14 allows.** Each shard's own order is still checked with no excuse. |
+| Finding 35: a second more with etcd | **Right, but it accepts the open part of finding 33.** It applies only with etcd, and only to slots that are early. That lag can reorder shards: in seed 8800100326 every node restarted, and a request was placed before one that another shard had answered 437 ms earlier. guarantees.md now says so. |
+| Finding 35: `routers_are_cut_off` | **Stricter:** routers must both refuse and give up. |
+| The fix of finding 34 | **Safe.** A pin only spares a joiner a new start: without it the source answers `Gone`, and the joiner copies a checkpoint. An open member fetches no log, and a draining joiner exits. A stale report of `Open` lasts only until the next heartbeat or the failure timeout, and each call pins anew. |
+| `drain`; `configuration_rolled_back` | **Right and as strict.** Only the shard's own replica now sees a drain. The epoch compared is that of the only shard, and both nodes must still stay in it. |
+| `one_replica_of_two_shards`; `Harness::partition` | **Stricter,** as the other shard must serve. **Right,** as routers would otherwise still reach the node; no scenario that partitions has routers of its own. |
+| `replies_held_up`; `test_what_may_have_landed_...` | **Right and as strict.** One paused node no longer holds up every shard. The assertions are the same. |
+| The alerts' tests | **As strict or stricter, but for one near miss.** Refusals are now counted by routers, so `ClockworkIdMemoryShort` joins them by job, and the full node without refusals had to move to another job. The alert is coarser: another shard's refusals can now set it off. |
+| No check of Rule 5 on proposals | **Right, as a proposal names no time, but nothing checked that. Tightened:** an epoch's first slot must be exactly the one after the cut, or the last epoch's first. |
+| Membership, checked at the sequencer | **Right and as strict.** A router may rightly pass on another node's answer, and the counter moves at the very place where a sequencer releases one. |
+| `ReopenSlot` | **Right.** Seed 0 catches it with the alarm for commands in a closed slot, which is Rule 2's own. |
+| Scripts after 594eafa | **As strict.** One is new. The rest changed only comments and a planted bug's name. |

@@ -161,6 +161,8 @@ pub enum Bug {
     JoinBeforeClockIsSet,
     /// Each shard is pulled hard toward its own wall clocks, however near they are.
     PullHardTowardWalls,
+    /// A slot clock is steered by its own shard's clocks alone.
+    IgnoreOtherShardsClocks,
     /// A shard steps its clocks back when half of the clocks that it hears are behind.
     StepBackInATie,
     /// A replica keeps the session of a router that has died, and asks it in every slot whether it has its replies.

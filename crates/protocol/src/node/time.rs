@@ -173,7 +173,9 @@ impl Node {
         let mut heard: Vec<_> = own_shard.collect();
         let estimate = |vote: &Vote| vote.reading.estimate(now.monotonic);
         let own_shard: Vec<_> = heard.iter().filter(|vote| vote.is_member).map(estimate).collect();
-        heard.extend(&self.other_clocks);
+        if !Bug::IgnoreOtherShardsClocks.is_planted() {
+            heard.extend(&self.other_clocks);
+        }
         heard.sort_unstable_by_key(|vote| (!vote.is_member, self.cx.grid().rank_of(vote.node)));
         let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, VOTERS);
         let mut voters: Vec<_> = heard.iter().take(count).map(estimate).collect();

@@ -4,6 +4,9 @@
 //! is excused only if a clock of the first shard, before the answer, was further than the skew bound ahead of what a
 //! clock of the second shard showed *after* the other request was sent. So those very shards' clocks were out of bounds
 //! at that very time, in that direction, and by enough to explain it.
+//!
+//! Those clocks are steered by the code under test, so bad steering would excuse itself. The run must therefore also have
+//! had a fault that can part clocks, in force at the time or so recently that steering could not yet have made up for it.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -24,6 +27,8 @@ struct Placed<'a> {
     answered: Duration,
     /// The lowest and the highest reading of its shard's clocks between those two.
     readings: OnceCell<Option<(UnixTime, UnixTime)>>,
+    /// Until when the faults before its answer can explain clocks that are apart.
+    steered_back: OnceCell<Option<Duration>>,
 }
 
 impl Placed<'_> {
@@ -55,6 +60,15 @@ pub fn check(place: &str, attempts: &[Attempt], clocks: &SlotClocks) -> Step {
                 first.attempt,
                 second.attempt
             );
+            let steered_back = *second.steered_back.get_or_init(|| clocks.steered_back_by(second.answered));
+            demand!(
+                steered_back >= Some(first.sent),
+                Skew,
+                "{place}: clocks that were {skew:?} apart put the second before the first, although faults explain that \
+                 only until {steered_back:?}\n  {}\n  {}",
+                first.attempt,
+                second.attempt
+            );
         }
         latest_sends.push(latest_sends.last().map_or(first.sent, |&latest| first.sent.max(latest)));
     }
@@ -73,7 +87,8 @@ fn decided_requests(attempts: &[Attempt]) -> Vec<Placed<'_>> {
         };
         let Some(answered) = attempt.answered.filter(|_| attempt.is_decided()) else { continue };
         if order.get(&attempt.position).is_none_or(|known| answered < known.answered) {
-            order.insert(attempt.position, Placed { attempt, sent, answered, readings: OnceCell::new() });
+            let (readings, steered_back) = Default::default();
+            order.insert(attempt.position, Placed { attempt, sent, answered, readings, steered_back });
         }
     }
     order.into_values().collect()

@@ -102,12 +102,12 @@ impl LedgerTime {
         slot * SLOTS_FILLED_LATE
     }
 
-    /// Checks the configuration that follows `old`. It names no time, as every slot has its own from the schedule.
+    /// Checks the configuration that follows `old`. It must name no time of its own, which Rule 5 would have to limit:
+    /// its first slot follows the cut, and every slot has its time from the schedule.
     pub fn check_configuration(old: &Configuration, new: &Configuration) -> Step {
         let last = new.last_cut().slot;
-        let runs_on =
-            new.first_slot > last && new.first_slot >= old.first_slot && new.schedule() == old.schedule();
-        demand!(runs_on, LedgerTime, "epoch {} begins before slot {last} of {old:?}: {new:?}", new.epoch);
+        let runs_on = new.first_slot == old.first_slot.max(last.next()) && new.schedule() == old.schedule();
+        demand!(runs_on, LedgerTime, "epoch {} does not follow slot {last} of {old:?}: {new:?}", new.epoch);
         Ok(())
     }
 

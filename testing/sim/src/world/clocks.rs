@@ -1,11 +1,13 @@
 //! Showing the checker which wall clocks each process has heard, and which slots it then took up (Rules 5 and 14).
 
+use std::time::Duration;
+
 use protocol::Now;
 use protocol::datagram::{FrameHeader, Header};
 use types::{ArbiterReply, Incarnation, NodeId, UnixTime};
 
 use super::World;
-use super::host::Pid;
+use super::host::{Host, Pid};
 use crate::clock::lead;
 use crate::failure::{Step, demand};
 use crate::probe::Probe;
@@ -68,6 +70,20 @@ impl World {
         }
         (process.closed, process.confirmed) = (closed, confirmed);
         Ok(())
+    }
+
+    /// Tells the checker if a fault is in force that can part the shards' clocks (Rule 14).
+    pub(super) fn note_faults_that_part_clocks(&mut self) {
+        let is_stopped = |host: &Host| match &host.process {
+            Some(process) => process.busy_until > self.now + self.parameters.machines.iteration,
+            None => host.lives > 0,
+        };
+        let mut hosts = self.grid().nodes().iter().map(|node| &self.hosts[node]);
+        if self.arbiter.clock.is_wall_wrong()
+            || hosts.any(|host| host.has_bad_clock() || host.has_bad_network() || is_stopped(host))
+        {
+            self.checker.slot_clocks.note_fault(self.now, Duration::ZERO);
+        }
     }
 
     /// Shows the checker the slot clock of a member (Rule 14).

@@ -71,6 +71,7 @@ impl World {
             }
             _ => self.begin_lasting(fault, node, span),
         }
+        self.note_faults_that_part_clocks();
         Ok(())
     }
 

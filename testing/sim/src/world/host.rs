@@ -7,7 +7,7 @@ use protocol::{CallId, Config, Node, Now, TransferReply, TransferRequest};
 use rand::Rng;
 use router::ForwarderConfig;
 use storage::{Done, Identity, MemoryDisk, Store, StoreError};
-use types::fault_injection::{ClockLayer, Faults, NetworkLayer};
+use types::fault_injection::{ClockFaults, ClockLayer, Faults, NetworkLayer};
 use types::{ArbiterReply, Grid, NodeId, Point, Settings, ShardId, Slot, Ticket};
 
 use super::by_process::ByProcess;
@@ -68,7 +68,7 @@ pub struct Host {
     /// What its ledger is built with. A sound machine has the cluster's.
     pub ledger_settings: Settings,
     pub process: Option<Process>,
-    lives: u32,
+    pub lives: u32,
 }
 
 /// Something that waits for a process's next iteration.
@@ -147,6 +147,20 @@ impl Host {
         }
     }
 
+    pub fn has_bad_clock(&self) -> bool {
+        self.faults.clock != ClockFaults::default() || self.clock.is_wall_wrong()
+    }
+
+    /// Whether a fault loses or delays its datagrams. Duplicates and stragglers keep nobody from hearing it.
+    pub fn has_bad_network(&self) -> bool {
+        let network = &self.faults.network;
+        !(network.cut_to | network.cut_from).is_empty()
+            || network.loss_percent + network.reorder_percent > 0.0
+            || network.burst_length + network.delay_micros + network.jitter_micros > 0
+            || self.black_hole.is_some()
+            || self.links.iter().any(|link| link.is_cut || link.drops_in_a_row > 0 || !link.delay.is_zero())
+    }
+
     /// Its clocks, without the clock layer's error.
     pub fn steady_now(&self, now: Duration) -> Now {
         Now { monotonic: self.clock.monotonic(now), wall: self.clock.wall(now), slot_clock_error: 0 }
@@ -217,6 +231,8 @@ impl World {
             process.router.lines().for_each(|line| self.reset_line(line));
             process.callers.into_values().for_each(|(caller, call)| self.fail_call(caller, call));
         }
+        // It may start again at once, and will have lost its slot clock.
+        self.note_faults_that_part_clocks();
     }
 
     /// Makes the node's ledger run out of memory at once, so that it answers otherwise than its peers.
@@ -299,6 +315,10 @@ impl World {
             process.network_layer.set(host.faults.network, now);
         }
         self.checker.time.note_clock_faults(host.faults.clock);
+        let held = Duration::from_millis(host.faults.network.pause_millis.into());
+        if !node.is_router() && (!held.is_zero() || host.has_bad_clock()) {
+            self.checker.slot_clocks.note_fault(self.now, held);
+        }
         // A pause or a jump happens once, and must not be repeated with the next change.
         (host.faults.network.pause_millis, host.faults.clock.monotonic_jump_millis) = (0, 0);
     }

@@ -195,6 +195,8 @@ impl World {
     }
 
     pub fn run_for(&mut self, span: Duration) -> Step {
+        // A scenario may have begun a fault just now.
+        self.note_faults_that_part_clocks();
         let end = self.now + span;
         while let Some((at, world_event)) = self.event_queue.take_due(end) {
             self.now = at;
@@ -283,6 +285,7 @@ impl World {
                 self.reach(Probe::Throttled, node);
             }
         }
+        self.note_faults_that_part_clocks();
         self.check_unanswered()?;
         self.read_feed()
     }
