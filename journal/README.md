@@ -66,6 +66,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [peak-faults](peak-faults.md) | Failover, a hot account and overload at the peak. |
 | [separate-machines](separate-machines.md) | What broke only at scale. |
 | [second-design-machines](data/second-design-machines.md) | Every run of the second design on separate machines, beside 0.1. |
+| [second-design-one-machine](data/second-design-one-machine.md) | Every run of the second design on one machine, beside 0.1, and four changes that were not kept. |
 | [overloaded-links](overloaded-links.md) | Why a shard that was offered too much did less. |
 | [peers](peers.md) | Raft, etcd and PostgreSQL on the same job. |
 
