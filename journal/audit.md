@@ -3,6 +3,8 @@
 The auditor wrote none of the system. The tool ([testing/audit/](../testing/audit/README.md)) was written from the requirements and the
 public documents, and uses none of the project's checking code.
 
+**The latest result is [for the second design](#the-repetition-after-the-last-fixes): 155 of 155 scenarios passed.** The rest of this page is in the order of events.
+
 **Result, at 9a3e172: no answer was lost, doubled or contradicted.** The whole audit was run once on that commit, with fresh seeds.
 
 | Where | Result |
@@ -458,7 +460,7 @@ with the data in memory. A first run on its disk was stopped after 14 failures a
 | The whole audit, seed 1701 | 100 to 1,000 | 151 of 154. Finding 33; a recorder that stalled for 2.9 s; and `routers_lose_a_path_2x2`, whose starved load tool missed its deadline. |
 | Two unfinished runs, seeds 1702 and 1703 | about 100 | Over 90 passed in each. Finding 34 in both; a clash of the audit's ports, since mended; and a frozen node that got a SIGHUP from outside. |
 | The whole audit after the fix for drains, seed 1704 | 80 to 230 | 153 of 155, with 28,958,352 decided answers. The rest of finding 34, and a busy etcd that did not answer `init`. |
-| After the last fix, only the scenarios of drains, moves, rejoins and finding 33 | 150 to 230 | 13 of 14; see finding 36. The whole audit has not been repeated since. |
+| After the last fix, only the scenarios of drains, moves, rejoins and finding 33 | 150 to 230 | 13 of 14; see finding 36. |
 
 | New promise | Checked by |
 | --- | --- |
@@ -513,3 +515,24 @@ The scripts that first showed the defects of 54921b7 showed none of them, in 13 
 | Membership, checked at the sequencer | **Right and as strict.** A router may rightly pass on another node's answer, and the counter moves at the very place where a sequencer releases one. |
 | `ReopenSlot` | **Right.** Seed 0 catches it with the alarm for commands in a closed slot, which is Rule 2's own. |
 | Scripts after 594eafa | **As strict.** One is new. The rest changed only comments and a planted bug's name. |
+
+### The repetition after the last fixes
+
+By a further auditor, who wrote none of it, on the code of `225779b`. Each was run once, on one machine with 32 cores.
+
+| Run | Result |
+| --- | --- |
+| The whole audit: a release build, a real disk, seed 224193, a load average of 60 to 85 | 155 of 155 passed, with 23,938,704 decided answers. |
+| The simulator, 3,000 seeds from 9302112306 | None failed, with 5,679,016 decided requests. Ten ended early with no good disk left. |
+
+The list of promises above still covers README.md and guarantees.md, but for what it names as unchecked. The second design has not been audited on separate machines.
+
+These late changes were each read by someone who had not written them:
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's excuse also needs a fault | **Stricter.** It only adds a demand. |
+| Four tests of the client expect a third connection (finding 36) | **As strict.** They still name the exact set of connections. |
+| The test of a fault file's node numbers has the limit of 1,536 in place of 64 | **Stricter,** as it now tries both sides of the limit. |
+| A joiner that is setting its clock speaks for its disk | **Safe.** Its word can only raise what `accept-loss` must keep. The model does not have this state, and `accept-loss` may wrongly advise repairing the network during it. |
+| Finding 31 | **Right, and as strict.** |

@@ -84,8 +84,10 @@ The first row was measured with a build shortly before 0.1, and all rows before 
 | 80 million accounts, second design | 14.9, 9.6, 9.2, 7.8, 9.2 | 32, 21, 35, 20, 25 | 10.9 |
 | 10 million accounts on a quieter host, 0.1 | 6.4, 6.3, 6.8 | 11.5, 11.0, 12.5 | 10.7 |
 | 10 million accounts, second design | 7.0, 7.6, 7.1 | 12.3, 13.1, 11.8 | 10.6 |
+| 10 million accounts again, 0.1 | 6.9, 7.9, 8.9, 6.6 | 13.0, 15.3, 17.0, 11.7 | 10.9 |
+| The same, second design as committed (`225779b`) | 7.5, 9.0, 8.0, 7.8 | 13.2, 15.9, 14.5, 14.1 | 11.1 |
 
-At full size the noise hides any difference. On the quieter host the second design is about 0.7 ms slower. We blamed the wait for the skew bound, but removing it gained nothing, and neither did closing slots or sending earlier.
+At full size the noise hides any difference. On quieter hosts the second design is 0.5 to 0.7 ms slower at the median, and as committed it takes 2% more cores, so the target is narrowly missed. We blamed the wait for the skew bound, but removing it gained nothing, and neither did closing slots or sending earlier.
 Letting a router send at once, and not at its tick, won two rounds of three; it is the next thing to try.
 
 **Separate machines at full size:** 60 GB, 3 million a second, 2,000 gateways, 129 cores for each design. 0.1 ran as 2x8, and the second design as 2x4 behind 16 routers.

@@ -84,3 +84,16 @@ first on a fresh machine, and its p99 and cores are far outside its other runs.
 
 Series 2 ran the same six builds for five rounds with `--rates 10k,3M`. Our filter kept the wrong lines of that output, so its latencies are lost.
 All 30 runs ended without error, and each checked 13.4 million answers.
+
+## The committed code
+
+`225779b` also has the tuning for separate machines, and a third connection for each gateway. It alternated with 0.1 on a fresh machine. Nothing was refused, and each run's 28 million answers were checked and clean.
+
+    clockwork bench --accounts 10M --gateways 2000 --rate 3M --seconds 6
+
+| Build | p50 | p99 | Cores |
+| --- | --- | --- | --- |
+| 0.1 | 6.88, 7.93, 8.91, 6.59 | 13.04, 15.34, 17.04, 11.67 | 10.71, 10.95, 10.95, 10.78 |
+| `225779b` | 7.47, 8.98, 8.03, 7.83 | 13.17, 15.93, 14.48, 14.09 | 10.88, 11.11, 11.07, 11.09 |
+
+The median p99 is the same, at 14.2 and 14.3 ms. The second design's p50 is 0.5 ms higher, and it took about 2% more cores in every pair.
