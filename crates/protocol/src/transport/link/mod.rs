@@ -12,7 +12,6 @@
 //! have everything for the slots up to there". A lost frame that was empty therefore needs no retransmission,
 //! and silence still never stands for an empty slot (Rule 1).
 
-mod congestion;
 mod incoming;
 mod message;
 mod outgoing;

@@ -5,8 +5,6 @@ use std::ops::Range;
 
 use types::planted::Bug;
 
-use super::congestion::CongestionWindow;
-
 /// This many lost rounds of one retransmission, each sent K+1 times, are not bad luck.
 const DOUBTFUL_ROUNDS: u32 = 8;
 
@@ -24,7 +22,6 @@ pub struct Outgoing {
     received: u64,
     sent: u64,
     window: u64,
-    congestion: CongestionWindow,
     /// Gaps that the receiver has asked for, lowest first.
     asked: VecDeque<Range<u64>>,
     /// Retransmissions under way, each with the number of its datagram. The receiver asks in every frame, so without
@@ -44,7 +41,6 @@ impl Outgoing {
             received: 0,
             sent: 0,
             window,
-            congestion: CongestionWindow::new(),
             asked: VecDeque::new(),
             retransmitting: vec![],
             loss_bound,
@@ -66,7 +62,7 @@ impl Outgoing {
     }
 
     fn may_send_to(&self) -> u64 {
-        self.end().min(self.received + self.window.min(self.congestion.bytes())).max(self.sent)
+        self.end().min(self.received + self.window).max(self.sent)
     }
 
     pub fn has_more(&self) -> bool {
@@ -110,7 +106,6 @@ impl Outgoing {
         assert!(received <= self.sent, "bytes are forgotten only once they have been sent");
         self.bytes.drain(..received.saturating_sub(self.received) as usize);
         if received > self.received {
-            self.congestion.handle_arrival(received - self.received, self.sent - self.received);
             (self.received, self.rounds_lost) = (received, 0);
         }
         self.window = window;
@@ -118,9 +113,6 @@ impl Outgoing {
 
     /// Takes the receiver's list of gaps, which it made after it had seen datagram `as_of`.
     pub fn handle_gaps(&mut self, gaps: &[Range<u64>], as_of: u64) {
-        if let Some(gap) = gaps.last() {
-            self.congestion.handle_loss(gap.end, self.sent);
-        }
         // Losses that come in step with the requests could take every retransmission. So once the one that holds up
         // the stream has been lost, it goes K+1 times in a row, of which one must arrive.
         let lost = self.retransmitting.iter().filter(|(_, range)| range.contains(&self.received));

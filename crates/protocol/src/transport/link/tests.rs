@@ -88,35 +88,6 @@ fn a_slot_whose_commands_were_lost_stays_open_until_one_repair_arrives() {
     assert_eq!(replica.commands, [(Slot(1), b"lost".to_vec())]);
 }
 
-/// Offers 100 kB in each of 1,000 slots to a path that carries `capacity` datagrams a slot, queues 500, and loses
-/// every `lose_every`th besides. Returns how many slots' commands arrived, and how many datagrams the queue dropped.
-fn offer_to_path(capacity: usize, lose_every: u64) -> (usize, usize) {
-    let [mut sequencer, mut replica] =
-        [(); 2].map(|()| End { link: Link::new(Link::window(usize::MAX, 1), 3), ..End::new() });
-    let (mut queue, mut dropped) = (Vec::new(), 0);
-    for slot in (1..=1_000).map(Slot) {
-        let frame = sequencer.frame(slot, &[0; 100_000]);
-        queue.extend(frame.into_iter().filter(|datagram| datagram.number % lose_every != 0));
-        dropped += queue.len().saturating_sub(500);
-        queue.truncate(500);
-        replica.receive_all(queue.drain(..capacity.min(queue.len())).collect());
-        sequencer.receive_all(replica.frame(slot, &[]));
-    }
-    (replica.commands.len(), dropped)
-}
-
-#[test]
-fn a_sender_that_overruns_its_path_slows_down_to_it() {
-    let (arrived, dropped) = offer_to_path(50, u64::MAX);
-    assert!(arrived > 450 && dropped < 2_500, "{arrived} of 500 slots arrived, {dropped} datagrams dropped");
-}
-
-#[test]
-fn one_loss_in_a_hundred_does_not_throttle_a_short_path() {
-    let (arrived, _) = offer_to_path(500, 100);
-    assert!(arrived > 990, "{arrived} of 1,000 slots arrived");
-}
-
 proptest! {
     /// Each fate is the delays, in slots, of one datagram's deliveries: none is a loss, two a duplicate.
     #[test]
