@@ -441,7 +441,7 @@ on one machine with 32 cores, whose load average was between 250 and 1,460 from 
 30. **The fix of finding 27 switched quotas off in a flood of costly requests.** [bursts.md](bursts.md#a-mistake-that-the-audit-found) has the figures and the repair, ebc566b.
     A first run of the audit, at dd8c4df, was stopped for this after 45 stories, all of which had passed. One flood there met a change of epoch, at a load average of 300.
 31. **`connections_beyond_the_limit_are_turned_away_until_one_leaves` had failed since finding 28 was fixed.** It filled a node's two connections from one role, which the quotas
-    now rightly forbid. It now fills four from two roles, so that only the limit can refuse the fifth. **This change is not yet reviewed.**
+    now rightly forbid. It now fills four from two roles, so that only the limit can refuse the fifth. A later review found it right and as strict.
 32. **Open: ten stories failed within three minutes, at a load average of 900 to 1,460.** Nine ran out of time, so their records were not judged. In four of them, nodes had not read their
     empty disks after 30 s. In four, nodes called their disks hung or their calls to the arbiter timed out. In one, opening accounts stood still while a checkpoint was slow.
     The tenth, `datagrams_mistreated_2x2`, had requests unanswered for 2 s. No log shows a panic or copies that disagree. Starvation fits all ten, as threads for checkpoints and

@@ -101,8 +101,12 @@ Letting a router send at once, and not at its tick, won two rounds of three; it 
 
 At the peak, a killed router cost its own gateways 65 ms. A killed node cost its shard 127 ms, while the slowest request on any other shard took 31 ms.
 
-**Where it loses.** With fewer, larger shards, all of a shard's commands cross one link, which carries seven times as much as a link of 0.1. Opening the 80 million accounts overran that link. It took 251 and 365 s against 75 s,
-and live replicas were evicted. Beside a starved machine, the untuned p99 was 62 to 271 ms against 32 to 44. That is not mended.
+**Where it loses.** With fewer, larger shards, all of a shard's commands cross one link, which carries seven times as much as a link of 0.1. Opening the 80 million accounts lost tens of thousands of datagrams on it. It took 251 and 365 s against 75 s,
+and live replicas were evicted. Beside a starved machine, the untuned p99 was 62 to 271 ms against 32 to 44.
+
+**That is not mended, and the cause of the evictions is not known.** We blamed the lack of congestion control, and tried a fixed window of 2 MiB, which changed nothing, and then a window like TCP's. That cut retransmissions a hundredfold, and
+opened accounts three times as fast over a link of 50 Mbit/s. But one shard alone evicted nobody with or without it, and with 1% loss over a round trip of 20 ms it left 360,000 to 1,009,000 of 3 million requests undecided, against 0 to 143,000.
+It is in `e7b1338`, and `f5ceee3` removed it. The next steps are to repeat the full-size opening while recording each node's pauses, and to try a window that follows delay and not loss.
 
 We keep the second design. It is better at what it was made for, which is confining a fault and growing past 64 nodes, and it is faster on separate machines at the median.
 

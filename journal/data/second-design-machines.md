@@ -84,6 +84,48 @@ replicas were evicted, though each was back within 4 s, so we dropped that chang
 The same link is the likely cause of the worst short runs below, in which one shard queued for 300 to 500 ms with no eviction. At the peak it carries 10 MB/s each way,
 and a link of 0.1 about 1.5.
 
+#### A congestion window cures the retransmissions, but was not shown to cure the evictions
+
+We tried two congestion windows on the link's sending side. Both halve at a reported gap, down to 256 KiB, and then grow by 16 KiB a round trip. The *first* limits nothing
+until a loss. It failed a new unit test, in which a queue that drops its tail still lost 64,777 datagrams, so the *second* starts at 256 KiB with slow start. The build without
+a window is the first with its floor raised to 16 MiB.
+
+Each cluster was one shard of two 8-core nodes behind two routers, with `crash_after = 70` and one load machine, and the builds alternated on it. Steal on a node ranged up to 255.
+**No replica was evicted in any run, with or without a window.** On these machines the earlier `frame_bytes` of 102 KiB lost almost nothing, so we provoked losses with larger frames
+or a cap between the replicas. The profiles have 750 bytes, and retransmissions are those of both nodes.
+
+| Frames, cap | Accounts | Window | Seconds to open | Retransmissions |
+| --- | --- | --- | --- | --- |
+| 102 KiB | 3 million | None | 15.8, 13.6 | 257, 3 |
+| | | First | 17.7 | 58 |
+| 256 KiB | 3 million | None | 14.9, 14.7, 13.9, 15.2, 16.4, 14.6, 16.2 | 6,577 to 11,661 |
+| | | First | 15.6, 13.4, 12.7, 12.7 | 37 to 96 |
+| | | Second | 12.9, 13.1, 13.8 | 73 to 113 |
+| 256 KiB | 5 million | None; first | 24.1; 23.2 | 19,521; 120 |
+| 1 MiB | 4 million | None; first | 22.4; 17.9 | 14,530; 130 |
+| 102 KiB, 600 Mbit/s on all of a node's traffic | 1 million | None; first | 11.9; 12.1 | 645; 59 |
+| 102 KiB, 500 Mbit/s | 1.5 million | None; first | 11.0; 11.8 | 687; 53 |
+| 102 KiB, 150 Mbit/s | 800,000 | None; first | 23.8; 21.1 | 10,233; 106 |
+| 102 KiB, 50 Mbit/s | 250,000 | None; first | Unfinished after 60; 22.1 | 35,280; 1,473 |
+| 102 KiB, 50 Mbit/s | 100,000 | None | 27.1, 27.0, 25.2, 26.5, 23.1 | 10,752 to 14,781 |
+| | | First | 9.6, 9.5, 8.5 | 81 to 126 |
+| | | Second | 8.8, 8.3, 8.9 | 112 to 142 |
+
+The only change of epoch came *with* the first window, in the run of 250,000 accounts: one replica sealed for silence, and both were members again 16 ms later. Any datagram
+counts as a sign of life, so lost heartbeats alone cannot explain the evictions above. A stall of the host or of its tunnel could, but we did not establish their cause.
+
+The window has a price on a long path that loses datagrams at random. These runs offer one shard's peak, 750,000 requests a second, for 4 s, with 1% loss.
+
+| Path | Window | p50, ms | p99, ms | Refused or unknown, of 3 million |
+| --- | --- | --- | --- | --- |
+| Short; the loss is of all that the nodes send | None | 15.1, 13.0, 10.6 | 526, 390, 419 | 0; 0; 0 |
+| | Second | 12.8, 10.5, 11.9 | 570, 263, 508 | 0; 0; 0 |
+| A round trip of 20 ms between the replicas | None | not recorded, 292, 52 | not recorded, miss, 426 | 0; 142,571; 0 |
+| | Second | 885, 86, 79 | miss, miss, miss | **1,009,206; 360,544; 374,515** |
+
+The second window passed the tests of the protocol, the router and the simulator, and 1,000 fresh seeds from 422791095. We did not time it on one machine, or at full size.
+It is in `e7b1338`, and `f5ceee3` removed it.
+
 ## Trade-offs
 
 These runs have 4 million accounts without profiles, and last 5 to 8 s. Slots are 1 ms and send windows 4 ms unless a row says otherwise; 0.1 has slots of 2 ms. The letters
