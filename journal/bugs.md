@@ -693,3 +693,9 @@ handshakes' priority would have given it to strangers too. The client's test is 
 Found by the test `each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_left`. A new process tells its peers nothing of its log until it has heard the other shards' clocks.
 It told `recover rebuild-configuration` the same, which then refused, and suggested going on without that node. What a node tells an operator no longer depends on its clock.
 We first blamed the test's wait and made it longer, which changed nothing; the test is as it was.
+
+## Open: 66 nodes do not start on two cores
+
+The chaos scenario `sixty_six_nodes` passes on 32 cores, but on two its nodes did not all serve within 282 s. Even with slots of 20 ms, an idle node of that cluster woke 230 times a second and took 3% of a core,
+so the 66 fill both cores, and their other threads starve. We suspect the pings that every built-in router sends to every node, which grow with the square of the cluster. Spacing those to most nodes 20 times further apart
+did not let the scenario finish within 75 s in three runs, so that change was dropped. The scenario is unchanged, and still fails there.
