@@ -204,7 +204,7 @@ impl Forwarder {
     /// Does what is due. Returns when to be called again at the latest.
     ///
     /// Requests leave once a slot, just early enough to reach the replicas before these close it. So each session has one
-    /// datagram in a slot, and no request would have had an earlier slot by leaving sooner.
+    /// datagram in a slot. The price is that a datagram which is a little late waits for the next slot.
     pub fn advance(&mut self, now: Now) -> Moment {
         self.observe(now);
         let is_tick = now.monotonic >= self.next_tick;
