@@ -230,9 +230,9 @@ impl Ledger {
         is_abandoned
     }
 
-    /// From now on it decides as release 0.1 did, so that a log from then leads to the state that it led to then.
-    pub fn follow_first_rules(&mut self) {
-        self.state.follows_first_rules = true;
+    /// From now on it decides by these rules, so that a log from their time leads to the state that it led to then.
+    pub fn follow(&mut self, rules: crate::Rules) {
+        self.state.rules = rules;
     }
 
     /// From now on each entry leaves a [`Trail`].

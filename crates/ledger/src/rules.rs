@@ -19,7 +19,7 @@ use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::trail::{Balances, Notes};
 use crate::undo::{UndoStep, Value};
-use crate::{Memory, OutOfMemory, hashing};
+use crate::{Memory, OutOfMemory, Rules, hashing};
 
 /// How many expired holds that nobody has looked at are swept away before each entry.
 const SWEPT_BEFORE_ENTRY: u64 = 64;
@@ -127,8 +127,8 @@ pub struct State {
     pub idempotency_table: IdempotencyTable,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
-    /// See [`Ledger::follow_first_rules`](crate::Ledger::follow_first_rules).
-    pub follows_first_rules: bool,
+    /// See [`Ledger::follow`](crate::Ledger::follow).
+    pub rules: Rules,
     /// Lent to the latest answer.
     payload: Vec<u8>,
 }
@@ -153,7 +153,7 @@ impl State {
             profiles: Profiles::new(settings.account_memory, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
-            follows_first_rules: false,
+            rules: Rules::LATEST,
             payload: Vec::new(),
         };
         state.share_out_budgets();
@@ -195,7 +195,7 @@ impl State {
             budgets,
             first_budgets: _,
             notes: _,
-            follows_first_rules: _,
+            rules: _,
             payload: _,
         } = self;
         accounts.undo_step(undo_step);
@@ -310,7 +310,7 @@ impl State {
     #[inline(never)]
     fn execute_in_full(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
         self.payload.clear();
-        if self.follows_first_rules && !matches!(command.request.kind.0, 1..=12 | 16..=24) {
+        if self.rules == Rules::First && !matches!(command.request.kind.0, 1..=12 | 16..=24) {
             return Answer::undecided(Outcome::INVALID);
         }
         if command.request.kind.is_read() && command.request.is_valid() {
@@ -399,7 +399,7 @@ impl State {
             return Ok(first);
         }
         let must_mark =
-            self.idempotency_table.is_old(command.request.id, now_millis) && !self.follows_first_rules;
+            self.idempotency_table.is_old(command.request.id, now_millis) && self.rules > Rules::First;
         if must_mark && !Bug::NoMarkForOldId.is_planted() {
             self.idempotency_table.mark(&self.hash_key, &command.key, framed, now_millis)?;
             recalled = self.idempotency_table.recall(&command.key)?;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use ledger::Places;
+use ledger::{Places, Rules};
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
 use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, Slot, UnixTime};
@@ -12,8 +12,10 @@ use crate::backup::{BackupError, Place};
 const FILE_NAME: &str = "manifest";
 const MAGIC: [u8; 8] = *b"CLKWBKUP";
 /// It changes with the manifest, the ledger's parts, and what a command does. The test in `sample.rs` says when.
-pub(crate) const FORMAT: u32 = 4;
-/// The last format whose logs go by [the first rules](ledger::Ledger::follow_first_rules).
+pub(crate) const FORMAT: u32 = 5;
+/// The format whose logs go by [`Rules::Second`].
+const FORMAT_SECOND_RULES: u32 = 4;
+/// The last format whose logs go by [`Rules::First`].
 const FORMAT_FIRST_RULES: u32 = 3;
 /// The format of release 0.1. It differs from that only in what a position means: see [`Manifest::places`].
 const FORMAT_NODE_FIRST: u32 = 2;
@@ -75,8 +77,13 @@ impl Manifest {
         if self.format <= FORMAT_NODE_FIRST { Places::NodeFirst } else { Places::ShardFirst }
     }
 
-    pub(crate) fn has_first_rules(&self) -> bool {
-        self.format <= FORMAT_FIRST_RULES
+    /// The rules by which its logs were decided.
+    pub(crate) fn rules(&self) -> Rules {
+        match self.format {
+            ..=FORMAT_FIRST_RULES => Rules::First,
+            FORMAT_SECOND_RULES => Rules::Second,
+            _ => Rules::Third,
+        }
     }
 
     /// One replica set of the old cluster.

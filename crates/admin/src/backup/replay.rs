@@ -53,9 +53,7 @@ impl Backup {
     pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
         let ShardFiles { checkpoint, segments, end, witness, .. } = &self.manifest.shards[shard.index()];
         let mut ledger = self.load(shard, checkpoint)?;
-        if self.manifest.has_first_rules() {
-            ledger.follow_first_rules();
-        }
+        ledger.follow(self.manifest.rules());
         let mut witnessed: Option<Digest> = None;
         for segment in read_all(&self.place, shard, segments) {
             for entry in decode_segment(&segment?).map_err(|Malformed(what)| damaged(shard, what))? {

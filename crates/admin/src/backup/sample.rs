@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use config::{Address, Cluster, Draft, Override};
-use ledger::{Ledger, Memory, Places, SnapshotStep};
+use ledger::{Ledger, Memory, Places, Rules, SnapshotStep};
 use storage::Checkpoint;
 use types::{
     AccountId, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, Grid, HashKey,
@@ -62,7 +62,7 @@ fn restores(backup: &Backup) {
         Entry::push_frame(
             &mut body,
             ReplicaId(0),
-            &life_of(account, time_of(account.0), backup.manifest().has_first_rules()),
+            &life_of(account, time_of(account.0), backup.manifest().rules()),
         );
         let retries = Entry::new(
             ledger.applied().digest,
@@ -164,14 +164,14 @@ fn write_shard(place: &Place, shard: ShardId, settings: &Settings) -> ShardFiles
 
 fn apply_life_of(account: u64, ledger: &mut Ledger) -> Entry {
     let (time, mut body) = (time_of(account), Vec::new());
-    Entry::push_frame(&mut body, ReplicaId(1), &life_of(AccountId(account), time, false));
+    Entry::push_frame(&mut body, ReplicaId(1), &life_of(AccountId(account), time, Rules::LATEST));
     let entry = Entry::new(ledger.applied().digest, Epoch(1), Slot(account), time, body.into());
     ledger.apply(&entry, |_, _| {});
     entry
 }
 
 /// A command of every kind that changes something. Some are declined, and one hold expires during the log.
-fn life_of(account: AccountId, time: UnixTime, has_first_rules: bool) -> Vec<u8> {
+fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
     let id = |number| RequestId::new(time.millis(), number);
     let hold = |lifetime_millis, up_to| Instruction::PlaceHold { amount: 100, lifetime_millis, up_to };
     let instructions = [
@@ -206,7 +206,7 @@ fn life_of(account: AccountId, time: UnixTime, has_first_rules: bool) -> Vec<u8>
     for (instruction, number) in instructions.into_iter().zip(10..) {
         instruction.request(account, id(number), &mut [0; 16]).encode(&mut commands);
     }
-    if !has_first_rules {
+    if rules > Rules::First {
         add_clearing(account, time, &mut commands);
     }
     commands

@@ -1,0 +1,18 @@
+//! Which rules a ledger decides by.
+
+/// A log leads to the answers that were given, and to the state that was saved, only by the rules of its own time.
+/// A running cluster follows the latest. The earlier ones are kept for the logs in backups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rules {
+    /// Those of release 0.1, and of backups up to format 3.
+    First,
+    /// Those of backups of format 4. They added postings, refunds, cards and late requests.
+    Second,
+    /// Those of backups from format 5 on.
+    Third,
+}
+
+impl Rules {
+    /// Those of a running cluster.
+    pub const LATEST: Self = Self::Third;
+}
