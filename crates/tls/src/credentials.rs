@@ -53,9 +53,12 @@ impl Credentials {
     /// Takes up whatever has changed in the files, and dismisses the peers that are no longer trusted.
     /// After an error the earlier files stay in force.
     pub fn refresh(&self) -> Result<(), TrustError> {
-        let reloaded = self.reload();
-        self.0.roll.review(&self.policy());
-        reloaded
+        loop {
+            let reloaded = self.reload();
+            if self.0.roll.review(&self.policy()) {
+                return reloaded;
+            }
+        }
     }
 
     /// Who this is. No renewal changes that.

@@ -72,6 +72,9 @@ pub enum SessionError {
     /// The handshake went on for too many bytes.
     #[error("its handshake is too long; use a shorter chain of certificates")]
     LongHandshake,
+    /// After the handshake, many bytes came that held no data.
+    #[error("it sends TLS records that hold no data")]
+    NoData,
     /// The certificate is from a trusted authority, but names nobody of this cluster or not whom we called.
     #[error("its certificate is not for this place in this cluster; check the address and the cluster file")]
     Stranger,

@@ -7,12 +7,15 @@ use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::client::WebPkiServerVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
+use crate::clock::Validity;
 use crate::files::PemFile;
 use crate::policy::{HAS_TLS13, provider};
+use crate::verifier::Verifier;
 use crate::{Folder, SessionError, TrustError};
 
 /// The PEM files that a client or a member of etcd speaks with.
@@ -53,11 +56,18 @@ impl EtcdCredentials {
     pub fn load(files: &EtcdFiles) -> Result<Self, TrustError> {
         let (certificate, key_file) = (PemFile::read(&files.certificate)?, PemFile::read(&files.key)?);
         let key = key_file.all::<PrivateKeyDer>()?.pop().ok_or_else(|| key_file.unusable("it is empty"))?;
+        let (chain, authorities) = (certificate.all::<CertificateDer>()?, PemFile::read(&files.authorities)?);
+        let own = chain.first().and_then(|own| Validity::of(own));
+        let own = own.ok_or_else(|| certificate.unusable("it has no certificate"))?;
+        let library = WebPkiServerVerifier::builder_with_provider(authorities.roots()?, provider().into())
+            .build()
+            .map_err(|error| authorities.unusable(error))?;
         let config = ClientConfig::builder_with_provider(provider().into())
             .with_protocol_versions(&[&TLS13])
             .expect(HAS_TLS13)
-            .with_root_certificates(PemFile::read(&files.authorities)?.roots()?)
-            .with_client_auth_cert(certificate.all()?, key);
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Verifier { library, own }))
+            .with_client_auth_cert(chain, key);
         Ok(Self(config.map_err(|error| certificate.unusable(error))?.into()))
     }
 

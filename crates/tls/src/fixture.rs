@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use tempfile::TempDir;
 use types::{ClusterId, Grid};
 
+use crate::files::PemFile;
 use crate::{Authority, Credentials, Folder, FrameKeys, Identity, Session, SessionError};
 
 /// The cluster of every fixture. Each has an authority of its own, so two fixtures are impostors to each other.
@@ -42,6 +44,11 @@ impl Fixture {
     /// The credentials of the holder with this name. They change only when they are refreshed.
     pub fn credentials(&self, name: &str) -> Credentials {
         Credentials::load(&self.folder(), &self.folder().holder(name)).unwrap()
+    }
+
+    /// The certificates in the file of the holder with this name.
+    pub fn chain(&self, name: &str) -> Vec<CertificateDer<'static>> {
+        PemFile::read(&self.folder().holder(name)).unwrap().all().unwrap()
     }
 
     /// Fresh keys of `r0s0` and `r1s0`, for the frames between them.

@@ -11,6 +11,7 @@
 
 mod authority;
 mod certificate;
+mod clock;
 mod credentials;
 mod error;
 mod etcd;
@@ -22,6 +23,7 @@ mod identity;
 mod peer;
 mod policy;
 mod session;
+mod verifier;
 
 pub use authority::{Authority, DEFAULT_LIFETIME, Issued};
 pub use certificate::{Certificate, Serial};

@@ -2,6 +2,8 @@
 //!
 //! Checking a chain again takes a tenth of a millisecond, and a router has thousands. So the thread that watches
 //! the files does it, once for each certificate, and the threads that serve only look at a flag.
+//!
+//! A peer chooses what else it sends with its certificate, so nothing here is counted or kept by the whole chain.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,13 +16,21 @@ use rustls::pki_types::CertificateDer;
 use crate::policy::Policy;
 use crate::{Certificate, Identity};
 
+/// So many chains are checked before the files are read again.
+const CHECKS_IN_A_REVIEW: usize = 64;
+
 /// Whom a handshake has proven to be at the other end.
 #[derive(Clone, Debug)]
-pub struct Peer(Arc<Standing>);
+pub struct Peer {
+    standing: Arc<Standing>,
+    /// Shared by all of one holder's sessions, whichever of its certificates they have.
+    holder: Arc<()>,
+}
 
 #[derive(Debug)]
 struct Standing {
     certificate: Certificate,
+    /// The chain that it first came with.
     chain: Vec<CertificateDer<'static>>,
     /// The edition of the policy that last accepted the chain.
     accepted_by: AtomicU64,
@@ -41,28 +51,36 @@ impl Peer {
     /// What its certificate says.
     #[inline]
     pub fn identity(&self) -> &Identity {
-        &self.0.certificate.identity
+        &self.standing.certificate.identity
     }
 
-    /// About how many sessions this process has with its certificate.
+    /// About how many sessions this process has with its holder, under any certificate.
     pub fn sessions(&self) -> usize {
-        Arc::strong_count(&self.0)
+        Arc::strong_count(&self.holder)
     }
 
     /// Whether its certificate has expired, been revoked or lost its authority since the handshake.
     #[inline]
     pub fn is_dismissed(&self) -> bool {
-        self.0.is_dismissed.load(Relaxed)
+        self.standing.is_dismissed.load(Relaxed)
     }
 
     pub(crate) fn dismissal(&self) -> Dismissal {
-        Dismissal(Arc::clone(&self.0.is_dismissed))
+        Dismissal(Arc::clone(&self.standing.is_dismissed))
     }
 }
 
-/// The peers that somebody in this process still talks to, by their chains.
+/// The peers that somebody in this process still talks to.
 #[derive(Default)]
-pub(crate) struct PeerRegistry(Mutex<BTreeMap<Vec<u8>, Weak<Standing>>>);
+pub(crate) struct PeerRegistry(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    /// By the bytes of the holder's own certificate.
+    standings: BTreeMap<Vec<u8>, Weak<Standing>>,
+    /// By identity.
+    holders: BTreeMap<String, Weak<()>>,
+}
 
 impl PeerRegistry {
     /// Enters a chain that the policy of this `edition` has accepted, which may no longer be the newest.
@@ -72,35 +90,59 @@ impl PeerRegistry {
         chain: &[CertificateDer<'static>],
         edition: u64,
     ) -> Peer {
-        let mut entries = self.entries();
-        let entry = entries.entry(chain.iter().flat_map(|link| link.iter().copied()).collect()).or_default();
-        entry.upgrade().map(Peer).filter(|peer| !peer.is_dismissed()).unwrap_or_else(|| {
+        let Entries { standings, holders } = &mut *self.entries();
+        let entry = holders.entry(certificate.identity.dns_name()).or_default();
+        let holder = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&holder);
+
+        let entry = standings.entry(chain[0].to_vec()).or_default();
+        let known = entry.upgrade().filter(|standing| !standing.is_dismissed.load(Relaxed));
+        let standing = known.unwrap_or_else(|| {
             let (accepted_by, is_dismissed) = (edition.into(), Arc::default());
-            let standing = Arc::new(Standing { certificate, chain: chain.into(), accepted_by, is_dismissed });
-            *entry = Arc::downgrade(&standing);
-            Peer(standing)
-        })
+            Arc::new(Standing { certificate, chain: chain.into(), accepted_by, is_dismissed })
+        });
+        *entry = Arc::downgrade(&standing);
+        Peer { standing, holder }
     }
 
-    /// Dismisses those whom `policy` would not accept now.
-    pub(crate) fn review(&self, policy: &Policy) {
-        let mut present = Vec::new();
-        self.entries().retain(|_, entry| entry.upgrade().map(|standing| present.push(standing)).is_some());
-        let now = SystemTime::now();
-        for standing in present.iter().filter(|standing| !standing.is_dismissed.load(Relaxed)) {
-            let is_due = standing.accepted_by.swap(policy.edition, Relaxed) != policy.edition
-                || now > standing.certificate.expires;
-            if is_due && !policy.accepts(&standing.chain) {
-                standing.is_dismissed.store(true, Relaxed);
-                let Certificate { identity, serial, .. } = &standing.certificate;
-                tracing::warn!(
-                    "the sessions of {identity} end: its certificate {serial} is no longer trusted"
-                );
+    /// Dismisses those whom `policy` would not accept now, and returns whether it has looked at everybody.
+    ///
+    /// It begins with the certificates that seem revoked or expired, so no number of good ones delays their end.
+    pub(crate) fn review(&self, policy: &Policy) -> bool {
+        let (now, mut unchecked) = (SystemTime::now(), Vec::new());
+        for standing in self.present().into_iter().filter(|standing| !standing.is_dismissed.load(Relaxed)) {
+            let is_unchecked = standing.accepted_by.load(Relaxed) != policy.edition;
+            let is_due = is_unchecked || now > standing.certificate.expires;
+            if is_due && policy.suspects(&standing.certificate, now) {
+                standing.check(policy);
+            } else if is_unchecked {
+                unchecked.push(standing);
             }
         }
+        unchecked.iter().take(CHECKS_IN_A_REVIEW).for_each(|standing| standing.check(policy));
+        unchecked.len() <= CHECKS_IN_A_REVIEW
     }
 
-    fn entries(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Weak<Standing>>> {
+    /// Also forgets those who have left.
+    fn present(&self) -> Vec<Arc<Standing>> {
+        let (Entries { standings, holders }, mut present) = (&mut *self.entries(), Vec::new());
+        holders.retain(|_, holder| holder.strong_count() > 0);
+        standings.retain(|_, entry| entry.upgrade().map(|standing| present.push(standing)).is_some());
+        present
+    }
+
+    fn entries(&self) -> MutexGuard<'_, Entries> {
         self.0.lock().expect("nothing panics while it holds the registry")
+    }
+}
+
+impl Standing {
+    fn check(&self, policy: &Policy) {
+        self.accepted_by.store(policy.edition, Relaxed);
+        if !policy.accepts(&self.chain) {
+            self.is_dismissed.store(true, Relaxed);
+            let Certificate { identity, serial, .. } = &self.certificate;
+            tracing::warn!("the sessions of {identity} end: its certificate {serial} is no longer trusted");
+        }
     }
 }

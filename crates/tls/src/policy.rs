@@ -1,22 +1,26 @@
 //! One reading of the files: how this process proves itself, and whom it believes.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::aws_lc_rs::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError as Flaw, ClientConfig, ServerConfig};
 
+use crate::clock::Validity;
 use crate::files::PemFile;
-use crate::{Certificate, Folder, TrustError};
+use crate::verifier::{LongChain, Verifier};
+use crate::{Certificate, Folder, Serial, TrustError};
 
 pub(crate) const HAS_TLS13: &str = "the provider has TLS 1.3";
 
@@ -59,7 +63,9 @@ pub(crate) struct Policy {
     pub own: Certificate,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    pub verifier: Arc<Verifier<dyn ClientCertVerifier>>,
+    /// The serials on all of the revocation lists.
+    listed: BTreeSet<Serial>,
 }
 
 impl Policy {
@@ -69,11 +75,13 @@ impl Policy {
         let provider = Arc::new(provider());
         let (key, roots, lists) =
             (sources.own_key(&provider)?, sources.authorities.roots()?, sources.revoked.all()?);
-        let own = Certificate::parse(&key.cert[0]).ok_or_else(|| {
+        let own = Certificate::parse(&key.cert[0]).zip(Validity::of(&key.cert[0]));
+        let (own, validity) = own.ok_or_else(|| {
             sources
                 .holder
                 .unusable("its certificate needs one name like NAME.ROLE.CLUSTER.clockwork.internal")
         })?;
+        let listed = serials_on(&lists);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .with_crls(lists.clone())
             .allow_unknown_revocation_status()
@@ -84,13 +92,15 @@ impl Policy {
             .allow_unknown_revocation_status()
             .build()
             .map_err(|error| sources.blame(error))?;
+        let verifier = Arc::new(Verifier { library: verifier, own: validity });
         check_own(&sources, verify(&*verifier, &key.cert))?;
 
         let key = Arc::new(SingleCertAndKey::from(key));
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect(HAS_TLS13)
-            .with_webpki_verifier(server_verifier)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Verifier { library: server_verifier, own: validity }))
             .with_client_cert_resolver(key.clone());
         client.resumption = Resumption::disabled();
         let mut server = ServerConfig::builder_with_provider(provider)
@@ -99,13 +109,26 @@ impl Policy {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(key);
         server.send_tls13_tickets = 0;
-        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier })
+        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier, listed })
     }
 
     /// Whether a handshake with this chain would succeed now.
     pub(crate) fn accepts(&self, chain: &[CertificateDer<'_>]) -> bool {
         verify(&*self.verifier, chain).is_ok()
     }
+
+    /// Whether a certificate seems to have expired or been revoked. It takes no time, but is no verdict.
+    pub(crate) fn suspects(&self, certificate: &Certificate, clock: SystemTime) -> bool {
+        self.verifier.own.correct(clock) > certificate.expires || self.listed.contains(&certificate.serial)
+    }
+}
+
+fn serials_on(lists: &[CertificateRevocationListDer<'_>]) -> BTreeSet<Serial> {
+    let mut serials = BTreeSet::new();
+    for (_, list) in lists.iter().filter_map(|list| x509_parser::parse_x509_crl(list).ok()) {
+        serials.extend(list.iter_revoked_certificates().map(|entry| Serial(entry.raw_serial().into())));
+    }
+    serials
 }
 
 /// AES-128 comes first, for the sake of its SHA-256: most processors have instructions for that, and not SHA-384.
@@ -123,11 +146,13 @@ fn verify(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer<'_>]) -> Re
 /// that is merely out of date or revoked is for the other end to turn away.
 fn check_own(sources: &Sources, verdict: Result<(), rustls::Error>) -> Result<(), TrustError> {
     match verdict {
-        Ok(())
-        | Err(rustls::Error::InvalidCertificate(
-            Flaw::ExpiredContext { .. } | Flaw::NotValidYetContext { .. } | Flaw::Revoked,
-        )) => Ok(()),
+        Ok(()) | Err(rustls::Error::InvalidCertificate(Flaw::ExpiredContext { .. } | Flaw::Revoked)) => {
+            Ok(())
+        }
         Err(error @ rustls::Error::InvalidCertRevocationList(_)) => Err(sources.revoked.unusable(error)),
+        Err(rustls::Error::InvalidCertificate(Flaw::Other(flaw))) if flaw.0.is::<LongChain>() => {
+            Err(sources.holder.unusable(flaw))
+        }
         Err(error) => {
             Err(sources.holder.unusable(format!("authorities.pem does not vouch for it ({error})")))
         }

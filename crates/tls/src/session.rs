@@ -14,6 +14,9 @@ use crate::{Certificate, Credentials, FrameKeys, GatewayKeys, Identity, Peer, Se
 /// Space for a chain of several large RSA certificates. Ours take about 1 KiB.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
 
+/// More than the longest record. A peer that sends this much without one byte for us only takes time and memory.
+const MAX_BYTES_WITHOUT_DATA: usize = 24 << 10;
+
 /// The most that is encrypted ahead of the socket.
 const MAX_ENCRYPTED_BYTES: usize = 256 << 10;
 
@@ -24,6 +27,8 @@ pub struct Session {
     stage: Stage,
     /// How many of the bytes that the caller has yet to be told of are already encrypted.
     encrypted: usize,
+    /// How many bytes have come since the last that brought any data.
+    without_data: usize,
     has_given_keys: bool,
 }
 
@@ -61,7 +66,7 @@ impl Session {
     fn new(mut tls: Connection, credentials: &Credentials, edition: u64, wanted: Option<Identity>) -> Self {
         tls.set_buffer_limit(None);
         let handshake = Handshake { credentials: credentials.clone(), edition, wanted, received_bytes: 0 };
-        Self { tls, stage: Stage::Shaking(handshake), encrypted: 0, has_given_keys: false }
+        Self { tls, stage: Stage::Shaking(handshake), encrypted: 0, without_data: 0, has_given_keys: false }
     }
 
     /// Goes on with the handshake until it is over (true) or the socket would block (false).
@@ -118,13 +123,16 @@ impl Session {
                 let count = plain.len();
                 each(plain);
                 reader.consume(count);
+                self.without_data = 0;
+            }
+            if self.without_data > MAX_BYTES_WITHOUT_DATA {
+                return Err(SessionError::NoData);
             }
             if bytes.is_empty() || outcome.is_err() {
                 return outcome;
             }
-            if self.tls.read_tls(&mut bytes)? == 0 {
-                return Err(closed().into());
-            }
+            let count @ 1.. = self.tls.read_tls(&mut bytes)? else { return Err(closed().into()) };
+            self.without_data += count;
             outcome = self.tls.process_new_packets().map(drop).map_err(SessionError::Tls);
         }
     }
@@ -181,7 +189,12 @@ impl Handshake {
             None => identity.cluster() == self.credentials.identity().cluster(),
         };
         let certificate = Certificate::parse(&chain[0]).filter(is_welcome).ok_or(SessionError::Stranger)?;
-        Ok(self.credentials.roll().enter(certificate, chain, self.edition))
+        // A peer can draw a handshake out, and rustls goes by the files as they were when it began.
+        let policy = self.credentials.policy();
+        if policy.edition != self.edition && !policy.accepts(chain) {
+            return Err(SessionError::Dismissed);
+        }
+        Ok(self.credentials.roll().enter(certificate, chain, policy.edition))
     }
 }
 

@@ -3,6 +3,7 @@
 mod changes;
 mod frames;
 mod gateways;
+mod hostile;
 mod own_authority;
 mod sessions;
 
