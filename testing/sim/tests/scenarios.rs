@@ -1,5 +1,6 @@
 //! Runs each file in `scenarios/` as a test: as it is, and with each fix that it names reverted.
 
+use std::ops::Range;
 use std::path::Path;
 use std::{env, fs};
 
@@ -19,6 +20,9 @@ fn main() {
     scripts.sort();
     let trials = scripts.into_iter().map(|path| {
         let name = path.file_stem().expect("a file has a name").to_string_lossy().into_owned();
+        let is_open = fs::read_to_string(&path)
+            .is_ok_and(|text| text.lines().any(|it| it.starts_with("expect-failure")));
+        let name = if is_open { format!("{name}-is-expected-to-fail") } else { name };
         Trial::test(name, move || check(&path))
     });
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
@@ -35,6 +39,9 @@ fn check(path: &Path) -> Result<(), Failed> {
         Some(seed) => (seed..seed + 1, Trace::Events),
         None => (0..number_in("SCENARIO_SEEDS").unwrap_or(SEEDS), Trace::Off),
     };
+    if let Some(check) = script.expected_failure() {
+        return demand_failure(&script, check, seeds, trace);
+    }
     for seed in seeds.clone() {
         let actual = transcribe(&script, seed, trace)?;
         if seed == seeds.start && env::var_os("SCENARIO_REWRITE").is_some() {
@@ -46,6 +53,23 @@ fn check(path: &Path) -> Result<(), Failed> {
         }
     }
     Ok(())
+}
+
+/// An open bug must still show, so that its mark goes with its fix. The mark excuses no other check.
+fn demand_failure(script: &Script, check: &str, seeds: Range<u64>, trace: Trace) -> Result<(), Failed> {
+    let failures: Vec<_> = seeds.filter_map(|seed| Some((seed, script.run(seed, trace).failure?))).collect();
+    for (seed, (command, failure)) in &failures {
+        let what = format!("seed {seed} fails at `{command}`: {failure}");
+        if format!("{:?}", failure.check) != check {
+            return Err(what.into());
+        }
+        println!("as expected, {what}");
+    }
+    if failures.is_empty() {
+        Err("every seed passes; remove the `expect-failure` line".into())
+    } else {
+        Ok(())
+    }
 }
 
 /// The file as this seed would have it. A rewrite can accept neither a failure nor a bug that gets through.

@@ -13,6 +13,8 @@ pub enum Line {
     Cluster(Setup),
     /// The script must fail with this `types::planted::Bug` in place.
     Revert { bug: String },
+    /// The script shows a bug that is still open, and must fail this `Check` with some seed.
+    ExpectFailure { check: String },
     #[command(flatten)]
     Step(Command),
 }

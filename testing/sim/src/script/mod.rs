@@ -27,6 +27,7 @@ pub struct Script {
     setup: Setup,
     steps: Vec<(usize, Command)>,
     reverts: Vec<(usize, String)>,
+    expected_failure: Option<String>,
 }
 
 /// How one run of a script went.
@@ -43,6 +44,7 @@ impl Script {
         let lines: Vec<_> =
             text.lines().filter(|line| !line.starts_with(TRANSCRIPT_MARK)).map(str::to_owned).collect();
         let (mut setup, mut steps, mut reverts) = (None, Vec::new(), Vec::new());
+        let mut expected_failure = None;
         for (index, line) in lines.iter().enumerate() {
             if line.is_empty() || line.starts_with('#') {
                 continue;
@@ -50,11 +52,17 @@ impl Script {
             match Line::try_parse_from(line.split_whitespace()).map_err(|why| format!("`{line}`: {why}"))? {
                 Line::Cluster(cluster) => setup = Some(cluster),
                 Line::Revert { bug } => reverts.push((index, bug)),
+                Line::ExpectFailure { check } => expected_failure = Some(check),
                 Line::Step(command) => steps.push((index, command)),
             }
         }
         let setup = setup.ok_or("a script begins with a `cluster` line")?;
-        Ok(Self { lines, setup, steps, reverts })
+        Ok(Self { lines, setup, steps, reverts, expected_failure })
+    }
+
+    /// The name of the check that the script fails, if it shows a bug that is still open.
+    pub fn expected_failure(&self) -> Option<&str> {
+        self.expected_failure.as_deref()
     }
 
     /// The names of the planted bugs that the script must catch.

@@ -56,7 +56,7 @@ pub struct GatewayHost {
 
 pub struct Gateways {
     stations: Vec<GatewayHost>,
-    is_sending: bool,
+    pub(super) is_sending: bool,
     /// The requests that are on their way, or wait to be tried again, by purpose.
     unfinished: [usize; 3],
 }
