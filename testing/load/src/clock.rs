@@ -1,10 +1,17 @@
 //! The tool's one clock.
 
+use std::sync::LazyLock;
 use std::time::{Instant, SystemTime};
 
 use types::UnixTime;
 
-/// The monotonic clock, anchored once to Unix time, so that it never steps.
+/// The time by which this process's histories are dated. Whatever is compared with a history must go by it too, as the
+/// wall clock may have stepped.
+pub fn history_time() -> UnixTime {
+    Clock::new().now()
+}
+
+/// The monotonic clock, anchored to Unix time once in a process, so that it never steps.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     origin: Instant,
@@ -13,8 +20,11 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new() -> Self {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().expect("the host's clock is past 1970");
-        Self { origin: Instant::now(), origin_time: UnixTime(0) + since_1970 }
+        static ANCHORED: LazyLock<Clock> = LazyLock::new(|| {
+            let since_1970 = SystemTime::UNIX_EPOCH.elapsed().expect("the host's clock is past 1970");
+            Clock { origin: Instant::now(), origin_time: UnixTime(0) + since_1970 }
+        });
+        *ANCHORED
     }
 
     pub fn advanced_by(self, nanoseconds: i64) -> Self {

@@ -37,6 +37,7 @@ mod worker_pool;
 
 pub use accounts::profile;
 pub use audit::Audited;
+pub use clock::history_time;
 pub use history::{Exchange, Phase};
 pub use part::Part;
 pub use parts::{Checked, PartFigures, PartReport, Sharing};

@@ -45,6 +45,9 @@ fn every_node_logs_the_same_reason_for_an_epoch_even_one_that_slept_through_it()
     }
     let began = adoption(&r0s0, "r0s0, r1s0, r2s0", "the cluster started");
     [R1S0, R2S0].into_iter().for_each(|node| wait_for_line(&harness, node, &began));
+    // A node logs its epoch before its first heartbeat, and one that is frozen in between "did not begin it". An answer
+    // takes a frame from every member.
+    harness.decide("open --account 1 --balance 1").exits(0);
 
     harness.freeze(R2S0);
     let evicted = adoption(&r0s0, "r0s0, r1s0", "no frames from r2s0 (seen by r");
@@ -55,6 +58,7 @@ fn every_node_logs_the_same_reason_for_an_epoch_even_one_that_slept_through_it()
         wait_for_line(&harness, node, &admitted);
     }
 
+    harness.decide("balance --account 1").exits(0);
     harness.kill(R1S0);
     wait_for_line(&harness, R2S0, &adoption(&r0s0, "r0s0, r2s0", "no frames from r1s0"));
 }

@@ -3,14 +3,15 @@
 //! Only a skew counts, with its drift and jitter. A broken clock source does not, because the node corrects that itself.
 
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use check::ClockFault;
 use types::NodeId;
 use types::fault_injection::ClockFaults;
 
+/// By the histories' own clock. A step of the host's wall clock would move an excuse away from the requests that it is for.
 pub fn unix_nanos() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64)
+    load::history_time().0
 }
 
 /// How wrong one clock was, for a time.
