@@ -71,6 +71,42 @@ pub const SYSTEMD_ANALYZE: Program = Program {
     path: "usr/bin/systemd-analyze",
 };
 
+/// What the regression scripts call by name. The rest is on any machine that can build the project.
+pub const FOR_REGRESSIONS: [Program; 7] = [
+    ETCD,
+    Program {
+        name: "etcdctl",
+        variable: "CLOCKWORK_ETCDCTL",
+        fetch: Fetch::WithNeeds(&["etcd-client"]),
+        path: "usr/bin/etcdctl",
+    },
+    Program {
+        name: "faketime",
+        variable: "CLOCKWORK_FAKETIME",
+        fetch: Fetch::WithNeeds(&["faketime"]),
+        path: "usr/bin/faketime",
+    },
+    Program { name: "ip", variable: "CLOCKWORK_IP", fetch: Fetch::WithNeeds(&["iproute2"]), path: "bin/ip" },
+    Program {
+        name: "mkfs.ext4",
+        variable: "CLOCKWORK_MKFS_EXT4",
+        fetch: Fetch::WithNeeds(&["e2fsprogs"]),
+        path: "sbin/mkfs.ext4",
+    },
+    Program {
+        name: "nft",
+        variable: "CLOCKWORK_NFT",
+        fetch: Fetch::WithNeeds(&["nftables"]),
+        path: "usr/sbin/nft",
+    },
+    Program {
+        name: "strace",
+        variable: "CLOCKWORK_STRACE",
+        fetch: Fetch::WithNeeds(&["strace"]),
+        path: "usr/bin/strace",
+    },
+];
+
 /// Starts a program with the libraries, fonts and units that were unpacked beside it.
 const LAUNCHER: &str = r#"#!/bin/sh
 here=$(dirname "$0")
@@ -88,7 +124,8 @@ impl Program {
         let launcher = folder.join(name);
         let known = env::var_os(variable).into_iter().chain([name.into(), launcher.clone().into()]);
         let runs = |program: &OsString| {
-            Command::new(program).arg("--version").output().is_ok_and(|it| it.status.success())
+            let answers = |word| Command::new(program).arg(word).output().is_ok_and(|it| it.status.success());
+            ["--version", "-V", "version"].into_iter().any(answers)
         };
         if let Some(program) = known.into_iter().find(runs) {
             return Ok((variable, program));
@@ -96,7 +133,9 @@ impl Program {
         self.fetch
             .unpack(&folder)
             .with_context(|| format!("cannot fetch {name}; install it, or name it in {variable}"))?;
-        fs::write(&launcher, format!("{LAUNCHER}exec \"$here/{}\" \"$@\"\n", self.path))?;
+        // Newer releases have moved `bin` and `sbin` under `usr`.
+        let prefix = if folder.join(self.path).exists() { "" } else { "usr/" };
+        fs::write(&launcher, format!("{LAUNCHER}exec \"$here/{prefix}{}\" \"$@\"\n", self.path))?;
         fs::set_permissions(&launcher, fs::Permissions::from_mode(0o755))?;
         Ok((variable, launcher.into()))
     }
@@ -105,6 +144,19 @@ impl Program {
     pub fn folder(&self) -> PathBuf {
         root().join("target").join(self.name)
     }
+}
+
+/// Obtains `programs`, and lets `command` find them by their names.
+pub fn add_to_path(command: &mut Command, programs: &[Program]) -> anyhow::Result<()> {
+    let own = command.get_envs().find(|(name, _)| *name == "PATH").and_then(|(_, path)| path);
+    let usual = own.map(OsString::from).or_else(|| env::var_os("PATH")).unwrap_or_default();
+    let mut folders: Vec<_> = env::split_paths(&usual).collect();
+    for program in programs {
+        let found = PathBuf::from(program.obtain()?.1);
+        folders.extend(found.parent().filter(|_| found.is_absolute()).map(Path::to_owned));
+    }
+    command.env("PATH", env::join_paths(folders)?);
+    Ok(())
 }
 
 /// The archive from which pip can run, for a Python that comes without it.

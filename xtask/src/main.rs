@@ -4,6 +4,7 @@ mod debian;
 mod dependencies;
 mod fuzz;
 mod python;
+mod regressions;
 mod tally;
 mod test;
 
@@ -21,6 +22,8 @@ enum Task {
     Dependencies,
     /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian, PyPI and crates.io.
     Test(test::Args),
+    /// Runs the scripts that stage past and open bugs on real processes. It needs root.
+    Regressions(regressions::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
     #[command(disable_help_flag = true)]
     Sim {
@@ -43,6 +46,7 @@ fn main() -> anyhow::Result<ExitCode> {
     match Task::parse() {
         Task::Dependencies => dependencies::run(),
         Task::Test(args) => return Ok(test::run(&args).exit_code()),
+        Task::Regressions(args) => regressions::run(&args),
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }

@@ -1,7 +1,7 @@
 //! The Python in which our package, and clients that we did not write, are run against a cluster.
 
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
@@ -23,7 +23,8 @@ impl Python {
         let wanted = fs::read(root().join(REQUIREMENTS))?;
         if !python.program("python").exists() || fs::read(&installed).ok().as_ref() != Some(&wanted) {
             python.create()?;
-            finish(python.pip_install()?.arg("--requirement").arg(root().join(REQUIREMENTS)))
+            python
+                .install(&root().join(REQUIREMENTS))
                 .context("the tests need Python 3.11 or later; name one in CLOCKWORK_PYTHON")?;
             fs::write(installed, wanted)?;
         }
@@ -63,6 +64,11 @@ impl Python {
             command.env(variable, env::join_paths(folders.into_iter().chain(usual))?);
         }
         Ok(command)
+    }
+
+    /// Installs the packages that a file lists.
+    pub fn install(&self, requirements: &Path) -> anyhow::Result<()> {
+        finish(self.pip_install()?.arg("--requirement").arg(requirements))
     }
 
     /// Installs `clients/python` as a user would, but in the tests' profile, whose dependencies are mostly built.

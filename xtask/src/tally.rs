@@ -48,6 +48,10 @@ impl Tally {
         self.failed += 1;
     }
 
+    pub fn add_skipped(&mut self, count: u64) {
+        self.skipped += count;
+    }
+
     pub fn exit_code(&self) -> ExitCode {
         if self.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crate::python::Python;
 use crate::tally::Tally;
-use crate::{cargo, debian, finish, root};
+use crate::{cargo, debian, finish, regressions, root};
 
 /// The package whose tests start real processes.
 const BINARY: &str = "clockwork";
@@ -57,7 +57,8 @@ fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     tally.run(
         doc_tests.args(["test", "--doc", "--no-fail-fast", "--quiet"]).args(LIBRARIES).args(&args.filter),
     )?;
-    test_end_to_end(&python, args.filter.as_deref(), tally)
+    test_end_to_end(&python, args.filter.as_deref(), tally)?;
+    regressions::show_open_bugs(args.filter.as_deref(), tally)
 }
 
 /// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`. A machine that lacks nextest
