@@ -22,7 +22,7 @@ use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
 use tls::{Credentials, TrustError};
 use types::{
-    ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, Grid, HashKey, ShardId, UnixTime,
+    ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, Grid, HashKey, MachineTime, ShardId,
 };
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
@@ -82,15 +82,18 @@ pub trait Arbiter: Send {
 pub struct Report {
     /// The shard's configuration, unless it is missing.
     pub configuration: Option<Configuration>,
-    /// A time that the wall clock of the machine that replied had reached.
-    pub clock: UnixTime,
+    /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
+    pub clocks: Vec<MachineTime>,
     /// The built-in arbiter's process.
     pub pid: Option<u32>,
 }
 
 impl From<Report> for ArbiterReply {
-    fn from(Report { configuration, clock, .. }: Report) -> Self {
-        configuration.map_or(Self::Missing { clock }, |configuration| Self::Current { configuration, clock })
+    fn from(Report { configuration, clocks, .. }: Report) -> Self {
+        match configuration {
+            Some(configuration) => Self::Current { configuration, clocks },
+            None => Self::Missing { clocks },
+        }
     }
 }
 
@@ -98,7 +101,7 @@ impl From<Report> for ArbiterReply {
 /// own, and no use for `credentials`.
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
     match &cluster.arbiter.backend {
-        Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster.id, address, credentials)),
+        Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster, address, credentials)),
         Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, config)),
     }
 }

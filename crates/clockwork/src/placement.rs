@@ -163,10 +163,6 @@ impl<'a> Placement<'a> {
             (!beside.is_empty() && machines.len() == 3 && grid.replicas > 2).then(|| {
                 format!("etcd shares machines with {beside}, so losing two could stop the cluster; give it its own")
             }),
-            // Rule 5 takes the clock of whichever member replied for a witness apart from the replicas.
-            (!beside.is_empty() && machines.len() >= 3).then(|| {
-                format!("etcd shares machines with {beside}, so one wrong clock would count twice, and could expire holds early; give it its own")
-            }),
             is_crowded.then(|| "members of etcd share a machine; move them apart".to_owned()),
         ];
         warnings.into_iter().flatten().collect()

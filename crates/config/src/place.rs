@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use types::{Digest, MemberId, NodeId, Place};
 
-use crate::Cluster;
+use crate::{Address, Cluster};
 
 impl Cluster {
     /// The folder of `member` in the `data_dir` of `process`. A node's home replica has that folder itself, and every other
@@ -32,15 +32,46 @@ impl Cluster {
     /// change to the file disturbs, and hosts are compared as they are written, since name servers may disagree.
     pub fn place_of(&self, process: NodeId) -> Place {
         let config = self.node(process);
-        let number = |name: &str| Digest::default().then(name.as_bytes()).0;
         let (host, is_stand_in) = (config.frames.host(), config.frames.is_loopback());
         // On loopback there is only one machine, and each process stands in for one of its own.
         let machine = config.machine.as_deref().unwrap_or(if is_stand_in { &config.name } else { host });
-        let is_here = |address: &&crate::Address| [host, machine].contains(&address.host());
+        let is_here = |address: &&Address| [host, machine].contains(&address.host());
         Place {
             machine: number(machine) as u32,
             zone: number(&config.zone) as u16,
             is_with_arbiter: !is_stand_in && self.arbiter.addresses().iter().all(is_here),
         }
     }
+
+    /// The machine of the arbiter, or of each member of etcd, as [`Place`] numbers them. A clock counts once for each
+    /// machine (Rule 5).
+    pub fn arbiter_machines(&self) -> Vec<u32> {
+        let names = self.arbiter.etcd().map(|etcd| etcd.members.iter().map(|member| &*member.name).collect());
+        let machines = self.arbiter.addresses().into_iter().zip(names.unwrap_or(vec!["arbiter"]));
+        let machines: Vec<_> = machines.map(|(address, name)| self.machine_at(address, name)).collect();
+        // A shard that has only one machine, with the arbiter on it, could otherwise never serve.
+        let is_beside = |process| machines.iter().all(|&it| it == self.place_of(process).machine);
+        let is_confined =
+            |shard| (self.grid.replicas_of(shard) | self.grid.spare_ids()).iter().all(is_beside);
+        if self.grid.shard_ids().any(is_confined) {
+            machines.iter().map(|it| !it).collect()
+        } else {
+            machines
+        }
+    }
+
+    /// The machine of a process that is no node, and listens at `address`.
+    fn machine_at(&self, address: &Address, name: &str) -> u32 {
+        if address.is_loopback() {
+            return number(name) as u32;
+        }
+        let is_there =
+            |&process: &NodeId| self.node(process).addresses().any(|(_, it)| it.host() == address.host());
+        let neighbour = (self.grid.nodes() | self.grid.spare_ids()).iter().find(is_there);
+        neighbour.map_or(number(address.host()) as u32, |process| self.place_of(process).machine)
+    }
+}
+
+fn number(name: &str) -> u64 {
+    Digest::default().then(name.as_bytes()).0
 }

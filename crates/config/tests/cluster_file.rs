@@ -205,6 +205,22 @@ fn a_witness_s_log_lasts_until_a_replica_is_given_up_although_every_slot_takes_a
 }
 
 #[test]
+fn the_arbiter_has_the_machine_of_a_process_on_its_host() {
+    let beside = |draft: Draft| {
+        let cluster = meaning(&draft);
+        let is_beside = |machine| cluster.place_of(cluster.find("spare0").unwrap()).machine == machine;
+        cluster.arbiter_machines().into_iter().map(is_beside).collect::<Vec<_>>()
+    };
+    let shared = || with_spares(1, |name| if name == "spare0" { "c" } else { "a" });
+    assert_eq!(beside(shared()), [true]);
+    assert_eq!(beside(shared().with(&[Override::new("spares.spare0.machine", "rack-7")])), [true]);
+    let urls = ["https://d:2379", "https://c:2379", "https://e:2379"].map(|url| url.parse().unwrap());
+    assert_eq!(beside(shared().with_etcd(&urls)), [false, true, false]);
+    // With one machine in all there would never be a second clock.
+    assert_eq!(beside(with_spares(1, |_| "c")), [false]);
+}
+
+#[test]
 fn processes_share_a_machine_if_they_share_a_host_other_than_loopback_or_say_so() {
     let places = |draft: Draft| {
         let cluster = meaning(&draft);

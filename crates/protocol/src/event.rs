@@ -210,6 +210,17 @@ pub enum Stuck {
     },
 }
 
+/// Whose wall clock forbids a leap of ledger time (Rule 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Contradictor {
+    /// A node's or a spare's.
+    #[error("the clock of {0}")]
+    Process(Names),
+    /// The arbiter's, or that of a member of etcd.
+    #[error("the arbiter's clock")]
+    Arbiter,
+}
+
 /// What two replicas disagreed about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Disagreement {
@@ -245,6 +256,10 @@ pub enum Event {
     Proposed { epoch: Epoch, members: Names, cold: bool },
     #[error("cannot change epoch yet: {0}")]
     Stuck(Stuck),
+    #[error(
+        "refusing requests: most clocks would make ledger time leap, but {clock} is {seconds} s behind them; set the wrong ones right"
+    )]
+    TimeContradicted { clock: Contradictor, seconds: u64 },
     #[error("adopted epoch {epoch}")]
     Adopted { epoch: Epoch, members: Names, reason: String },
     #[error("serving in epoch {epoch} with {members}")]

@@ -34,7 +34,9 @@ mod status;
 mod timing;
 pub mod transport;
 
-pub use event::{Cause, Disagreement, Drain, DrainBlocker, Event, Fatal, Names, Reason, Stuck, Unhealthy};
+pub use event::{
+    Cause, Contradictor, Disagreement, Drain, DrainBlocker, Event, Fatal, Names, Reason, Stuck, Unhealthy,
+};
 pub use io::{
     Action, BackupReadRequest, CallId, Config, LogRange, Now, PeerRequest, TransferReply, TransferRequest,
 };

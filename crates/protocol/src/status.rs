@@ -56,6 +56,8 @@ pub struct Status {
     pub ledger_time: UnixTime,
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
     pub lead_nanos: i64,
+    /// The clock that forbids a leap of ledger time, while the node refuses requests for that reason.
+    pub contradictor: Option<crate::Contradictor>,
     /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).
     pub skew_nanos: i64,
     /// Why the others should do without it, if they can.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, Grid, HashKey, Incarnation, Point, ReplicaId, ReplicaSet, Schedule, Settings, ShardId,
-    ShardMap, Slot, UnixTime,
+    ClusterId, Epoch, Grid, HashKey, Incarnation, MachineTime, Point, ReplicaId, ReplicaSet, Schedule,
+    Settings, ShardId, ShardMap, Slot,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -174,14 +174,24 @@ pub enum ArbiterReply {
     Current {
         /// The configuration.
         configuration: Configuration,
-        /// A time that the wall clock of the arbiter's machine had reached. It may be rounded down to a whole second.
-        clock: UnixTime,
+        /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
+        clocks: Vec<MachineTime>,
     },
     /// The arbiter has no configuration: `init` was never run, or the configuration was lost.
     Missing {
         /// As above. A lone survivor needs it to go on (Rule 5).
-        clock: UnixTime,
+        clocks: Vec<MachineTime>,
     },
     /// No reply came. A swap may still have happened, or may happen later.
     Unreachable,
+}
+
+impl ArbiterReply {
+    /// The wall clocks that came with it.
+    pub fn clocks(&self) -> &[MachineTime] {
+        match self {
+            Self::Current { clocks, .. } | Self::Missing { clocks } => clocks,
+            Self::Unreachable => &[],
+        }
+    }
 }

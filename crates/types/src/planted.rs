@@ -24,6 +24,18 @@ pub enum Bug {
     ConfirmBeyondLimit,
     /// Rule 5: a member whose slot clock was set back waits for the slots that it has closed.
     WaitForClosedSlots,
+    /// Rule 5: the arbiter's clock counts as a machine of its own, wherever it runs.
+    CountArbitersMachineTwice,
+    /// Rule 5: most clocks are enough for a leap of ledger time.
+    LeapOnMajority,
+    /// Rule 5: a leap is measured from the last commit, so small ones do not add up.
+    ForgetSmallLeaps,
+    /// Rule 5: a clock that is behind the ledger has as much say as any other.
+    HeedClockBehindLedger,
+    /// Rule 5: a node that joins an idle shard takes the time since the last entry for a leap.
+    KeepOwnSteadyTime,
+    /// Rule 5: a witness never asks the arbiter for the time.
+    WitnessNeverAsksTime,
     /// Rule 6: joiners alone may make up a shard's new replicas.
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.

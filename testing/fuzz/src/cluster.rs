@@ -228,12 +228,17 @@ impl Cluster {
 
     fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
         let Some(stored) = self.configurations.get_mut(request.shard().index()) else {
-            return ArbiterReply::Missing { clock: self.now.wall };
+            return ArbiterReply::Missing {
+                clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
+            };
         };
         if let Some(next) = arbiter::decide(stored, request) {
             *stored = next.clone();
         }
-        let reply = ArbiterReply::Current { configuration: stored.clone(), clock: self.now.wall };
+        let reply = ArbiterReply::Current {
+            configuration: stored.clone(),
+            clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
+        };
         match self.edits_for(Channel::Arbiter) {
             Some(edits) => edited_message(&reply, &edits).unwrap_or(ArbiterReply::Unreachable),
             None => reply,

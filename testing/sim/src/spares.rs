@@ -21,12 +21,19 @@ pub struct Spares {
     pub are_in_every_zone: bool,
     /// A spare that can be a witness, but is too small to become a replica.
     pub without_room: Option<NodeId>,
+    /// The process whose machine the arbiter shares.
+    pub arbiters_host: Option<NodeId>,
 }
 
 impl Spares {
     /// A machine is named after its first process.
     pub fn machine_of(self, process: NodeId) -> NodeId {
         self.lodger.filter(|&(spare, _)| spare == process).map_or(process, |(_, host)| host)
+    }
+
+    /// The arbiter's, as [`Place`] numbers machines.
+    pub fn arbiters_machine(self) -> u32 {
+        self.arbiters_host.map_or(u32::MAX, |host| self.machine_of(host).0.into())
     }
 
     /// All that run on the same machine as `process`.
@@ -41,7 +48,11 @@ impl Spares {
             Some(_) => arbiters_zone,
             None => grid.home_of(machine).0.into(),
         };
-        Place { machine: machine.0.into(), zone, is_with_arbiter: false }
+        Place {
+            machine: machine.0.into(),
+            zone,
+            is_with_arbiter: self.arbiters_machine() == u32::from(machine.0),
+        }
     }
 }
 

@@ -129,7 +129,7 @@ impl Folder {
     }
 
     fn report_on(&self, call: &Call) -> Result<Report, ArbiterError> {
-        Ok(Report { configuration: self.handle(call)?.configuration, clock: wall_clock(), pid: None })
+        Ok(Report { configuration: self.handle(call)?.configuration, clocks: Vec::new(), pid: None })
     }
 }
 

@@ -9,6 +9,7 @@ use std::{io, thread};
 use config::EtcdUrl;
 use net::{NetError, TimedStream};
 use tls::{EtcdCredentials, EtcdFiles};
+use types::UnixTime;
 
 use super::MemberError;
 use super::http::{Response, Stream};
@@ -46,6 +47,8 @@ struct Kept {
     route: Option<Route>,
     /// The longest idle first.
     streams: VecDeque<Stream>,
+    /// The member's wall clock in its last response, and when that was asked for.
+    date: Option<(UnixTime, Instant)>,
 }
 
 pub(super) struct Member {
@@ -82,6 +85,11 @@ impl Member {
         })
     }
 
+    /// The member's wall clock in its last response, and how old that is at most.
+    pub fn last_date(&self) -> Option<(UnixTime, Duration)> {
+        self.kept().date.map(|(date, asked_at)| (date, asked_at.elapsed()))
+    }
+
     /// Starts a thread that keeps streams open and tried, and takes up a new address or certificate, for as long
     /// as the member has another owner.
     pub fn keep_warm(self: &Arc<Self>, nodes: usize) -> io::Result<()> {
@@ -114,8 +122,10 @@ impl Member {
         body: &str,
         deadline: Instant,
     ) -> Result<Response, MemberError> {
+        let asked_at = Instant::now();
         let response = stream.post(&format!("{}{path}", self.url), body, deadline)?;
-        let streams = &mut self.kept().streams;
+        let Kept { streams, date, .. } = &mut *self.kept();
+        *date = Some((response.date, asked_at));
         if streams.len() < KEPT_STREAMS {
             streams.push_back(stream);
         }

@@ -27,7 +27,7 @@ pub use member::MemberStatus;
 use net::NetError;
 use tls::TrustError;
 pub use transaction::Key;
-use types::{ArbiterRequest, ClusterId, Configuration, UnixTime};
+use types::{ArbiterRequest, ClusterId, Configuration, MachineTime, UnixTime};
 
 use self::http::Response;
 use self::member::Member;
@@ -92,6 +92,8 @@ pub(crate) struct Etcd {
     /// Whether all members have been seen to be of one etcd.
     is_surveyed: bool,
     members: Vec<Arc<Member>>,
+    /// The machine of each.
+    machines: Vec<u32>,
     /// The member that replied last, which is asked first.
     preferred: usize,
     pace: Pace,
@@ -109,6 +111,7 @@ impl Etcd {
             nodes: cluster.grid.size(),
             is_surveyed: false,
             members: members.collect(),
+            machines: cluster.arbiter_machines(),
             preferred: 0,
             pace: Pace::new(Instant::now(), cluster.grid.size()),
         }
@@ -129,7 +132,7 @@ impl Etcd {
                     Ok((value, clock)) => {
                         self.preferred = index;
                         let configuration = value.map(|value| key.configuration_in(&value)).transpose()?;
-                        return Ok(Report { configuration, clock, pid: None });
+                        return Ok(Report { configuration, clocks: self.clocks(index, clock), pid: None });
                     }
                     Err(error) => failures[index] = error,
                 }
@@ -143,6 +146,16 @@ impl Etcd {
         let failures = self.config.members.iter().zip(failures);
         let failures: Vec<_> = failures.map(|(member, error)| format!("{}: {error}", member.url)).collect();
         Err(ArbiterError::EtcdUnreachable(failures.join("; ")))
+    }
+
+    /// The `time` of the member that has `replied`, and what the others last said when their streams were tried.
+    fn clocks(&self, replied: usize, time: UnixTime) -> Vec<MachineTime> {
+        let others = (0..self.members.len()).filter(|&index| index != replied).filter_map(|index| {
+            let (time, age) = self.members[index].last_date()?;
+            Some(MachineTime { machine: self.machines[index], time, age })
+        });
+        let recent = others.filter(|clock| clock.age <= MachineTime::MAX_AGE);
+        [MachineTime::fresh(self.machines[replied], time)].into_iter().chain(recent).collect()
     }
 
     /// Each attempt has a thread, which ends with the call's deadline unless a name server or a disk hangs.

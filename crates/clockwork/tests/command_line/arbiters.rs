@@ -173,6 +173,6 @@ on_both_backends! {
     fn its_clock_is_never_ahead_and_at_most_a_second_behind(_, cluster) {
         let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
         let (before, report) = eventually("a reply", || Some((now(), connect(cluster, "r0s0").report(ShardId(0)).ok()?)));
-        assert!(before <= report.clock + Duration::from_secs(1) && report.clock <= now());
+        assert!(before <= report.clocks[0].time + Duration::from_secs(1) && report.clocks[0].time <= now());
     }
 }

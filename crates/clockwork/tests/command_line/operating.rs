@@ -114,7 +114,7 @@ fn init_warns_of_processes_that_would_fail_together() {
 }
 
 #[test]
-fn init_warns_of_a_member_of_etcd_that_would_vouch_for_its_own_machines_clock() {
+fn init_has_no_warning_for_a_member_of_etcd_beside_a_node_as_its_clock_counts_once() {
     let warnings = |members: [u8; 3]| {
         let folder = tempfile::tempdir().unwrap();
         let urls = members.map(|host| format!("https://192.0.2.{host}:2379")).join(",");
@@ -126,7 +126,7 @@ fn init_warns_of_a_member_of_etcd_that_would_vouch_for_its_own_machines_clock() 
         .stderr
     };
     assert_eq!(warnings([7, 8, 9]), "");
-    assert!(warnings([2, 8, 9]).contains("r1s0, so one wrong clock would count twice"));
+    assert_eq!(warnings([2, 8, 9]), "");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! included. So two questions are kept apart:
 //!
 //! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
-//!   else. Safety rests on this alone.
+//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap.
 //! - *How late is it?* [`SlotClock`] answers from the same readings, carried forward by the local monotonic clock.
 //!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
 //!
@@ -12,12 +12,14 @@
 
 mod peer_clock;
 mod slot_clock;
+mod steady_time;
 mod wall_clocks;
 
 use std::time::Duration;
 
 pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use slot_clock::{SlotClock, Voters};
+pub(crate) use steady_time::{MAX_LEAP, SteadyTime};
 use types::{Moment, NodeId, ShardId, UnixTime};
 pub(crate) use wall_clocks::WallClocks;
 

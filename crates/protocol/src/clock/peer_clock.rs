@@ -65,6 +65,7 @@ pub struct PeerClock {
     slot_clock: Option<Reading>,
     /// How far its slot clock is from its own wall clock.
     wall_error: u64,
+    steady_time: Option<UnixTime>,
     /// See [`Clocks::lag`]: in this window, and in the one before.
     lags: [Option<i64>; 2],
     delay: Delay,
@@ -83,6 +84,7 @@ impl PeerClock {
         wall: None,
         slot_clock: None,
         wall_error: 0,
+        steady_time: None,
         lags: [None; 2],
         delay: Delay::UNKNOWN,
         windows_measured: 0,
@@ -96,6 +98,7 @@ impl PeerClock {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
         self.wall_error = theirs.reading.0.abs_diff(theirs.wall.0);
+        self.steady_time = theirs.steady_time();
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
             self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: UNKNOWN_AGE });
             self.slot_clock = None;
@@ -163,6 +166,10 @@ impl PeerClock {
 
     pub fn slot_clock(&self) -> Option<Reading> {
         self.slot_clock
+    }
+
+    pub fn steady_time(&self) -> Option<UnixTime> {
+        self.steady_time
     }
 
     pub fn wall_error(&self) -> u64 {

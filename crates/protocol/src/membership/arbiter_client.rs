@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Moment, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, MachineTime, Moment, UnixTime};
 
 use crate::clock::Reading;
 use crate::context::Context;
@@ -21,10 +21,10 @@ enum Health {
     Amnesic,
 }
 
-/// The arbiter's wall clock.
-#[derive(Clone, Copy)]
+/// The arbiter's wall clocks.
 struct ArbiterClock {
-    reading: Reading,
+    /// With their machines. The first is of the one that replied.
+    readings: Vec<(u32, Reading)>,
     came_at: Moment,
     /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
     asked_at: UnixTime,
@@ -53,14 +53,19 @@ impl ArbiterClient {
         self.has_seen_configuration
     }
 
-    /// The arbiter's wall clock, if this node has run for less than `span` since it was heard.
-    pub fn wall_within(&self, cx: &Context, span: Duration) -> Option<Reading> {
-        self.clock.filter(|clock| cx.since(clock.came_at) < span).map(|clock| clock.reading)
+    /// The arbiter's wall clocks with their machines, and when they came. The first is of the machine that replied.
+    pub fn latest_walls(&self) -> Option<(Moment, &[(u32, Reading)])> {
+        self.clock.as_ref().map(|clock| (clock.came_at, &clock.readings[..]))
+    }
+
+    /// Those clocks, if this node has run for less than `span` since they were heard.
+    pub fn walls_within(&self, cx: &Context, span: Duration) -> &[(u32, Reading)] {
+        self.latest_walls().filter(|&(came_at, _)| cx.since(came_at) < span).map_or(&[], |(_, walls)| walls)
     }
 
     /// Whether that reading was asked for within `span`, with no longer pause or step of the clock since.
     pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
-        self.clock.is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
+        self.clock.as_ref().is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
     }
 
     /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
@@ -101,11 +106,15 @@ impl ArbiterClient {
         if std::mem::take(&mut self.discards_reply) {
             return None;
         }
-        if let ArbiterReply::Current { clock: time, .. } | ArbiterReply::Missing { clock: time } = reply {
-            let may_be_rounded = u128::from(time.0).is_multiple_of(CLOCK_ROUNDING.as_nanos());
-            let uncertainty = (now.monotonic - began) + CLOCK_ROUNDING * u32::from(may_be_rounded);
-            let reading = Reading { time, heard_at: now.monotonic, uncertainty };
-            self.clock = Some(ArbiterClock { reading, came_at: cx.awake, asked_at });
+        if let clocks @ [_, ..] = reply.clocks() {
+            let reading = |&MachineTime { machine, time, age }| {
+                let may_be_rounded = u128::from(time.0).is_multiple_of(CLOCK_ROUNDING.as_nanos());
+                let rounding = CLOCK_ROUNDING * u32::from(may_be_rounded);
+                let uncertainty = (now.monotonic - began) + age.min(MachineTime::MAX_AGE) + rounding;
+                (machine, Reading { time, heard_at: now.monotonic, uncertainty })
+            };
+            let readings = clocks.iter().map(reading).collect();
+            self.clock = Some(ArbiterClock { readings, came_at: cx.awake, asked_at });
         }
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, configuration) = match (reply, request) {

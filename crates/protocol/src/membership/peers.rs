@@ -176,6 +176,11 @@ impl Peers {
         self.peer(node)?.clock.wall()
     }
 
+    /// The steady time of a member that is alive.
+    pub fn steady_time_of(&self, node: ReplicaId) -> Option<UnixTime> {
+        self.peer(node)?.clock.steady_time()
+    }
+
     /// The slot clock of a node that is alive, and whether that is a member of `epoch` or a later one.
     pub fn slot_clock_of(&self, node: ReplicaId, epoch: Epoch) -> Option<(Reading, bool)> {
         let Peer { heard, clock, .. } = self.peer(node)?;

@@ -148,8 +148,10 @@ impl Node {
             wall: now.wall,
             steered: self.time_for_others(now),
             reading: self.clock_reading(now),
+            steady_lag: None,
             lag: self.peers.lag_of(to),
-        };
+        }
+        .with_steady_time(self.steady.time().filter(|_| self.is_member()));
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
         Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false }
     }

@@ -12,15 +12,18 @@ mod standby;
 mod tests;
 mod time;
 mod transfers;
+mod wall_clocks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
-use types::{Configuration, Entry, Epoch, MemberId, Moment, NodeId, ReplicaId, ReplicaSet, ShardId, Slot};
+use types::{
+    Configuration, Entry, Epoch, MemberId, Moment, NodeId, ReplicaId, ReplicaSet, ShardId, Slot, UnixTime,
+};
 
-use crate::clock::{SlotClock, Vote, WallClocks};
+use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
 use crate::context::Context;
 use crate::membership::arbiter_client::ArbiterClient;
 use crate::membership::failure_detector::Evidence;
@@ -38,10 +41,10 @@ use crate::transport::MIN_DATAGRAM_BYTES;
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
 use crate::transport::session::ShardView;
-use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Reply, Timing};
+use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
 use routers::RouterPeer;
 use standby::Leaving;
-use time::Machine;
+use wall_clocks::Reader;
 
 /// What a node has of its shard.
 enum ShardState {
@@ -97,7 +100,18 @@ pub struct Node {
     clock: SlotClock,
     /// When two machines' wall clocks were first heard, and so the slot clock could be set.
     clock_set_at: Option<Moment>,
-    wall_clocks: WallClocks<Machine>,
+    /// Those that count toward the majority, by machine.
+    wall_clocks: WallClocks<u32>,
+    steady: SteadyTime<Reader>,
+    /// When that was last moved on, by the monotonic clock.
+    watched_at: Moment,
+    /// The latest time that a slot may have, as far as leaps go.
+    leap_limit: Option<UnixTime>,
+    /// Since when the time has been a step beyond the steady time.
+    stepped_at: Option<Moment>,
+    /// Since when a clock has forbidden a leap, and whose that is once it has lasted.
+    held_back_at: Option<Moment>,
+    contradictor: Option<Contradictor>,
     /// Since when its own wall clock has said that ledger time is far behind.
     time_doubted_at: Option<Moment>,
     arbiter_client: ArbiterClient,
@@ -158,6 +172,12 @@ impl Node {
             clock: SlotClock::default(),
             clock_set_at: None,
             wall_clocks: WallClocks::new(),
+            steady: SteadyTime::new(),
+            watched_at: now.monotonic,
+            leap_limit: None,
+            stepped_at: None,
+            held_back_at: None,
+            contradictor: None,
             time_doubted_at: None,
             arbiter_client: ArbiterClient::default(),
             reconfiguration: Reconfiguration::default(),
@@ -412,12 +432,16 @@ impl Node {
     fn tick(&mut self, now: Now) {
         self.peers.tick(&self.cx, now, self.clock_reading(now));
         self.paths.due = self.paths.due | self.contacts();
+        self.watch_for_leaps(now);
         if self.peers.is_resting {
             self.next_tick = now.monotonic + self.cx.timing.rest;
             return;
         }
         let time = self.keep_time(now);
         if self.cx.is_witness() {
+            if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
+                self.ask_for_time(now, !self.is_within_limit(time));
+            }
             return;
         }
         self.maintain_feed();

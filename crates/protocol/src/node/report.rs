@@ -216,6 +216,7 @@ impl Node {
             durable: log.map_or_else(Point::default, |log| log.durable()),
             ledger_time: self.clock_reading(now),
             lead_nanos: self.lead_over_wall_clock(now),
+            contradictor: self.contradictor,
             skew_nanos: self.worst_skew(now),
             unhealthy: self.report.unhealthy,
             stuck: self.reconfiguration.stuck(),

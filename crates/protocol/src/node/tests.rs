@@ -2,8 +2,8 @@
 
 use storage::{Done, Recovery};
 use types::{
-    ArbiterReply, ClusterId, Configuration, Grid, HashKey, Moment, NodeId, Point, Settings, Slot, Tuning,
-    UnixTime,
+    ArbiterReply, ClusterId, Configuration, Grid, HashKey, MachineTime, Moment, NodeId, Point, Settings,
+    Slot, Tuning, UnixTime,
 };
 
 use super::Node;
@@ -38,7 +38,10 @@ fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_mes
     let genesis =
         Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), HashKey::new([7; 16]));
     let configuration = Configuration { first_slot: Slot(u64::MAX - 1), ..genesis };
-    node.handle_arbiter(NOW, ArbiterReply::Current { configuration, clock: NOW.wall });
+    node.handle_arbiter(
+        NOW,
+        ArbiterReply::Current { configuration, clocks: vec![MachineTime::fresh(9, NOW.wall)] },
+    );
     let mut actions = std::iter::from_fn(|| node.poll_action());
     assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleConfiguration { .. }))));
 }
@@ -61,7 +64,10 @@ fn a_lone_node_sets_its_slot_clock_by_its_own_wall_clock_if_a_rounded_reading_of
     let rounded = NOW.wall.0 / SECOND * SECOND;
     for (reading, expected) in [(rounded, NOW.wall.0), (rounded - 3 * SECOND, rounded - 3 * SECOND)] {
         let mut node = started(NodeId(0));
-        node.handle_arbiter(NOW, ArbiterReply::Missing { clock: UnixTime(reading) });
+        node.handle_arbiter(
+            NOW,
+            ArbiterReply::Missing { clocks: vec![MachineTime::fresh(9, UnixTime(reading))] },
+        );
         assert_eq!(node.schedule_time(NOW), UnixTime(expected));
     }
 }

@@ -1,7 +1,6 @@
-//! Connecting [the clocks](crate::clock) to a node: whose readings count, and when the arbiter is asked for its own.
+//! Connecting [the slot clock](crate::clock) to a node: whom it follows, and when it lets the node close slots.
 //!
-//! The limit of Rule 5 rests on the shard's own replicas and witnesses, which are on different machines. The arbiter is one more, asked
-//! only while the replicas' clocks are too few or disagree. The slot clock is steered across shards, since all share one
+//! The limit of Rule 5 comes from [`wall_clocks`](super::wall_clocks). The slot clock is steered across shards, since all share one
 //! schedule (Rule 14). Members' clocks have the say. While no member is heard, as when a cluster starts, all follow the
 //! first node that they hear. A new process listens for a while before it offers to be a member, so that shards whose
 //! wall clocks differ by many slots keep one time from their first answers on.
@@ -14,67 +13,20 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Moment, ReplicaId, ReplicaSet, Slot, UnixTime};
+use types::{Configuration, Moment, ReplicaId, Slot, UnixTime};
 
+use super::wall_clocks::RECENT_FOR;
 use super::{Node, Role, ShardState};
 use crate::clock::{Estimate, Reading, VOTERS, Vote, Voters, difference, shifted};
-use crate::membership::arbiter_client::CLOCK_ROUNDING;
 use crate::{Now, Timing};
 
 /// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
 const MAX_LAG: Duration = Duration::from_secs(5);
-/// How long a reading of the arbiter's clock counts as recent. If it was a second old when it came, that is still
-/// well within [`MAX_LAG`].
-const RECENT_FOR: Duration = Duration::from_secs(3);
-/// How often a node that needs the arbiter's clock asks, so that it has the next reading before the last runs out.
-const ASK_EVERY: Duration = Duration::from_millis(500);
 /// However wrong the clock layer makes the slot clock, the schedule stays this close to it. Steering cannot see that
 /// error, so a larger one would stop a lone survivor for good.
 const MAX_ERROR_NANOS: i64 = 1_000_000_000;
 
-/// Whose wall clock a reading is of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Machine {
-    /// That of a process, by its number as a replica.
-    Process(ReplicaId),
-    Arbiter,
-}
-
 impl Node {
-    /// Brings the evidence up to date with what has been heard, before anything is decided by it.
-    pub(super) fn hear_wall_clocks(&mut self, now: Now) {
-        let mut heard = ReplicaSet::EMPTY;
-        for node in self.timekeepers().iter() {
-            if let Some(reading) = self.wall_of(node, now) {
-                self.wall_clocks.hear(Machine::Process(node.as_replica()), reading);
-                heard = heard.with(node.as_replica());
-            }
-        }
-        let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
-        arbiters.into_iter().for_each(|reading| self.wall_clocks.hear(Machine::Arbiter, reading));
-        self.wall_clocks.forget_silent(|machine| match machine {
-            Machine::Process(replica) => !heard.contains(replica),
-            Machine::Arbiter => arbiters.is_none(),
-        });
-        if self.clock_set_at.is_none() {
-            // A reading that was rounded down to a second would set the slot clock back by the rest, and with it the order
-            // across shards. If that is all there is to go by, and this machine's clock fits it, that one is the better guess.
-            let walls = self.walls(now);
-            let is_rounded = heard.len() == 1 && arbiters.is_some_and(|it| it.uncertainty >= CLOCK_ROUNDING);
-            let is_own_better = is_rounded && walls.nearest(now.wall) == now.wall;
-            self.clock.set(now.monotonic, if is_own_better { now.wall } else { walls.earliest });
-            self.clock_set_at = self.wall_clocks.limit().map(|_| self.cx.awake);
-        }
-    }
-
-    /// Whose wall clocks count. A witness on the arbiter's machine would have that machine count twice.
-    fn timekeepers(&self) -> ReplicaSet {
-        let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, Configuration::member_set);
-        let is_apart = |node| self.peers.heard(node).is_some_and(|it| !it.report.place.is_with_arbiter);
-        let others = self.cx.replicas() | members.witnesses().filter(is_apart);
-        others.filter(|node| !node.is_witness() || !others.contains(node.as_replica())).with(self.cx.me())
-    }
-
     /// Whether it has yet to hear enough of the other shards' clocks to become a member.
     pub fn is_setting_clock(&self) -> bool {
         self.cx.grid().shards > 1
@@ -86,11 +38,6 @@ impl Node {
     /// Nobody should steer by a clock that rests on one machine's word.
     pub(super) fn time_for_others(&self, now: Now) -> Option<UnixTime> {
         self.clock_set_at.map(|_| self.clock.time(now.monotonic))
-    }
-
-    fn wall_of(&self, replica: ReplicaId, now: Now) -> Option<Reading> {
-        let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
-        if replica == self.cx.me() { Some(own) } else { self.peers.wall_of(replica) }
     }
 
     fn vote_of(&self, replica: ReplicaId, now: Now) -> Option<Vote> {
@@ -110,13 +57,8 @@ impl Node {
         self.other_clocks.extend(clocks.filter(|vote| vote.shard != shard));
     }
 
-    fn walls(&self, now: Now) -> Estimate {
+    pub(super) fn walls(&self, now: Now) -> Estimate {
         self.wall_clocks.estimate(now.monotonic).expect("a node always hears its own machine")
-    }
-
-    /// The latest time that a slot may have if it is to be closed or confirmed (Rule 5).
-    fn limit(&self) -> Option<UnixTime> {
-        if Bug::TrustOneClock.is_planted() { Some(UnixTime(u64::MAX)) } else { self.wall_clocks.limit() }
     }
 
     /// Whether the clock lets the epoch close slots, or soon will. A log may be ahead of a clock that was set back.
@@ -130,7 +72,7 @@ impl Node {
             > self.cx.timing.stall
     }
 
-    fn is_within_limit(&self, time: UnixTime) -> bool {
+    pub(super) fn is_within_limit(&self, time: UnixTime) -> bool {
         self.limit().is_some_and(|limit| time <= limit)
     }
 
@@ -221,18 +163,8 @@ impl Node {
         let is_doubted = self.is_far_behind(now, now.wall) && !Bug::CloseSlotsInDoubt.is_planted();
         self.time_doubted_at = is_doubted.then(|| self.time_doubted_at.unwrap_or(self.cx.awake));
         let is_allowed = self.is_within_limit(time);
-        let needs_arbiter = is_doubted || !is_allowed || !self.members_agree_on_time(now);
-        if needs_arbiter && !self.arbiter_client.has_told_time_within(now, ASK_EVERY) {
-            self.arbiter_client.read(&mut self.cx, Duration::ZERO);
-        }
+        self.ask_for_time(now, is_doubted || !is_allowed);
         is_allowed && self.time_doubted_at.is_none_or(|since| self.is_overruled(now, since))
-    }
-
-    /// Whether at least two machines are heard, and all their wall clocks agree with the slot clock.
-    fn members_agree_on_time(&self, now: Now) -> bool {
-        let mut walls = self.timekeepers().iter().filter_map(|replica| self.wall_of(replica, now));
-        let time = self.clock.time(now.monotonic);
-        walls.clone().count() >= 2 && walls.all(|wall| wall.estimate(now.monotonic).agrees_with(time))
     }
 
     fn is_far_behind(&self, now: Now, wall: UnixTime) -> bool {
@@ -243,9 +175,9 @@ impl Node {
     /// can dismiss it at once. Otherwise it stands until each peer has either spoken again or been given up.
     fn is_overruled(&self, now: Now, since: Moment) -> bool {
         let peers_have_spoken = self.cx.since(since) > self.cx.timing.crash * 2;
-        let arbiters = self.arbiter_client.wall_within(&self.cx, RECENT_FOR);
+        let arbiters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR).first();
         match arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR)) {
-            Some(wall) => {
+            Some((_, wall)) => {
                 peers_have_spoken || !self.is_far_behind(now, wall.estimate(now.monotonic).earliest)
             }
             None => peers_have_spoken && !self.arbiter_client.is_in_touch(),

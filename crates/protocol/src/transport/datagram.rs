@@ -6,6 +6,8 @@
 //!
 //! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use types::{
     ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, Place, Point, ReplicaId, ReplicaSet, ShardId,
@@ -16,12 +18,12 @@ use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
 
-const VERSION: u8 = 14;
+const VERSION: u8 = 15;
 
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
 /// The most that a datagram with a heartbeat needs besides its piece.
-pub const HEARTBEAT_OVERHEAD: usize = 476;
+pub const HEARTBEAT_OVERHEAD: usize = 478;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,9 +171,27 @@ pub struct Clocks {
     pub steered: Option<UnixTime>,
     /// Its slot clock as the schedule sees it, behind the clock layer.
     pub reading: UnixTime,
+    /// How far its steady time (Rule 5) is behind `steered`, if it is a member. A heartbeat has no space for the time itself.
+    pub steady_lag: Option<u8>,
     /// Over recent frames from this incarnation of the receiver, the least of (arrival by the sender's
     /// monotonic clock minus departure by the receiver's). The two directions add up to the round trip.
     pub lag: Option<(Incarnation, i64)>,
+}
+
+impl Clocks {
+    const STEADY_LAG_UNIT: Duration = Duration::from_millis(100);
+
+    /// The same with this steady time, or one that is a little earlier. One that lags too far to be told is left out.
+    pub(crate) fn with_steady_time(self, steady: Option<UnixTime>) -> Self {
+        let lag = self.steered.zip(steady).map(|(steered, steady)| steered - steady);
+        let units = lag.map(|lag| lag.as_nanos().div_ceil(Self::STEADY_LAG_UNIT.as_nanos()));
+        Self { steady_lag: units.and_then(|units| units.try_into().ok()), ..self }
+    }
+
+    pub(crate) fn steady_time(&self) -> Option<UnixTime> {
+        let lag = Self::STEADY_LAG_UNIT * self.steady_lag?.into();
+        Some(UnixTime(self.steered?.0.saturating_sub(lag.as_nanos() as u64)))
+    }
 }
 
 impl Header {
@@ -243,7 +263,14 @@ mod tests {
             can_replace: true,
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
-        let clocks = Clocks { monotonic: Moment(most), wall: time, steered: Some(time), reading: time, lag };
+        let clocks = Clocks {
+            monotonic: Moment(most),
+            wall: time,
+            steered: Some(time),
+            reading: time,
+            steady_lag: Some(u8::MAX),
+            lag,
+        };
         FrameHeader {
             cluster: ClusterId(most),
             shard: ShardId(u16::MAX),

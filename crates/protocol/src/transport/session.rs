@@ -328,6 +328,7 @@ impl Session {
             wait,
             link: self.link.state(),
             clocks: Clocks {
+                steady_lag: None,
                 monotonic: now.monotonic,
                 wall: now.wall,
                 steered: time,

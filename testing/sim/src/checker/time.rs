@@ -23,8 +23,8 @@ const SLACK_NANOS: i64 = 250_000_000;
 /// A sequencer that was paused puts new requests into as many of the slots that it missed.
 const SLOTS_FILLED_LATE: u32 = 8;
 
-/// The process that read a wall clock: a replica's, or else the arbiter.
-pub type Source = Option<(NodeId, Incarnation)>;
+/// The machine of a wall clock, and the process that read it: a replica's, or else the arbiter.
+pub type Source = (u32, Option<(NodeId, Incarnation)>);
 
 #[derive(Clone, Copy, Debug)]
 struct Heard {
@@ -47,7 +47,7 @@ impl HeardClocks {
 
     /// The greatest value that two machines have reached.
     fn by_two_machines<T: Copy + Ord>(&self, value: impl Fn(&Heard) -> T) -> Option<T> {
-        let values = self.0.iter().map(|(source, heard)| (value(heard), source.map(|(node, _)| node)));
+        let values = self.0.iter().map(|(&(machine, _), heard)| (value(heard), machine));
         let (_, foremost) = values.clone().max()?;
         values.filter(|&(_, machine)| machine != foremost).map(|(value, _)| value).max()
     }
@@ -114,6 +114,11 @@ impl LedgerTime {
     /// How far the latest slot was ahead.
     pub fn lead(&self) -> Duration {
         Duration::from_nanos(self.lead.max(0) as u64)
+    }
+
+    /// How far any slot has been ahead.
+    pub fn greatest_lead(&self) -> Duration {
+        Duration::from_nanos(self.greatest_lead.max(0) as u64)
     }
 
     /// The greatest lead of any slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.

@@ -102,6 +102,11 @@ pub enum ProcessEvent {
         millis: i64,
         nodes: Vec<String>,
     },
+    /// The same for the arbiter's machine.
+    StepArbitersClock {
+        #[arg(allow_negative_numbers = true)]
+        millis: i64,
+    },
     /// The machine's monotonic clock jumps forward, and its wall clock with it.
     JumpClocks { node: String, span: Duration },
 }
@@ -229,6 +234,8 @@ pub enum Forbidden {
     Unreachable,
     /// The slot clocks of two shards are further apart than the skew bound.
     Skew,
+    /// A slot has been closed that was further than this ahead of the true time.
+    Lead { over: Duration },
     /// A request is decided.
     Decisions,
     /// A gateway is told that a request was refused for want of service or is unknown, or waits longer than this for its answer.

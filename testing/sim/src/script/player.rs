@@ -154,9 +154,14 @@ impl<'a> Player<'a> {
             | StallAtEpochs { node, .. }
             | SlowLedger { node, .. }
             | JumpClocks { node, .. } => self.named(node),
+            StepArbitersClock { millis } => {
+                self.world.step_wall_clocks(NodeSet::EMPTY, millis * 1_000_000);
+                NodeSet::EMPTY
+            }
         };
         for node in nodes.iter() {
             match event {
+                StepArbitersClock { .. } => {}
                 Start { .. } => self.world.start(node),
                 Crash { .. } => self.world.stop(node, Death::PowerCut),
                 Destroy { .. } => self.world.destroy(node)?,
@@ -366,6 +371,10 @@ impl<'a> Player<'a> {
             Forbidden::Unreachable => demand!(world.all_serve(), Forbidden, "{}", world.describe()),
             // The checker sees every reading of every clock.
             Forbidden::Skew => {}
+            Forbidden::Lead { over } => {
+                let lead = world.checker.time.greatest_lead();
+                demand!(lead <= **over, Forbidden, "ledger time was {lead:?} ahead");
+            }
             Forbidden::Decisions => {
                 let bad = world.checker.at_nodes.attempts()[ban.attempts..].iter().find(|it| it.is_decided());
                 demand!(bad.is_none(), Forbidden, "{bad:?}");

@@ -28,6 +28,9 @@ pub struct Setup {
     /// The process whose machine `spare0` shares.
     #[arg(long)]
     spare_beside: Option<String>,
+    /// The process whose machine the arbiter shares, and with it the wall clock.
+    #[arg(long)]
+    arbiter_beside: Option<String>,
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
@@ -114,6 +117,7 @@ impl Setup {
             spares: Spares {
                 lodger: find(&self.spare_beside).map(|host| (NodeId::spare(0), host)),
                 without_room: find(&self.without_room),
+                arbiters_host: find(&self.arbiter_beside),
                 ..Spares::default()
             },
             settings,

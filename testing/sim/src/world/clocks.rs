@@ -8,6 +8,7 @@ use types::{ArbiterReply, Incarnation, MemberId, NodeId, UnixTime};
 
 use super::World;
 use super::host::{Host, Pid, Process};
+use crate::checker::Source;
 use crate::clock::lead;
 use crate::failure::{Step, demand};
 use crate::probe::Probe;
@@ -17,10 +18,10 @@ const JUMP_NANOS: i64 = 60_000_000_000;
 
 impl World {
     pub(super) fn note_own_clock(&mut self, pid: Pid, wall: UnixTime) {
-        let (now, source) = (self.now, (pid.node, Incarnation::default()));
+        let (now, source) = (self.now, self.source(pid.node, Incarnation::default()));
         let Process { core, parts, .. } = self.running(pid);
         for node in core.members() {
-            parts.entry(node.member()).or_default().heard.note(now, Some(source), 0, wall);
+            parts.entry(node.member()).or_default().heard.note(now, source, 0, wall);
         }
     }
 
@@ -28,9 +29,9 @@ impl World {
         if let Ok((Header::Frame(header), _)) = Header::decode(datagram)
             && let FrameHeader { shard, to, incarnation, number, heartbeat: Some(heartbeat), .. } = header
         {
-            let now = self.now;
+            let (now, source) = (self.now, self.source(from, incarnation));
             let heard = &mut self.running(pid).part(MemberId { shard, replica: to }).heard;
-            heard.note(now, Some((from, incarnation)), number, heartbeat.clocks.wall);
+            heard.note(now, source, number, heartbeat.clocks.wall);
         }
     }
 
@@ -46,10 +47,14 @@ impl World {
     }
 
     pub(super) fn note_arbiters_clock(&mut self, pid: Pid, member: MemberId, reply: &ArbiterReply) {
-        if let ArbiterReply::Current { clock, .. } | ArbiterReply::Missing { clock } = *reply {
-            let now = self.now;
-            self.running(pid).part(member).heard.note(now, None, 0, clock);
+        let now = self.now;
+        for clock in reply.clocks() {
+            self.running(pid).part(member).heard.note(now, (clock.machine, None), 0, clock.time);
         }
+    }
+
+    fn source(&self, process: NodeId, incarnation: Incarnation) -> Source {
+        (self.parameters.spares.machine_of(process).0.into(), Some((process, incarnation)))
     }
 
     /// Checks the slots that the process has closed and confirmed in this iteration.

@@ -383,7 +383,10 @@ impl<'a> Overview<'a> {
             (replicas != self.cluster.grid.replicas)
                 .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
             unhealthy.map(|unhealthy| unhealthy.to_string()),
-            (state == State::Stalled && unheard.is_empty()).then(|| {
+            status.contradictor.map(|clock| {
+                format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right")
+            }),
+            (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none()).then(|| {
                 "it waits for two wall clocks to bear out ledger time; check the clocks and the arbiter"
                     .into()
             }),

@@ -1,4 +1,4 @@
-use types::{ArbiterReply, ArbiterRequest, HashKey, Incarnation, Point, ReplicaId, Slot, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, HashKey, Incarnation, Point, ReplicaId, Slot};
 
 use super::*;
 use crate::membership::peers::Peers;
@@ -59,7 +59,7 @@ impl Scene {
 
     fn call_arbiter(&mut self, has_replied: bool) {
         let (now, configuration) = (self.cx.now, self.configuration.clone());
-        let current = ArbiterReply::Current { configuration, clock: UnixTime(0) };
+        let current = ArbiterReply::Current { configuration, clocks: vec![] };
         let reply = if has_replied { current } else { ArbiterReply::Unreachable };
         self.arbiter.ask(&mut self.cx, ArbiterRequest::Read(self.configuration.shard));
         self.arbiter.handle_reply(&mut self.cx, now, Some(&self.configuration), reply);
