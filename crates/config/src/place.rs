@@ -6,6 +6,9 @@ use types::{Digest, MemberId, NodeId, Place};
 
 use crate::{Address, Cluster};
 
+/// Where in its `data_dir` a process keeps every member but its home replica.
+pub const MEMBERS_FOLDER: &str = "members";
+
 impl Cluster {
     /// The folder of `member` in the `data_dir` of `process`. A node's home replica has that folder itself, and every other
     /// member one such as `members/s3-witness`.
@@ -15,7 +18,7 @@ impl Cluster {
             return data_dir.clone();
         }
         let part = if member.replica.is_witness() { "witness" } else { "replica" };
-        data_dir.join(format!("members/s{}-{part}", member.shard.0))
+        data_dir.join(format!("{MEMBERS_FOLDER}/s{}-{part}", member.shard.0))
     }
 
     /// Every member that `process` could be.

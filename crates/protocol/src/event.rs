@@ -286,8 +286,11 @@ pub enum Event {
     StretchBegan { after: Slot },
     #[error("this witness's log is corrupt, so retired replicas cannot catch up from it")]
     StretchCorrupt,
-    #[error("this witness's log is not the shard's any more, and is given up")]
-    StretchForked,
+    #[error(
+        "this witness's log is not the shard's any more, and may have answers that were given up; it is kept as \
+         log.given-up-{end}, which `clockwork inspect` reads, until you remove it"
+    )]
+    StretchForked { end: Slot },
     #[error(
         "{0} no longer counts as a copy, so the older state has one copy fewer until a replica is rebuilt"
     )]

@@ -45,6 +45,6 @@ pub use membership::{keep, plan, recover, trim};
 pub use node::Node;
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::sequencer::{Batch, Reply};
-pub use status::{CheckpointStatus, Counters, Progress, Stage, State, Status};
+pub use status::{CheckpointStatus, Counters, Holdup, Progress, Stage, State, Status};
 pub use timing::{AwakeClock, Timing};
 pub use transport::datagram;

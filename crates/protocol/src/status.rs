@@ -64,6 +64,8 @@ pub struct Status {
     pub unhealthy: Option<Unhealthy>,
     /// What keeps the next epoch from being proposed.
     pub stuck: Option<Stuck>,
+    /// Why it is stalled, if it misses neither a member nor a clock.
+    pub holdup: Option<Holdup>,
     /// How far a joiner has come.
     pub progress: Option<Progress>,
     /// The part of the log's ring that is still needed, from 0 to 1.
@@ -80,6 +82,30 @@ pub struct Status {
     pub counters: Counters,
 }
 
+/// Why an open member does not serve, although it hears the other members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Holdup {
+    /// Rule 20, for the new members.
+    #[error("a loss was accepted, so it waits a few seconds until the old members must have stopped")]
+    Fence,
+    /// Rule 20, for members that may be the old ones.
+    #[error(
+        "it reaches neither the arbiter nor enough of the other nodes and spares to know that they have not taken over; \
+         bring back either"
+    )]
+    Lease,
+    /// It has heard of a later epoch, and has yet to read it.
+    #[error("its epoch has ended, and it needs the arbiter to learn of the next")]
+    Outdated,
+    /// Its log has no space for the next entry.
+    #[error("its log is full until a checkpoint ends; raise checkpoint_bytes_per_s if the disk can take it")]
+    FullLog,
+    /// Some member has long failed to confirm an entry.
+    #[error("its shard commits nothing; look at each member's disk and clock")]
+    NoCommit,
+}
+
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -93,6 +119,7 @@ pub enum State {
     /// A member that has sealed its epoch, and waits for the next.
     Sealed,
     /// A member that has long missed another, or a second wall clock, and cannot reach the arbiter to do anything about it.
+    /// Or one that has a [`Holdup`].
     Stalled,
     /// It knows of replicas that disagree (Rule 4).
     Diverged,

@@ -1,7 +1,7 @@
 //! The one table of timeouts, for replicas and routers alike.
 //!
-//! No answer depends on any of them: one that is too short or too long only costs time. The figures in brackets are
-//! those of the default settings.
+//! No answer depends on any of them: one that is too short or too long only costs time. The exception is `fence`, which
+//! must outlast `lease`. The figures in brackets are those of the default settings.
 
 use std::time::Duration;
 
@@ -32,7 +32,8 @@ pub struct Timing {
     pub settle: Duration,
     /// A disk, a call or a session that makes no progress for this long is hung (1 s).
     pub hung: Duration,
-    /// A member that has been unable to commit for this long says that it does not serve (100 ms).
+    /// A member that has lacked what it needs to commit for this long says that it does not serve (100 ms). One that lacks
+    /// nothing but commits nothing first waits twice `hung`, in which a hung member is normally left out.
     pub stall: Duration,
     /// How long a proposer waits before it leaves out a replica that it hears (5 ms): K lost reports, and one that arrives.
     pub grace: Duration,
@@ -56,6 +57,10 @@ pub struct Timing {
     pub slow_readmission: Duration,
     /// A node that has been away for this long is lost, and a lost replica is replaced (60 s).
     pub replace_after: Duration,
+    /// For this long after it last knew that no others can have taken over, a member may close slots (5 s, Rule 20).
+    pub lease: Duration,
+    /// After an accepted loss the new members wait this long, which outlasts a lease on a clock that runs slow (6 s).
+    pub fence: Duration,
     /// A witness that is not needed sends a heartbeat this often (100 ms). It is given up after five of them.
     pub rest: Duration,
     /// It reads the configuration this often (5 s), in case all the replicas that it knows of have been replaced.
@@ -119,6 +124,8 @@ impl Timing {
             slow_window: slot * 1_000,
             slow_readmission: slot * 5_000,
             replace_after: millis(tuning.replace_after_millis.into()),
+            lease: millis(5_000),
+            fence: millis(6_000),
             rest: millis(100).max(slot * 2),
             rest_between_reads: millis(5_000),
             arbiter_retry: slot * 10,

@@ -12,6 +12,8 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOG: &str = "log";
 pub(crate) const PARTS: &str = "parts";
 pub(crate) const FEED: &str = "feed";
+/// Stands between the name and the last slot of a log, and of its manifest, that an accepted loss has made obsolete.
+pub(crate) const GIVEN_UP: &str = ".given-up-";
 /// Contains files whose contents count for nothing.
 pub(crate) const SCRATCH: &str = "scratch";
 

@@ -26,6 +26,11 @@ pub enum Job {
     },
     /// Give up the folder for good: remove all its files, and last the one that says whose it is.
     Erase,
+    /// Keep the log and the manifest under other names, for an operator, and leave the folder blank.
+    SetAside {
+        /// The last slot of the log, which is put in the names.
+        end: Slot,
+    },
     /// Store a part that came from another replica.
     StorePart {
         /// What it should be.
@@ -119,7 +124,10 @@ pub enum Queue {
 impl Job {
     /// Whether no other job may be in flight with it.
     pub fn runs_alone(&self) -> bool {
-        matches!(self, Self::Recover | Self::Clear { .. } | Self::Install { .. } | Self::Erase)
+        matches!(
+            self,
+            Self::Recover | Self::Clear { .. } | Self::Install { .. } | Self::Erase | Self::SetAside { .. }
+        )
     }
 
     /// Where it should run.
@@ -142,6 +150,8 @@ pub enum Done {
     },
     /// Of `Erase`.
     Erased,
+    /// Of `SetAside`.
+    SetAside,
     /// Of `StorePart`.
     PartStored {
         /// The part.

@@ -11,18 +11,19 @@ use bytes::Bytes;
 use ledger::Memory;
 use types::feed::{Call, Frontier, Reply};
 use types::planted::Bug;
-use types::{Configuration, Digest, Requests, Settings, Tuning};
+use types::{Configuration, Digest, Requests, Settings, Slot, Tuning};
 
 use crate::buffer::Buffer;
 use crate::error::{ReadError, survive};
 use crate::feed::Feed;
-use crate::folder::{FEED, Folder, IDENTITY, LOG, MANIFEST, PARTS, ROOT};
+use crate::folder::{FEED, Folder, GIVEN_UP, IDENTITY, LOG, MANIFEST, PARTS, ROOT};
 use crate::log::{LogFile, Ring};
 use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
-    Checkpoint, Disk, Done, Identity, Job, LogPosition, PartId, Recovered, Recovery, StoreError, Stretch,
+    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, PartId, Recovered, Recovery, StoreError,
+    Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -118,6 +119,7 @@ impl<D: Disk> Store<D> {
             Job::Recover => Done::Recovered(self.recover()?),
             Job::Clear { keep } => Done::Cleared { present: self.clear(&keep)? },
             Job::Erase => self.erase().map(|()| Done::Erased)?,
+            Job::SetAside { end } => self.set_aside(end).map(|()| Done::SetAside)?,
             Job::StorePart { id, bytes } => {
                 let intact = PartId::of(&bytes) == id;
                 if intact {
@@ -213,6 +215,17 @@ impl<D: Disk> Store<D> {
         })?;
         self.parts.keep_only(&self.folder, &present)?;
         Ok(present)
+    }
+
+    /// A crash on the way leaves the log under one of its names, and a manifest that goes with it.
+    fn set_aside(&self, end: Slot) -> Result<(), StoreError> {
+        let (folder, mut manifest) = (&self.folder, Buffer::default());
+        if let Ok(bytes) = survive(folder.read(MANIFEST, Access::Buffered, u64::MAX, &mut manifest))? {
+            folder.replace(&format!("{MANIFEST}{GIVEN_UP}{end}"), &manifest[..bytes], Access::Buffered)?;
+        }
+        folder.rename_if_present(LOG, &format!("{LOG}{GIVEN_UP}{end}"))?;
+        folder.sync_directory(ROOT)?;
+        self.mark_blank()
     }
 
     /// A crash on the way leaves a blank folder.

@@ -49,6 +49,17 @@ pub struct Ended {
     pub epoch: Epoch,
     /// Its last entry that counts.
     pub cut: Point,
+    /// Whether it ended by the operator's leave, so that its members may have gone on past the cut.
+    pub loss: Option<Loss>,
+}
+
+/// What is known of the members of an epoch whose loss was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Loss {
+    /// One of them has sealed or restarted, so the others can commit nothing more.
+    MembersStopped,
+    /// All of them may still be answering.
+    MembersMayRun,
 }
 
 impl Configuration {
@@ -135,6 +146,11 @@ impl Configuration {
     /// Where the shard's log stood when this epoch began.
     pub fn last_cut(&self) -> Point {
         self.ended.last().map_or_else(Point::default, |ended| ended.cut)
+    }
+
+    /// Whether members that may still run have been given up, and no epoch has added to the log since (Rule 20).
+    pub fn needs_fence(&self) -> bool {
+        self.ended.iter().any(|ended| ended.loss == Some(Loss::MembersMayRun) && ended.cut == self.last_cut())
     }
 
     /// The epoch in which the committed entry of `slot` was made, or the oldest that is listed if it was an earlier one.

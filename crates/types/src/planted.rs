@@ -46,6 +46,14 @@ pub enum Bug {
     RebuildFromDamagedDisk,
     /// Rule 7: a node that has told the operator its newest configuration still takes a late reply of the old arbiter.
     HeedOldArbiter,
+    /// Rule 20: members that are cut off from all others answer on.
+    AnswerWithoutLease,
+    /// Rule 20: after an accepted loss, the new members answer while the old ones' lease may still run.
+    AnswerBeforeFence,
+    /// An accepted loss cannot go on from a replica that has lost its place.
+    DisplacedCopyIsUseless,
+    /// A member says that it serves although it knows of a later epoch, or commits nothing.
+    ServeWithoutProgress,
     /// Rule 8: a restarted process takes up its old membership.
     RestartKeepsMembership,
     /// Rule 9: a joiner does not trim its log by the cuts.

@@ -47,7 +47,7 @@ impl Manifest {
         }
         let origin = Digest(cluster.id.0).then(&self.encode());
         let cut = Point { slot: self.slot, digest: origin.then(&shard.0.to_le_bytes()) };
-        let ended = |epoch| Ended { epoch: Epoch(epoch), cut };
+        let ended = |epoch| Ended { epoch: Epoch(epoch), cut, loss: None };
         // Every shard gets the same mapping, in which the first slot is the first to begin after the backup's time.
         let first_slot = self.slot.first_after_restore(cluster.id);
         let without_offset = Schedule::new(cluster.settings.slot(), 0).slot_at(self.time).next();

@@ -1,11 +1,14 @@
 //! `clockwork inspect`. It fails if it finds damage.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
+use storage::FileDisk;
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
 use types::{Configuration, Digest, Entry, Point, Position, ReplicaId, Request, Requests, ShardId, Slot};
 
@@ -13,7 +16,7 @@ use crate::output::{count, say, size};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// A node's data folder. It is only read. While its node runs, it may look damaged when it is not
+    /// The data folder of a node or a spare, or a witness's log that was set aside. It is only read. While its node runs, it may look damaged when it is not
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// Also read every part of the checkpoint, and check it
@@ -37,12 +40,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let folder = &member_folder(&args.folder)?;
     let verify = if args.verify { Verify::Everything } else { Verify::LogOnly };
-    let report = inspect::folder(&args.folder, verify, |_, _| {})?;
+    let report = inspect::folder(folder, verify, |_, _| {})?;
     let identity = report.identity.with_context(|| {
         format!(
             "{} is no node's data folder; `clockwork status --json` gives each data_dir",
-            args.folder.display()
+            folder.display()
         )
     })?;
     if args.commands {
@@ -50,10 +54,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         if let Some(checkpoint) = report.checkpoint.as_ref().filter(|it| it.applied.slot >= *slots.start()) {
             eprintln!("the commands up to slot {} are folded into the checkpoint", checkpoint.applied.slot);
         }
-        list_commands(&args.folder, identity.shard, &slots)?;
+        list_commands(folder, identity.shard, &slots)?;
         report.damage.iter().for_each(|damage| eprintln!("error: the list may be cut short: {damage}"));
     } else if args.accounts {
-        list_accounts(&args.folder, Slot(args.to.unwrap_or(u64::MAX)))?;
+        list_accounts(folder, Slot(args.to.unwrap_or(u64::MAX)))?;
     } else if args.json {
         say!("{}", serde_json::to_string(&report)?);
     } else {
@@ -61,6 +65,22 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         summarize(&report);
     }
     Ok(if report.damage.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The folder that is meant by `path`. A process that is not at home keeps its replica below its `data_dir`, and has at most one.
+fn member_folder(path: &Path) -> anyhow::Result<PathBuf> {
+    let entries = fs::read_dir(path.join(config::MEMBERS_FOLDER)).into_iter().flatten().flatten();
+    let members: BTreeSet<_> = entries.map(|it| it.path()).filter(|it| FileDisk::is_claimed(it)).collect();
+    if FileDisk::is_claimed(path) || members.is_empty() {
+        return Ok(path.into());
+    }
+    let replica =
+        members.iter().find(|it| it.to_string_lossy().ends_with("-replica")).with_context(|| {
+            let witnesses: Vec<_> = members.iter().map(|it| it.display().to_string()).collect();
+            format!("{} has no replica; its witnesses' folders are {}", path.display(), witnesses.join(", "))
+        })?;
+    eprintln!("its replica's folder is {}", replica.display());
+    Ok(replica.clone())
 }
 
 fn summarize(Report { checkpoint, log, damage, .. }: &Report) {

@@ -149,7 +149,7 @@ on_both_backends! {
 
     fn the_largest_configuration_outlives_a_crash_and_a_caller_reconnects(harness, cluster) {
         let cut = Point { slot: Slot(u64::MAX), digest: types::Digest::default().then(b"") };
-        let ended = vec![Ended { epoch: Epoch(u64::MAX), cut }; Configuration::ENDED_KEPT];
+        let ended = vec![Ended { epoch: Epoch(u64::MAX), cut, loss: Some(types::Loss::MembersMayRun) }; Configuration::ENDED_KEPT];
         let (largest, mut caller) = (Configuration { ended, ..configuration(cluster, 1, 0) }, connect(cluster, "r0s0"));
         ask(&mut *caller, &ArbiterRequest::Swap(largest.clone()));
         harness.kill_everything();

@@ -15,6 +15,7 @@ mod feed;
 mod import;
 mod large_clusters;
 mod logs;
+mod losses;
 mod monitoring;
 mod operating;
 mod parts;

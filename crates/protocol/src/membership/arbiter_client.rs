@@ -7,6 +7,7 @@ use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, MachineTime, Mom
 
 use crate::clock::Reading;
 use crate::context::Context;
+use crate::membership::lease::Stamp;
 use crate::{Action, Event, Now};
 
 /// etcd tells the time in whole seconds, rounded down.
@@ -40,6 +41,8 @@ pub struct ArbiterClient {
     health: Health,
     has_seen_configuration: bool,
     clock: Option<ArbiterClock>,
+    /// When the last request was made that ended in a configuration which can be believed.
+    believed_at: Option<Stamp>,
 }
 
 impl ArbiterClient {
@@ -66,6 +69,11 @@ impl ArbiterClient {
     /// Whether that reading was asked for within `span`, with no longer pause or step of the clock since.
     pub fn has_told_time_within(&self, now: Now, span: Duration) -> bool {
         self.clock.as_ref().is_some_and(|clock| (clock.asked_at..clock.asked_at + span).contains(&now.wall))
+    }
+
+    /// Whether the arbiter has had the node's newest configuration within `span`.
+    pub fn has_shown_configuration_within(&self, now: Now, span: Duration) -> bool {
+        self.believed_at.is_some_and(|at| at.is_within(now, span))
     }
 
     /// Reads the configuration, unless a request is in flight or the last one ended less than `gap` ago.
@@ -130,6 +138,9 @@ impl ArbiterClient {
             (ArbiterReply::Unreachable, _) => (Health::Unreachable, None),
         };
         self.has_seen_configuration |= configuration.is_some();
+        if configuration.is_some() {
+            self.believed_at = Some(Stamp::new(began, asked_at, Duration::ZERO));
+        }
         if std::mem::replace(&mut self.health, health) != health {
             cx.tell(match health {
                 Health::Good => Event::ArbiterBack,

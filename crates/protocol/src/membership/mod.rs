@@ -5,6 +5,7 @@ pub(crate) mod arbiter_client;
 pub(crate) mod back_off;
 pub(crate) mod failure_detector;
 pub mod keep;
+pub(crate) mod lease;
 pub(crate) mod peers;
 pub mod plan;
 pub(crate) mod reconfiguration;

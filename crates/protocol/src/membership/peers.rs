@@ -10,6 +10,7 @@ use crate::Now;
 use crate::clock::Reading;
 use crate::clock::{PeerClock, WINDOW};
 use crate::context::Context;
+use crate::membership::lease::Stamp;
 use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
@@ -36,6 +37,8 @@ struct Peer {
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
+    /// When it sent the last heartbeat whose age is known.
+    spoke_at: Option<Stamp>,
 }
 
 impl Peer {
@@ -124,6 +127,7 @@ impl Peers {
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
+            spoke_at: None,
         });
         let lost = header.number.saturating_sub(peer.newest_datagram).saturating_sub(1);
         cx.counters.datagrams_lost = cx.counters.datagrams_lost.saturating_add(lost);
@@ -155,9 +159,22 @@ impl Peers {
         let is_open = peer.heard.epoch == epoch && peer.heard.report.standing == Standing::Open;
         // A witness closes no slots, so its slot clock matters to nobody.
         let keeps_schedule = is_open && !from.is_witness() && !cx.is_witness();
-        if peer.clock.handle_reading(cx.incarnation, now, theirs) && keeps_schedule {
+        if !peer.clock.handle_reading(cx.incarnation, now, theirs) {
+            return;
+        }
+        // A heartbeat may have waited in the socket for as long as this process was frozen. The round trip shows that.
+        peer.spoke_at = peer.clock.wall().map(|it| Stamp::new(now.monotonic, now.wall, it.uncertainty));
+        if keeps_schedule {
             peer.clock.compare(cx, now, own, theirs);
         }
+    }
+
+    /// The nodes that have said within `span` that they know of no epoch after `epoch`.
+    pub fn loyal_within(&self, now: Now, span: Duration, epoch: Epoch) -> ReplicaSet {
+        let is_loyal = |peer: &Peer| {
+            peer.heard.epoch <= epoch && peer.spoke_at.is_some_and(|at| at.is_within(now, span))
+        };
+        self.peers.iter().filter(|(_, peer)| is_loyal(peer)).map(|(&node, _)| node).collect()
     }
 
     /// The number of the newest heartbeat that came from `node`.

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Ended, Epoch, Loss, Point, ReplicaId, ReplicaSet};
 
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
@@ -302,8 +302,7 @@ impl View<'_> {
         let sealed =
             self.such_that(|report| matches!(report.standing, Standing::Sealed { .. })).filter(is_named);
         let with_log = self.such_that(|report| matches!(report.standing, Standing::Joining { .. }));
-        let survivors =
-            with_log & (self.configuration.roster(self.sets) | self.configuration.member_set()).replicas();
+        let survivors = self.survivors(with_log.replicas());
         // A replica cannot go back behind a committed entry, so one that has fetched more than it has synced must wait.
         let is_syncing =
             |it| self.report(it).is_some_and(|report| report.committed.slot > self.durable(it).slot);
@@ -319,6 +318,14 @@ impl View<'_> {
         let longest =
             candidates.iter().map(|it| self.durable(it).slot).max().ok_or(Stuck::NoGoodDisk { shard })?;
         Ok(Anchors { nodes: candidates.filter(|it| self.durable(it).slot == longest), cold: true, is_loss })
+    }
+
+    /// The replicas that an accepted loss may go on from. One that has lost its place counts only if its log is longer than all
+    /// others, as it then has the last copy.
+    fn survivors(&self, with_log: ReplicaSet) -> ReplicaSet {
+        let placed = with_log & (self.configuration.roster(self.sets) | self.configuration.member_set());
+        let longest = with_log.iter().max_by_key(|&it| (self.durable(it).slot, placed.contains(it)));
+        placed | longest.filter(|_| !Bug::DisplacedCopyIsUseless.is_planted()).into_iter().collect()
     }
 
     /// Rule 10: the nodes whose longest log is the truth when no member has sealed.
@@ -389,12 +396,21 @@ impl View<'_> {
         chosen - kept
     }
 
+    /// Rule 20. A blank disk says nothing of a member, as it may be in a new machine of the same name.
+    fn loss(&self) -> Loss {
+        let stopped = self.such_that(|report| {
+            matches!(report.standing, Standing::Sealed { .. } | Standing::Joining { trusted: true, .. })
+        });
+        let may_run = (stopped & self.configuration.member_set()).is_empty();
+        if may_run { Loss::MembersMayRun } else { Loss::MembersStopped }
+    }
+
     fn next_configuration(&self, members: ReplicaSet, cut: Point, is_loss: bool) -> Configuration {
         let old = self.configuration;
         let mut ended = old.ended[old.ended.len().saturating_sub(Configuration::ENDED_KEPT - 1)..].to_vec();
         // Only an accepted loss can take a log back behind an earlier cut.
         ended.iter_mut().for_each(|earlier| earlier.cut = cut.min(earlier.cut));
-        ended.push(Ended { epoch: old.epoch, cut });
+        ended.push(Ended { epoch: old.epoch, cut, loss: is_loss.then(|| self.loss()) });
         // The proposal names no time (Rule 5): slots have theirs from the schedule, and the members go on by their clocks.
         let first_slot = old.first_slot.max(cut.slot.next());
         assert!(ended.iter().all(|it| it.cut.slot < first_slot), "an epoch begins after every cut");

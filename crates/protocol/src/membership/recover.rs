@@ -174,8 +174,19 @@ pub fn why_waiting(
     }
 }
 
+/// Those whose disks `configuration` counts on, or would, in a cluster with so many replica `sets`.
+pub fn holders(configuration: &Configuration, sets: u8) -> ReplicaSet {
+    configuration.roster(sets) | configuration.listed()
+}
+
+/// Those whose word counts for an accepted loss: the `holders`, and any replica that has lost its place but still has a log.
+pub fn with_displaced(holders: ReplicaSet, testimonies: &Testimonies) -> ReplicaSet {
+    let with_log = testimonies.iter().filter(|(_, it)| it.standing != Standing::Empty);
+    holders | with_log.map(|(&node, _)| node).collect::<ReplicaSet>().replicas()
+}
+
 /// The consent that lets `shard` go on from the longest log among its `replicas` that testified, and what the
-/// shard is waiting for. The operator must make sure that those which did not testify are off.
+/// shard is waiting for. Those which did not testify are fenced (Rule 20), and what only they have is lost.
 pub fn accept_loss(
     shard: ShardId,
     replicas: ReplicaSet,

@@ -33,6 +33,12 @@ impl View<'_> {
                 recruits.insert(set, recruit);
             }
         }
+        // After an accepted loss, the only member may be one that had lost its place.
+        for member in (members.replicas() - old.member_set() - old.roster(self.sets)).iter() {
+            let set = if member.0 < self.sets { member.0 } else { 0 };
+            replacements.insert(set, member);
+            recruits.remove(&set);
+        }
         replacements.retain(|&set, holder| holder.0 != set);
         for set in 0..self.sets {
             let is_vacant =

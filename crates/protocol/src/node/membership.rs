@@ -4,7 +4,7 @@
 use types::planted::Bug;
 use types::{ArbiterReply, ArbiterRequest, Configuration};
 
-use super::{LocalCopy, Node, Role, ShardState};
+use super::{Holdups, LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::reconfiguration::{Situation, Step};
@@ -95,7 +95,8 @@ impl Node {
         if configuration.epoch > self.epoch() {
             self.note_new_epoch(&configuration);
         }
-        (self.takes_requests, self.is_early) = (false, is_named && self.is_early_for(now, &configuration));
+        let must_wait = self.is_early_for(now, &configuration) || configuration.needs_fence();
+        (self.takes_requests, self.is_early) = (false, is_named && must_wait);
         self.cx.count_replicas(Some(&configuration));
         if let ShardState::Loaded(copy, _) = &mut self.shard_state {
             let skips_trim = !is_named && Bug::NoTrimming.is_planted();
@@ -143,6 +144,7 @@ impl Node {
         let has_copies = members.len() >= configuration.settings.min_copies.into();
         self.takes_requests = has_copies && !self.has_diverged && !cx.is_witness();
         (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
+        self.holdups = Holdups::of_epoch_begun_at(cx.awake, configuration);
         self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
     }
 
@@ -183,7 +185,7 @@ impl Node {
         };
         let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
         let is_whole = self.report.standing == Standing::Open && evidence.failure(&self.cx).is_none();
-        if is_whole && self.is_time_for(now, configuration) {
+        if is_whole && self.holdups.current.is_none() && self.is_time_for(now, configuration) {
             (self.whole_at, self.is_early) = (self.cx.awake, false);
         }
         // It may wait for a copy for long, and what it has not framed can still be refused.

@@ -3,6 +3,7 @@
 mod alarms;
 mod drain;
 mod frames;
+mod holdups;
 mod membership;
 mod replicas;
 mod report;
@@ -42,6 +43,7 @@ use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
+use holdups::Holdups;
 use routers::RouterPeer;
 use standby::Leaving;
 use wall_clocks::Reader;
@@ -128,6 +130,7 @@ pub struct Node {
     whole_at: Moment,
     /// Whether its epoch waits for the clock to reach the first slot.
     is_early: bool,
+    holdups: Holdups,
     /// When an epoch last brought a new member.
     last_admission: Moment,
     /// How far it has come in leaving, and since when.
@@ -188,6 +191,7 @@ impl Node {
             has_diverged: false,
             whole_at: cx.awake,
             is_early: false,
+            holdups: Holdups::default(),
             last_admission: cx.awake,
             drain: None,
             wanted_replicas: cx.grid().replicas,
@@ -438,6 +442,7 @@ impl Node {
             return;
         }
         let time = self.keep_time(now);
+        self.find_holdup(now);
         if self.cx.is_witness() {
             if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
                 self.ask_for_time(now, !self.is_within_limit(time));
@@ -445,8 +450,10 @@ impl Node {
             return;
         }
         self.maintain_feed();
-        let may_close =
-            self.report.standing == Standing::Open && !self.has_diverged && self.may_close_by(now, time);
+        let may_close = self.report.standing == Standing::Open
+            && !self.has_diverged
+            && self.may_close_by(now, time)
+            && self.holdups.allow_closing();
 
         let (ShardState::Loaded(LocalCopy::Replica(replica), role), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)

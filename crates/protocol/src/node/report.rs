@@ -219,6 +219,7 @@ impl Node {
             contradictor: self.contradictor,
             skew_nanos: self.worst_skew(now),
             unhealthy: self.report.unhealthy,
+            holdup: self.holdups.current,
             stuck: self.reconfiguration.stuck(),
             progress,
             log_fullness: log.map_or(0.0, |log| log.file.fullness()),

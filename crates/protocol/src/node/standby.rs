@@ -125,13 +125,14 @@ impl Node {
     }
 
     /// After an accepted loss a log may have entries that the shard's has not. A replica's may be the only record of their
-    /// answers, so it stops. A witness has other shards to serve, and starts afresh.
+    /// answers, so it stops. A witness has other shards to serve, so it sets its log aside and starts afresh.
     pub(super) fn handle_fork(&mut self, why: crate::Fatal) {
         if !self.cx.is_witness() {
             return self.cx.stop(why);
         }
-        self.cx.tell(Event::StretchForked);
-        self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None));
+        let end = self.shard_state.copy().expect("only a log can fork").log().end().slot;
+        self.cx.tell(Event::StretchForked { end });
+        self.shard_state = ShardState::Empty(Rebuild::after_setting_aside(&self.cx, end));
         self.cx.reincarnate();
     }
 

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::io_priority::IoPriority;
 use super::{Access, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
-use crate::folder::{FEED, IDENTITY, LOG, MANIFEST, PARTS, SCRATCH};
+use crate::folder::{FEED, GIVEN_UP, IDENTITY, LOG, MANIFEST, PARTS, SCRATCH};
 
 /// A data folder on a real file system.
 #[derive(Debug)]
@@ -23,6 +23,8 @@ pub struct FileDisk {
     /// Whether a new file takes all its space at once.
     reserves_space: bool,
     device: Device,
+    /// What a read-only view adds to the names of the log and the manifest.
+    suffix: String,
 }
 
 /// What the folders of one process share, because they are on one disk: a copy into one gives way to the logs of all.
@@ -61,9 +63,15 @@ impl FileDisk {
         }
     }
 
-    /// A view of the folder that takes no lock and opens files only for reading.
+    /// A view of the folder that takes no lock and opens files only for reading. Given the path of a log that was set aside, it
+    /// shows the folder as it was then.
     pub(crate) fn read_only(root: &Path) -> Self {
-        Self { root: root.to_owned(), lock: None, reserves_space: true, device: Device::default() }
+        let suffix = root.file_name().and_then(|name| name.to_str()?.strip_prefix(LOG));
+        let (root, suffix) = match suffix.filter(|it| it.starts_with(GIVEN_UP) && root.is_file()) {
+            Some(suffix) => (root.with_file_name("."), suffix.to_owned()),
+            None => (root.to_owned(), String::new()),
+        };
+        Self { root, lock: None, reserves_space: true, device: Device::default(), suffix }
     }
 
     /// With `false`, new files are sparse. They take space only as they are written, so a full disk is found late.
@@ -133,7 +141,9 @@ impl Disk for FileDisk {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<OpenFile> {
-        let file = File::options().read(true).write(self.lock.is_some()).open(self.root.join(name))?;
+        let suffix = if [LOG, MANIFEST].contains(&name) { &*self.suffix } else { "" };
+        let path = self.root.join(format!("{name}{suffix}"));
+        let file = File::options().read(true).write(self.lock.is_some()).open(path)?;
         self.wrap(name, file, access)
     }
 

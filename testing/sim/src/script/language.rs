@@ -50,7 +50,11 @@ pub enum Command {
         what: Forbidden,
     },
     /// The operator runs `recover accept-loss` for shard 0, which may be refused. The checks excuse no answer that is lost by it.
-    OfferLoss,
+    OfferLoss {
+        /// These processes do not answer the operator, although they run.
+        #[arg(long, num_args = 1..)]
+        without: Vec<String>,
+    },
     /// Lifts every `forbid`.
     Allow,
     /// Plays commands, which are separated by ` ; `, so many times over.

@@ -86,7 +86,9 @@ impl<'a> Player<'a> {
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
             Command::Forbid { what } => self.forbid(what),
-            Command::OfferLoss => _ = self.world.accept_loss(ShardId(0)),
+            Command::OfferLoss { without } => {
+                _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
+            }
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use config::Cluster;
-use protocol::Stuck;
-use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting};
+use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting, with_displaced};
+use protocol::{Holdup, Stuck};
 use server::admin;
-use types::{NodeSet, ShardId, Slot};
+use types::{NodeSet, ReplicaId, ShardId, Slot};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::cluster_file::{ClusterFile, names};
@@ -16,6 +16,7 @@ use crate::output::say;
 use crate::survey::survey;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -44,10 +45,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
     }
     let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
-    each_shard(&shards, |shard| {
+    let outcome = each_shard(&shards, |shard| {
         let (consent, running) = examine(cluster, shard)?;
         if args.lose_acknowledged_answers { go_on(cluster, consent, running) } else { Ok(()) }
-    })?;
+    });
+    if args.lose_acknowledged_answers {
+        wait_out_fences(cluster, &shards);
+    }
+    outcome?;
     // Naming the shards keeps the second run from giving up one that has begun to wait since the first.
     ensure!(
         args.lose_acknowledged_answers,
@@ -57,14 +62,49 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The names of those that gave no testimony, and whose disks may have more than the others'.
+struct Unheard {
+    /// Those that the newest configuration counts on, each with what it is known to have.
+    holders: Vec<(String, String)>,
+    /// Those that may have had a place earlier, and kept its folder.
+    others: String,
+}
+
+impl Unheard {
+    fn of(cluster: &Cluster, shard: ShardId, testimonies: &Testimonies, silent: NodeSet) -> Self {
+        let newest =
+            testimonies.values().filter_map(|it| it.configuration.as_ref()).max_by_key(|it| it.epoch);
+        let unheard = involved(cluster, testimonies).filter(|it| !testimonies.contains_key(&it));
+        let describe = |holder: ReplicaId| {
+            let part = if holder.is_witness() { "a witness's stretch of the log" } else { "the log" };
+            let has = match newest.map(|it| (it.members.contains_key(&holder), it.retired.get(&holder))) {
+                Some((true, _)) => format!("was a member to the end, and had {part}"),
+                Some((_, Some(last))) => format!("had {part} up to slot {} at least", last.slot),
+                _ => "has a place as a replica".to_owned(),
+            };
+            (holder.process_name(shard), has)
+        };
+        let were_replaced = newest.is_some_and(|it| !it.replacements.is_empty());
+        let former =
+            (cluster.grid.replicas_of(shard) | cluster.grid.spares_of(shard)).filter(|_| were_replaced);
+        let others = (silent & former) - cluster.grid.nodes_of(shard, unheard);
+        Self { holders: unheard.iter().map(describe).collect(), others: names(cluster, others) }
+    }
+
+    fn holder_names(&self) -> String {
+        self.holders.iter().map(|(name, _)| &**name).collect::<Vec<_>>().join(",")
+    }
+}
+
 /// Says what the shard may lose. Returns the consent to that, and the nodes to give it to.
 fn examine(cluster: &Cluster, shard: ShardId) -> anyhow::Result<(Consent, NodeSet)> {
-    let (mut testimonies, _) = gather_testimonies(cluster, shard);
-    let involved = involved(cluster, &testimonies);
+    let (mut testimonies, silent) = gather_testimonies(cluster, shard);
+    let involved = with_displaced(involved(cluster, &testimonies), &testimonies);
+    let unheard = Unheard::of(cluster, shard, &testimonies, silent.into_iter().map(|(it, _)| it).collect());
     testimonies.retain(|&member, _| involved.contains(member));
-    let (consent, stuck) =
-        accept_loss(shard, involved, &testimonies).map_err(|why| explain_refusal(cluster, shard, why))?;
-    explain_loss(cluster, consent, stuck, &testimonies);
+    let (consent, stuck) = accept_loss(shard, involved, &testimonies)
+        .map_err(|why| explain_refusal(cluster, shard, why, &unheard))?;
+    explain_loss(cluster, consent, stuck, &testimonies, &unheard);
     Ok((consent, cluster.grid.nodes_of(shard, testimonies.keys().copied().collect())))
 }
 
@@ -77,10 +117,28 @@ fn go_on(cluster: &Cluster, consent: Consent, running: NodeSet) -> anyhow::Resul
     while let Some((_, stuck)) = waiting(cluster, running).into_iter().find(|(waiting, _)| *waiting == shard)
     {
         ensure!(Instant::now() < deadline, "the nodes were told, but still {stuck}; see their logs");
-        thread::sleep(Duration::from_millis(50));
+        thread::sleep(BETWEEN_LOOKS);
     }
     say!("Shard {} waits no longer. `clockwork status` shows whether anything else does.", shard.0);
     Ok(())
+}
+
+/// Rule 20. All shards wait at once, so this takes no longer for many.
+fn wait_out_fences(cluster: &Cluster, shards: &[ShardId]) {
+    let (deadline, mut is_told) = (Instant::now() + TIMEOUT, false);
+    let is_fenced = |process| {
+        let report = admin::process_status(cluster, process).ok().and_then(|report| report.status);
+        report.is_some_and(|it| shards.contains(&it.shard) && it.holdup == Some(Holdup::Fence))
+    };
+    let mut fenced = cluster.grid.with_disks();
+    while !fenced.is_empty() && Instant::now() < deadline {
+        thread::sleep(BETWEEN_LOOKS);
+        let still: NodeSet = survey(fenced, is_fenced).into_iter().filter(|it| it.1).map(|it| it.0).collect();
+        if !still.is_empty() && !std::mem::replace(&mut is_told, true) {
+            say!("Waiting a few seconds, until any old member that still runs must have stopped.");
+        }
+        fenced = still;
+    }
 }
 
 /// The shards of `nodes` that wait for replicas. It asks for no testimony, as each would cost the node a reply from the arbiter.
@@ -96,7 +154,12 @@ fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
     cluster.grid.shard_ids().filter_map(why).collect()
 }
 
-fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> anyhow::Error {
+fn explain_refusal(
+    cluster: &Cluster,
+    shard: ShardId,
+    refusal: LossRefusal,
+    unheard: &Unheard,
+) -> anyhow::Error {
     let number = shard.0;
     match refusal {
         LossRefusal::NoAnswer => {
@@ -124,13 +187,24 @@ fn explain_refusal(cluster: &Cluster, shard: ShardId, refusal: LossRefusal) -> a
              between them, at the `frames` and `transfer` ports",
             names(cluster, cluster.grid.nodes_of(shard, replicas))
         ),
-        LossRefusal::NoLog => anyhow!(
-            "shard {number} has nothing to go on from; start one of its replicas with an intact data folder, however old"
-        ),
+        LossRefusal::NoLog => {
+            let silent = [unheard.holder_names(), unheard.others.clone()].join(",");
+            let silent = Some(silent.trim_matches(',')).filter(|it| !it.is_empty());
+            anyhow!(
+                "shard {number} has nothing to go on from; start one of its replicas with an intact data folder, however old{}",
+                silent.map(|names| format!(" ({names} did not answer)")).unwrap_or_default()
+            )
+        }
     }
 }
 
-fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: &Testimonies) {
+fn explain_loss(
+    cluster: &Cluster,
+    consent: Consent,
+    stuck: Stuck,
+    testimonies: &Testimonies,
+    unheard: &Unheard,
+) {
     let Consent { shard, epoch, keep_through } = consent;
     say!("In epoch {epoch}, {stuck}.");
     for (&replica, testimony) in testimonies {
@@ -143,6 +217,13 @@ fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: 
             None => say!("  {name} has an empty or damaged folder."),
         }
     }
+    unheard.holders.iter().for_each(|(name, has)| say!("  {name} does not answer. It {has}."));
+    if !unheard.others.is_empty() {
+        say!(
+            "  {} does not answer, and may have kept the folder of a place that it once had.",
+            unheard.others
+        );
+    }
     if keep_through == Slot(0) {
         say!("Going on LOSES THE WHOLE SHARD: every one of its accounts, and every answer given about them.");
     } else {
@@ -152,9 +233,10 @@ fn explain_loss(cluster: &Cluster, consent: Consent, stuck: Stuck, testimonies: 
             shard.0
         );
     }
-    if let Stuck::Missing { missing, .. } = stuck {
+    if !unheard.holders.is_empty() {
+        let missing = unheard.holder_names();
         say!(
-            "Nothing is lost if {missing} can be started again with the old data. Keep those disks in any case.\n\
+            "Less is lost, or nothing, if {missing} can be started again with the old data. Keep those disks in any case.\n\
              Make sure that {missing} is off, and not only out of reach."
         );
     }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use config::Cluster;
-use protocol::recover::Testimonies;
+use protocol::recover::{Testimonies, holders};
 use server::admin::{self, AdminError};
 use types::{NodeId, ReplicaSet, ShardId};
 
@@ -56,5 +56,5 @@ fn gather_testimonies(cluster: &Cluster, shard: ShardId) -> (Testimonies, Vec<(N
 /// Those whose word counts: the replicas, members and retired of the newest configuration that anybody has.
 fn involved(cluster: &Cluster, testimonies: &Testimonies) -> ReplicaSet {
     let newest = testimonies.values().filter_map(|it| it.configuration.as_ref()).max_by_key(|it| it.epoch);
-    newest.map_or(cluster.grid.replica_ids(), |it| it.roster(cluster.grid.replicas) | it.listed())
+    newest.map_or(cluster.grid.replica_ids(), |it| holders(it, cluster.grid.replicas))
 }

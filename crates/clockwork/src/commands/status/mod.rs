@@ -4,17 +4,18 @@ mod copies;
 mod extremes;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
 use arbiter::etcd::{MemberError, MemberStatus};
 use arbiter::{ArbiterError, Report};
 use config::{Cluster, EtcdMember};
-use protocol::{Progress, State, Status};
+use protocol::{Holdup, Progress, State, Status};
 use serde_json::{Value, json};
 use server::admin::{self, AdminError, Lineup, ProcessReport};
 use tls::{Credentials, Role};
-use types::{NodeId, NodeSet, ShardId, ShardSet};
+use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{MOST_LISTED, count, say, size, table};
@@ -148,6 +149,13 @@ impl<'a> Overview<'a> {
         }
     }
 
+    /// The folder of the process's replica, which is below its `data_dir` if it has another's place.
+    fn replica_dir(&self, process: NodeId) -> Option<PathBuf> {
+        let shard = *self.shards.get(&process)?;
+        let replica = self.cluster.grid.replica_id(process, shard)?;
+        Some(self.cluster.folder_of(process, MemberId { shard, replica }))
+    }
+
     fn process_to_json(&self, (process, found): &(NodeId, Found)) -> Value {
         let (config, report) = (self.cluster.node(*process), found.as_ref().ok());
         let status = report.and_then(|report| report.status.as_ref());
@@ -156,6 +164,7 @@ impl<'a> Overview<'a> {
             "shard": self.shards.get(process),
             "pid": report.map(|report| report.pid),
             "data_dir": (!process.is_router()).then(|| config.data_dir.to_string_lossy()),
+            "replica_dir": self.replica_dir(*process).map(|it| it.to_string_lossy().into_owned()),
             "state": state(found),
             "version": version(found),
             "slot": status.map(|status| status.applied.slot),
@@ -382,11 +391,15 @@ impl<'a> Overview<'a> {
             drain.map(|stage| stage.to_string()),
             (replicas != self.cluster.grid.replicas)
                 .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
-            unhealthy.map(|unhealthy| unhealthy.to_string()),
+            // To its peers a full log is a hung disk, but the cure is another.
+            unhealthy
+                .filter(|_| status.holdup != Some(Holdup::FullLog))
+                .map(|unhealthy| unhealthy.to_string()),
+            status.holdup.map(|holdup| holdup.to_string()),
             status.contradictor.map(|clock| {
                 format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right")
             }),
-            (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none()).then(|| {
+            (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none() && status.holdup.is_none()).then(|| {
                 "it waits for two wall clocks to bear out ledger time; check the clocks and the arbiter"
                     .into()
             }),

@@ -36,7 +36,7 @@ impl Scene {
             epoch: Epoch(5),
             members: members.iter().map(|&node| (ReplicaId(node), NAMED)).collect(),
             first_slot: Slot(101),
-            ended: vec![Ended { epoch: Epoch(4), cut: at(100) }],
+            ended: vec![Ended { epoch: Epoch(4), cut: at(100), loss: None }],
             ..Configuration::genesis(ClusterId(7), ShardId(0), Settings::default(), HashKey::new([1; 16]))
         };
         let hears = (0..standings.len() as u8).map(ReplicaId).collect();

@@ -24,6 +24,8 @@ use crate::transport::datagram::Standing;
 use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
 
 enum Step {
+    /// Waiting until the disk has finished all else, to set aside a log that ends at this slot.
+    SettingAside(Slot),
     /// Asking for a checkpoint: the call in flight, and when it was made.
     Asking(Option<(CallId, Moment)>),
     /// Waiting until the disk has finished all else, to clear it for this checkpoint.
@@ -96,6 +98,11 @@ impl Rebuild {
         }
     }
 
+    /// For a witness whose log, which ends at `end`, may be the only record of answers that were given up.
+    pub fn after_setting_aside(cx: &Context, end: Slot) -> Self {
+        Self { step: Step::SettingAside(end), ..Self::new(cx, None) }
+    }
+
     /// Has it copy beside the files of `replica`, which is taking no checkpoint and will write nothing more.
     pub fn keep_files_of(&mut self, replica: &Replica) {
         self.kept = Some(Kept {
@@ -145,6 +152,11 @@ impl Rebuild {
         let has_source = self.source.is_some_and(|source| sources.contains(source));
         let is_overdue = |made: Moment| cx.since(made) > cx.timing.hung * 5;
         match &mut self.step {
+            Step::SettingAside(_) if cx.jobs_in_flight > 0 => {}
+            Step::SettingAside(end) => {
+                cx.run(Job::SetAside { end: *end });
+                self.step = Step::Asking(None);
+            }
             // A witness starts with an empty stretch. One that is listed keeps its damaged files until it hears a replica.
             Step::Asking(_) if cx.is_witness() => {
                 if !configuration.listed().contains(cx.me()) || !sources.is_empty() {
@@ -314,7 +326,7 @@ impl Rebuild {
             ..Progress::default()
         };
         match &self.step {
-            Step::Asking(_) => at(Stage::Waiting),
+            Step::SettingAside(_) | Step::Asking(_) => at(Stage::Waiting),
             Step::Offered(checkpoint) | Step::Feeding(checkpoint, _) | Step::Clearing(checkpoint) => {
                 Progress { bytes_left: checkpoint.bytes(), ..at(Stage::Copying) }
             }

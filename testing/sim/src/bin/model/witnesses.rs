@@ -510,7 +510,7 @@ impl Model for Witnesses {
             epoch: Epoch(1),
             members: ids.replicas().iter().map(|id| (id, incarnation)).collect(),
             first_slot: Slot(1),
-            ended: vec![Ended { epoch: Epoch(0), cut: Point::default() }],
+            ended: vec![Ended { epoch: Epoch(0), cut: Point::default(), loss: None }],
             ..Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]))
         });
         let node = |id: ReplicaId| {

@@ -1,0 +1,47 @@
+//! Rule 20: what keeps the old members from answering once an operator has let a shard go on without them.
+//!
+//! Every other change of epoch takes a member's seal or the word of all members. An accepted loss has neither, and its old
+//! members may only be frozen or cut off. No message is sure to reach them, so they must stop by themselves. They answer on a
+//! *lease*, and the new members wait until that has run out.
+//!
+//! The arbiter renews the lease by showing the members their own epoch. So that payments outlast the arbiter, the shard's
+//! other processes renew it too, if those that are left over are too few to answer in an epoch of their own.
+
+use std::time::Duration;
+
+use types::{Configuration, Grid, Moment, ReplicaSet, UnixTime};
+
+use crate::Now;
+
+/// An instant by both of this machine's clocks. The monotonic one stands still in a suspended machine, and the wall clock can
+/// be set back, so an instant is recent only if both say so.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    monotonic: Moment,
+    wall: UnixTime,
+    /// How much earlier than that it may have been.
+    uncertainty: Duration,
+}
+
+impl Stamp {
+    pub fn new(monotonic: Moment, wall: UnixTime, uncertainty: Duration) -> Self {
+        Self { monotonic, wall, uncertainty }
+    }
+
+    pub fn is_within(self, now: Now, span: Duration) -> bool {
+        (now.monotonic - self.monotonic).max(now.wall - self.wall).saturating_add(self.uncertainty) < span
+    }
+}
+
+/// Whether the processes that are neither members nor `loyal` could answer for the shard, after an accepted loss. A loyal one
+/// has said, within the lease, that it knows of no later epoch.
+pub fn may_have_rivals(configuration: &Configuration, grid: Grid, loyal: ReplicaSet) -> bool {
+    let (shard, roster) = (configuration.shard, configuration.roster(grid.replicas));
+    let processes = |nodes: ReplicaSet| nodes.iter().map(|it| it.as_replica()).collect::<ReplicaSet>();
+    let spares = grid.spares_of(shard).iter().filter_map(|spare| grid.replica_id(spare, shard));
+    let all = roster | grid.replica_ids() | processes(configuration.listed()) | spares.collect();
+    let others = all - processes(configuration.member_set() | loyal);
+    // Once places have changed hands, any process may still have a replica's folder.
+    let has_replica = !(others & roster).is_empty() || !configuration.replacements.is_empty();
+    has_replica && others.len() >= configuration.settings.min_copies.into()
+}
