@@ -75,9 +75,6 @@ keys! {
         id: Option<String> = None,
         /// The parts into which accounts are hashed. Each has replicas of its own, and waits for no other.
         shards: u16 = Settings::default().shards,
-        /// Every answer is synced on this many machines, replicas and witnesses alike, or else refused. With spares it is
-        /// `replicas` by default. Without any you must choose: at 1, a lone survivor answers from one disk.
-        min_copies: Option<u8> = None,
         /// Each node's memory for accounts: allow 80 bytes for each one in a shard, and 16 more than the
         /// size of its profile if it has one.
         account_memory: Size = Size(Settings::default().account_memory),
@@ -99,6 +96,9 @@ keys! {
     "Followed by running processes, as the nodes' addresses are" {
         /// The replicas of each shard. To survive f failures, have f + 1. `clockwork replica` changes it.
         replicas: u8 = 2,
+        /// Every answer is synced on this many machines, replicas and witnesses alike, or else refused. With spares it is
+        /// `replicas` by default. Without any you must choose: at 1, a lone survivor answers from one disk.
+        min_copies: Option<u8> = None,
     }
     "Read when a node starts" {
         /// What `clockwork raise-memory` has raised account_memory to. Changing it here raises nothing.
@@ -109,7 +109,7 @@ keys! {
         crash_after: u32 = Tuning::default().crash_after,
         /// A sync that takes this many slots marks the disk as hung.
         hung_after: u32 = Tuning::default().hung_after,
-        /// A replica that is silent for this long counts as lost, and a spare copies its shard and takes its place.
+        /// When a replica has been away for this long, a spare copies its shard and takes its place.
         replace_after_millis: u32 = Tuning::default().replace_after_millis,
         /// A spare's disk for each shard that it may stand in for, besides disk_budget. Allow 6 KiB for each
         /// slot and 32 bytes for each request in replace_after_millis. By default those slots' share, and as much as the log.
@@ -157,6 +157,9 @@ keys! {
         router_threads: Option<usize> = None,
         /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
         allow_faults: bool = false,
+        /// Whether the disk of a replica that is silent for replace_after_millis stops counting, although no spare has
+        /// replaced it. One more failure then loses acknowledged payments. It needs allow_faults.
+        give_up_silent_replicas: bool = Tuning::default().give_up_silent_replicas,
         /// Seeds the clock and network layers.
         fault_seed: u64 = 0,
         /// Whether a new file, such as the log, takes all its disk space at once, instead of as it is written.

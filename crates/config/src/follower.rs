@@ -6,7 +6,7 @@ use types::{Grid, NodeSet};
 
 use crate::{Address, Cluster, ConfigError, Mistake, NodeConfig, invalid, read};
 
-/// A cluster whose grid and addresses are as its file last gave them. The rest stays as it was read first.
+/// A cluster whose grid, addresses and `min_copies` are as its file last gave them. The rest stays as it was read first.
 #[derive(Debug)]
 pub struct Follower {
     cluster: Cluster,
@@ -30,8 +30,8 @@ impl Follower {
             return Ok(());
         }
         self.text = text.as_ref().ok().cloned();
-        let Cluster { grid, nodes, routers, spares, .. } = self.cluster.successor(&text?, path)?;
-        self.cluster = Cluster { grid, nodes, routers, spares, ..self.cluster.clone() };
+        let Cluster { grid, settings, nodes, routers, spares, .. } = self.cluster.successor(&text?, path)?;
+        self.cluster = Cluster { grid, settings, nodes, routers, spares, ..self.cluster.clone() };
         Ok(())
     }
 }
@@ -49,7 +49,7 @@ impl Cluster {
 
     fn successor(&self, text: &str, path: &Path) -> Result<Self, ConfigError> {
         let next = Self::parse(text, path)?;
-        if (next.id, next.settings) != (self.id, self.settings) {
+        if next.id != self.id || !next.settings.agree_with(&self.settings) {
             return Err(invalid(path, Mistake("`id` or a fixed setting has changed; put it back".into())));
         }
         Ok(next)

@@ -41,6 +41,7 @@ impl Cluster {
         let is_here = |address: &&Address| [host, machine].contains(&address.host());
         Place {
             machine: number(machine) as u32,
+            host: number(host) as u32,
             zone: number(&config.zone) as u16,
             is_with_arbiter: !is_stand_in && self.arbiter.addresses().iter().all(is_here),
         }

@@ -67,7 +67,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         arbiter,
         certificates: Certificates { folder: certificates, chosen: None },
         frame_key_bytes: size_within("frame_key_bytes", file.testing.frame_key_bytes, KIB, 64 * GIB)?,
-        mtu: file.mtu.map(|mtu| within("mtu", mtu, 576..=65_536)).transpose()?,
+        mtu: file.mtu.map(|mtu| within("mtu", mtu, 640..=65_536)).transpose()?,
         budgets: budgets(file)?,
         touch_id_memory: file.testing.touch_id_memory,
         reserve_disk: file.testing.reserve_disk,
@@ -205,6 +205,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             TIB,
         )?,
         replace_after_millis: within("replace_after_millis", file.replace_after_millis, 100..=u32::MAX)?,
+        give_up_silent_replicas: give_up_silent_replicas(file)?,
         evict_slow_replicas: file.evict_slow_replicas,
         part_bytes: size_within("part_bytes", file.testing.part_bytes, 4 * KIB, 16 * MIB)? as u32,
         checkpoint_bytes_per_s: rate("checkpoint_bytes_per_s", file.checkpoint_bytes_per_s)?,
@@ -217,6 +218,15 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         },
         enforce_retry_window: file.testing.enforce_retry_window,
     })
+}
+
+fn give_up_silent_replicas(file: &File) -> Result<bool, Mistake> {
+    require!(
+        file.testing.allow_faults || !file.testing.give_up_silent_replicas,
+        "give_up_silent_replicas can lose acknowledged payments, so only a test cluster may have it; remove it and restart \
+         the nodes, which loses nothing"
+    );
+    Ok(file.testing.give_up_silent_replicas)
 }
 
 fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake> {

@@ -133,7 +133,7 @@ fn each_mistake_is_named_with_what_to_do() {
         ("min_copies=3", "from 1 to 2"),
         ("witness_bytes=2 MiB", "at least 9 MiB"),
         ("nodes.r1s0.witness_only=true", "r1s0 is no spare"),
-        ("mtu=500", "from 576"),
+        ("mtu=500", "from 640"),
         ("id_memory=12", "from 1 MiB"),
         ("id_memory=lots", "id_memory"),
         ("disk_budget=2 GiB", "well over 2307 MiB"),
@@ -243,7 +243,7 @@ fn processes_share_a_machine_if_they_share_a_host_other_than_loopback_or_say_so(
     assert!(first.zone != second.zone && beside_arbiter.zone == beside_second.zone);
 
     let told = [Override::new("spares.spare1.machine", "a"), Override::new("spares.spare1.zone", "r0")];
-    assert_eq!(places(apart().with(&told))[3], first);
+    assert_eq!(places(apart().with(&told))[3], types::Place { host: beside_second.host, ..first });
     let [first, .., last] = places(with_spares(2, |_| "localhost"));
     assert_ne!(first.machine, last.machine);
 }

@@ -92,7 +92,10 @@ pub enum Reason {
     Slow(Names),
     /// Nodes that are no members have been away for `replace_after`.
     #[error("{0} stayed away too long")]
-    Lost(Names),
+    Overdue(Names),
+    /// The disks of these nodes are to count no longer.
+    #[error("{0} was given up")]
+    GivenUp(Names),
     /// The lists of retired nodes or of recruits are out of date.
     #[error("the list of retired nodes or of recruits had changed")]
     Upkeep,
@@ -113,7 +116,10 @@ impl Reason {
 
     /// Whether the next epoch is expected to keep every member that it needs.
     pub(crate) fn is_routine(self) -> bool {
-        matches!(self, Self::Joiner(_) | Self::ClockSetBack | Self::Lost(_) | Self::Upkeep)
+        matches!(
+            self,
+            Self::Joiner(_) | Self::ClockSetBack | Self::Overdue(_) | Self::GivenUp(_) | Self::Upkeep
+        )
     }
 }
 
@@ -297,7 +303,7 @@ pub enum Event {
     Released(Names),
     #[error("{recruit} copies the shard to take the place of {lost}")]
     Recruited { recruit: Names, lost: Names },
-    #[error("{0} is lost, and no spare has room to take its place")]
+    #[error("{0} stays away, and no spare has room to take its place")]
     NoRecruit(Names),
     #[error("another replica has this one's place in epoch {epoch}; erasing its folder, to go on as a spare")]
     Displaced { epoch: Epoch },
@@ -333,6 +339,8 @@ pub enum Event {
         "the arbiter has no configuration; create it with `clockwork init`, or rebuild it with `clockwork recover`"
     )]
     NoConfiguration,
+    #[error("the operator gives up the disk of {0}")]
+    GivenUp(Names),
     #[error("the operator lets shard {} go on without its missing replicas", .shard.0)]
     LossAccepted { shard: ShardId },
     #[error("the replicas of shard {} disagree, so it answers nothing more: {about}", .shard.0)]

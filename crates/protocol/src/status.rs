@@ -33,6 +33,13 @@ pub struct Status {
     /// Spares that copy the shard to take the places of lost replicas.
     #[serde(with = "types::node_list")]
     pub recruits: NodeSet,
+    /// The replicas that have been of no use for `replace_after`, as far as it has seen.
+    #[serde(with = "types::node_list")]
+    pub overdue: NodeSet,
+    /// On how many machines that epoch's answers must be.
+    pub min_copies: u8,
+    /// Whether as many machines have a replica that is a member.
+    pub is_whole: bool,
     /// The spares that it hears, and that could stand in as witnesses.
     #[serde(with = "types::node_list")]
     pub standbys: NodeSet,

@@ -143,6 +143,11 @@ impl Members {
         }
     }
 
+    pub(crate) fn set_min_copies(&mut self, copies: u8) {
+        self.config.settings.min_copies = copies;
+        self.iter_mut().for_each(|node| node.set_min_copies(copies));
+    }
+
     pub(crate) fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
         self.datagram_bytes.insert(peer, bytes);
         self.iter_mut().for_each(|node| node.set_datagram_bytes(peer, bytes));
@@ -156,8 +161,8 @@ impl Members {
     /// Advances the witnesses that are due, and starts whoever has become necessary. Returns when the next is due.
     pub(crate) fn advance_witnesses(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.now = now;
-        let is_displaced = self.replica.as_ref().is_some_and(|replica| replica.is_displaced());
-        if is_displaced && self.witnesses.is_empty() && !self.is_draining {
+        let has_lost_place = self.replica.as_ref().is_some_and(|replica| replica.has_lost_place());
+        if has_lost_place && self.witnesses.is_empty() && !self.is_draining {
             self.stand_by(std::iter::empty());
         }
         let (promised, mut recruited) = (self.replica.as_ref().map(|replica| replica.shard()), None);

@@ -81,6 +81,11 @@ impl Process {
         self.forwarder.shard_map()
     }
 
+    /// Takes up the cluster file's `min_copies`.
+    pub fn set_min_copies(&mut self, copies: u8) {
+        self.members.iter_mut().for_each(|members| members.set_min_copies(copies));
+    }
+
     /// Takes up another number of replica sets, of routers or of spares.
     pub fn set_grid(&mut self, grid: Grid) {
         self.config.grid = grid;

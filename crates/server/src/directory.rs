@@ -90,7 +90,7 @@ impl net::ToSocketAddrs for TransferPort {
 
 /// Keeps the directory and the core thread up with the file.
 pub(crate) fn follow(cluster: &Cluster, directory: Directory, inbox: Inbox) -> Result<(), NodeError> {
-    let mut follower = cluster.follow();
+    let (mut follower, mut min_copies) = (cluster.follow(), cluster.settings.min_copies);
     threads::spawn("cluster-file", Priority::Normal, move || {
         loop {
             thread::sleep(LOOK_EVERY);
@@ -98,6 +98,9 @@ pub(crate) fn follow(cluster: &Cluster, directory: Directory, inbox: Inbox) -> R
             directory.update(cluster);
             if cluster.grid != before {
                 inbox.post(Input::Grid(cluster.grid));
+            }
+            if std::mem::replace(&mut min_copies, cluster.settings.min_copies) != min_copies {
+                inbox.post(Input::MinCopies(min_copies));
             }
         }
     })

@@ -246,6 +246,7 @@ impl Driver {
                 self.member(life).handle_reply(now, call, reply);
             }
             Input::Grid(grid) => self.process.set_grid(grid),
+            Input::MinCopies(copies) => self.process.set_min_copies(copies),
             Input::Route(peer, route) => {
                 self.outside.datagrams.set_address(peer, route.address);
                 self.process.set_datagram_bytes(peer, route.datagram_bytes);

@@ -42,6 +42,7 @@ pub(crate) enum Input {
     },
     /// What the cluster file says now.
     Grid(Grid),
+    MinCopies(u8),
     Route(NodeId, Route),
     /// One more key that a peer may send frames under.
     Decryptor(NodeId, Box<Decryptor>, Responder<()>),

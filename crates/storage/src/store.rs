@@ -62,7 +62,8 @@ impl<D: Disk> Store<D> {
         }
         // Under other settings a sound checkpoint might not load, and would then be thrown away as damaged.
         let published = manifest.and_then(|manifest| manifest.published);
-        if let Some(found) = published.map(|it| it.configuration.settings).filter(|found| *found != settings)
+        if let Some(found) =
+            published.map(|it| it.configuration.settings).filter(|it| !it.agree_with(&settings))
         {
             return Err(StoreError::OtherSettings {
                 folder: folder.describe(ROOT),

@@ -1,11 +1,11 @@
 //! The configuration that the arbiter keeps for each shard, and how a node asks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, Grid, HashKey, Incarnation, MachineTime, Point, ReplicaId, ReplicaSet, Schedule,
+    ClusterId, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet, Schedule,
     Settings, ShardId, ShardMap, Slot,
 };
 
@@ -30,8 +30,11 @@ pub struct Configuration {
     pub bases: BTreeMap<ReplicaId, Slot>,
     /// The replica sets whose home node has been replaced in this shard, and by whom.
     pub replacements: BTreeMap<u8, ReplicaId>,
-    /// The replica sets whose replica is lost, and the spare that copies the shard to take its place.
+    /// The replica sets whose replica is away or shares a machine, and the spare that copies the shard to take its place.
     pub recruits: BTreeMap<u8, ReplicaId>,
+    /// Where each member, retired node, holder of a place and recruit was last heard. A retired node stays where its
+    /// counted disk is, even if a new host has taken its name.
+    pub places: BTreeMap<ReplicaId, Place>,
     /// The epoch uses no slot before this one, which comes after every cut.
     pub first_slot: Slot,
     /// The number of the slot that begins in 1970. It is the same for all shards, and zero unless the cluster was restored.
@@ -80,6 +83,7 @@ impl Configuration {
             bases: BTreeMap::new(),
             replacements: BTreeMap::new(),
             recruits: BTreeMap::new(),
+            places: BTreeMap::new(),
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),
@@ -113,6 +117,17 @@ impl Configuration {
     /// The members and the retired: all whose disks the shard relies on.
     pub fn listed(&self) -> ReplicaSet {
         self.members.keys().chain(self.retired.keys()).copied().collect()
+    }
+
+    /// On how many machines these nodes are. One that has never been heard counts as on a machine of its own.
+    pub fn machines(&self, nodes: ReplicaSet) -> usize {
+        let machine = |node| self.places.get(&node).map(|place| place.machine).ok_or(node);
+        nodes.iter().map(machine).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Whether `min_copies` machines have a replica that is a member, so that the shard relies on no other disk.
+    pub fn is_whole(&self) -> bool {
+        self.machines(self.member_set().replicas()) >= self.settings.min_copies.into()
     }
 
     /// Who has the place of replica set `set` in this shard.

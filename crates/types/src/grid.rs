@@ -125,6 +125,8 @@ pub struct MemberId {
 pub struct Place {
     /// Its machine.
     pub machine: u32,
+    /// The host in its address. A process that has been moved has another, and perhaps another disk.
+    pub host: u32,
     /// That machine's zone.
     pub zone: u16,
     /// Whether an arbiter that has only one machine is on this one.
@@ -134,7 +136,7 @@ pub struct Place {
 impl Place {
     /// For a cluster on one machine, where each process stands in for a machine of its own.
     pub fn of_its_own(process: NodeId) -> Self {
-        Self { machine: process.0.into(), zone: process.0, is_with_arbiter: false }
+        Self { machine: process.0.into(), host: process.0.into(), zone: process.0, is_with_arbiter: false }
     }
 }
 

@@ -285,6 +285,22 @@ pub enum Bug {
     ProposeLossWhileFetching,
     /// An epoch that is short of copies stops calling the standbys when it seals to admit one.
     CallEndsWithTheSeal,
+    /// Rule 18: a replica's disk stops counting when it has been away for `replace_after`.
+    TimeEndsACopy,
+    /// Rule 18: a blank node on another host releases the disk that had its name.
+    NewHostEndsACopy,
+    /// Rule 18: an epoch that answers nothing releases a sound replica, because that lacks its cut.
+    ShortEpochEndsACopy,
+    /// A shard whose last witness is full names no recruit.
+    NoRecruitWhileShort,
+    /// A replica that is heard is never replaced, although it makes no progress.
+    HeardIsPresent,
+    /// A shard whose replicas share a machine stays so.
+    CrowdedForEver,
+    /// A shard keeps its first `min_copies`, however many replicas it has.
+    FixedMinCopies,
+    /// A witness that is blamed for two epochs and restarts is not named again, even if there is no other.
+    ShunRestartedWitness,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -14,7 +14,8 @@ pub struct Settings {
     pub shards: u16,
     /// The length of a slot.
     pub slot_micros: u32,
-    /// A shard with fewer members, replicas and witnesses together, refuses requests.
+    /// A shard with fewer members, replicas and witnesses together, refuses requests. This one alone may change: a
+    /// shard's configuration follows its replicas' cluster files.
     pub min_copies: u8,
     /// An ID stays in the idempotency table at least this long from the time in it.
     pub retry_window_millis: u64,
@@ -30,6 +31,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Whether all that is fixed is the same in `other`.
+    pub fn agree_with(&self, other: &Self) -> bool {
+        Self { min_copies: other.min_copies, ..*self } == *other
+    }
+
     /// The length of a slot.
     pub fn slot(&self) -> Duration {
         Duration::from_micros(self.slot_micros.into())
@@ -56,7 +62,7 @@ impl Default for Settings {
     }
 }
 
-/// What each node may choose for itself. No value here can make an answer wrong.
+/// What each node may choose for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tuning {
     /// K: this many losses in a row on a link are ordinary. More are counted as a breach.
@@ -77,10 +83,13 @@ pub struct Tuning {
     pub shards_per_slot: u16,
     /// The size of the log, which is a ring.
     pub log_bytes: u64,
-    /// The size of a witness's log for one shard. It should last for `replace_after` at the peak.
+    /// The size of a witness's log for one shard. It should last for `replace_after` and a copy, at the peak.
     pub witness_bytes: u64,
-    /// A replica that is silent for this long is lost. Witnesses stop keeping the log for it, and a spare replaces it.
+    /// When a replica has been away for this long, a spare begins to replace it. Its disk counts until that is done.
     pub replace_after_millis: u32,
+    /// Whether the disk of a node that is silent for that long stops counting at once. It is for tests, as one more failure
+    /// then loses answers.
+    pub give_up_silent_replicas: bool,
     /// Whether a witness stands in for a replica that is heard but keeps holding up the slots.
     pub evict_slow_replicas: bool,
     /// The size of one file of a checkpoint, and of one message of a copy.
@@ -120,6 +129,7 @@ impl Default for Tuning {
             log_bytes: 256 * MIB,
             witness_bytes: 256 * MIB,
             replace_after_millis: 60_000,
+            give_up_silent_replicas: false,
             evict_slow_replicas: true,
             part_bytes: 2 * MIB as u32,
             checkpoint_bytes_per_s: 400 * MIB,

@@ -214,7 +214,7 @@ impl Probe {
             Reason::Joiner(_) => Self::SealedForJoiner,
             Reason::ClockSetBack => Self::SealedForTime,
             Reason::Slow(_) => Self::SealedForSlowness,
-            Reason::Lost(_) => Self::SealedForLoss,
+            Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
             Reason::Upkeep => Self::SealedForUpkeep,
         }
     }

@@ -82,6 +82,8 @@ impl Run {
         if !self.is_plain {
             parameters.add_cards_and_feed(self.seed, &mut rng);
         }
+        // No other choice of a seed depends on this one, which only a test cluster has.
+        parameters.tuning.give_up_silent_replicas = self.seed % 7 == 6;
         let mut world = World::new(parameters, rng, trace);
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 

@@ -15,7 +15,7 @@ const MIB: u64 = 1 << 20;
 /// Each process has a machine of its own, each replica set a zone, and the spares the arbiter's zone, unless this says otherwise.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spares {
-    /// A spare, and the process whose machine it shares.
+    /// A process, as a rule a spare, and the one whose machine it shares.
     pub lodger: Option<(NodeId, NodeId)>,
     /// Whether the spares are dealt out among all zones.
     pub are_in_every_zone: bool,
@@ -50,6 +50,7 @@ impl Spares {
         };
         Place {
             machine: machine.0.into(),
+            host: machine.0.into(),
             zone,
             is_with_arbiter: self.arbiters_machine() == u32::from(machine.0),
         }

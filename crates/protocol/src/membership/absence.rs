@@ -1,39 +1,89 @@
-//! When a node that is away counts as lost (Rule 18).
+//! When a node that is away is replaced, and when its disk is given up (Rule 18).
 //!
-//! An eviction may be false, so the shard goes on counting on the evicted node's disk. It cannot do so for ever, as
-//! witnesses fill. A node that has been away for `replace_after` is therefore one of the failures that the shard is
-//! built to survive, whether it has really failed or not.
+//! An eviction may be false, so the shard goes on counting on the evicted node's disk. Time may start a replacement, but may not
+//! end a copy. A node that has been of no use for `replace_after` is *overdue*, and a spare is recruited for its place. It is
+//! *lost* only by an operator's word, or in a test cluster that gives up silent replicas.
+//!
+//! A node is judged by its progress. One that is heard may be of as little use as one that is silent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet};
+use types::{Configuration, Epoch, Incarnation, Moment, ReplicaId, ReplicaSet};
 
 use crate::Unhealthy;
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Heard;
-use crate::transport::datagram::Standing;
+use crate::transport::datagram::{Report, Standing};
+
+/// A node that has started so often without becoming of use gets no more credit for reading or filling its disk.
+const CRASH_LOOP: u32 = 4;
+
+/// What is known of a node since it was last of use.
+#[derive(Default)]
+struct Absence {
+    /// For how long it has made no progress. A short visit does not start this count afresh.
+    idle: Duration,
+    /// For how long it has been silent, without a break.
+    silent: Duration,
+    lives: (u32, Incarnation),
+    /// When its lag was last reviewed, how many slots that was, and whether it had grown.
+    review: Option<(Moment, u64, bool)>,
+}
 
 #[derive(Default)]
 pub struct Absences {
-    /// For how long each has been away since it was last of use. A short visit does not start that count afresh.
-    away: BTreeMap<ReplicaId, Duration>,
+    away: BTreeMap<ReplicaId, Absence>,
     counted_at: Moment,
     epoch: Epoch,
-    lost: ReplicaSet,
+    overdue: ReplicaSet,
+    timed_out: ReplicaSet,
+    given_up: ReplicaSet,
     stranded: ReplicaSet,
 }
 
+impl Absence {
+    /// Whether a node that is heard is on its way back to being a member.
+    fn is_gaining(&mut self, cx: &Context, evidence: Evidence<'_>, heard: &Heard) -> bool {
+        let (lives, last) = &mut self.lives;
+        *lives += u32::from(std::mem::replace(last, heard.incarnation) != heard.incarnation);
+        match heard.report.standing {
+            _ if Bug::HeardIsPresent.is_planted() => true,
+            Standing::Recovering | Standing::Empty if *lives >= CRASH_LOOP => false,
+            Standing::Recovering => true,
+            _ if heard.epoch < evidence.configuration.epoch || heard.report.unhealthy.is_some() => false,
+            Standing::Joining { durable, .. } => {
+                let lag = evidence.own.committed.slot.0.saturating_sub(durable.slot.0);
+                let (at, before, has_grown) = self.review.get_or_insert((cx.awake, lag, false));
+                if cx.since(*at) >= cx.timing.hung {
+                    (*at, *has_grown, *before) = (cx.awake, lag > 0 && lag >= *before, lag);
+                }
+                !*has_grown
+            }
+            _ => true,
+        }
+    }
+}
+
 impl Absences {
-    pub fn lost(&self) -> ReplicaSet {
-        self.lost
+    pub fn overdue(&self) -> ReplicaSet {
+        self.overdue
     }
 
-    /// The lost replicas that no spare `has_room` to replace, if that was not so at the last call.
+    pub fn lost(&self) -> ReplicaSet {
+        self.given_up | self.timed_out
+    }
+
+    /// Takes the operator's word that the disk of `node` is gone. It holds until the node is released or is of use again.
+    pub fn give_up(&mut self, node: ReplicaId) {
+        self.given_up = self.given_up.with(node);
+    }
+
+    /// The overdue replicas that no spare `has_room` to replace, if that was not so at the last call.
     pub fn take_newly_stranded(&mut self, has_room: bool) -> ReplicaSet {
-        let stranded = if has_room { ReplicaSet::EMPTY } else { self.lost.replicas() };
+        let stranded = if has_room { ReplicaSet::EMPTY } else { self.overdue.replicas() };
         stranded - std::mem::replace(&mut self.stranded, stranded)
     }
 
@@ -45,20 +95,26 @@ impl Absences {
         let unseen = seen_to_be_away(cx, evidence);
         let expected = (configuration.listed() | cx.replicas()).without(cx.me());
         self.away.retain(|&node, _| expected.contains(node));
-        self.lost = expected.filter(|node| match peers.heard(node).filter(|heard| is_present(cx, heard)) {
-            Some(Heard { report, .. }) => {
-                let is_ready = matches!(report.standing, Standing::Joining { ready: true, .. });
-                if is_ready || report.standing.is_member() || node.is_witness() {
-                    self.away.remove(&node);
-                }
-                false
+        self.given_up = self.given_up & configuration.listed();
+        self.overdue = expected.filter(|node| {
+            let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
+            if heard.is_some_and(|heard| is_of_use(configuration, node, heard)) {
+                self.away.remove(&node);
+                return false;
             }
-            None => {
-                let away = self.away.entry(node).or_default();
-                *away += if unseen.contains(node) { elapsed } else { Duration::ZERO };
-                *away >= cx.timing.replace_after
-            }
+            let absence = self.away.entry(node).or_default();
+            let is_gaining = heard.is_some_and(|heard| absence.is_gaining(cx, evidence, heard));
+            let counts = if heard.is_some() { is_current(cx, evidence) } else { unseen.contains(node) };
+            let elapsed = if counts && !is_gaining { elapsed } else { Duration::ZERO };
+            absence.idle += elapsed;
+            absence.silent = if heard.is_some() { Duration::ZERO } else { absence.silent + elapsed };
+            !is_gaining && absence.idle >= cx.timing.replace_after
         });
+        let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
+        self.given_up = self.given_up - self.given_up.filter(is_back);
+        let gives_up = cx.config.tuning.give_up_silent_replicas || Bug::TimeEndsACopy.is_planted();
+        self.timed_out =
+            self.overdue.filter(|it| gives_up && self.away[&it].silent >= cx.timing.replace_after);
     }
 
     /// An epoch's members were there when it began. If it has missed an epoch, that may have been anybody.
@@ -67,31 +123,42 @@ impl Absences {
         if configuration.epoch > last && !Bug::BlameOthersForOwnAbsence.is_planted() {
             let is_next = configuration.epoch == last.next();
             self.away.retain(|node, _| is_next && !configuration.members.contains_key(node));
+            self.given_up = self.given_up.filter(|_| is_next) - configuration.member_set();
         }
     }
+}
+
+/// Whether this node has reason to think that its epoch is the latest.
+fn is_current(cx: &Context, evidence @ Evidence { own, .. }: Evidence<'_>) -> bool {
+    if own.standing == Standing::Open { evidence.failure(cx).is_none() } else { own.unhealthy.is_none() }
 }
 
 /// Whose silence says something about them. A node that is cut off hears no member, however many spares it hears, and the
 /// shard may be serving without it. So it must know that its epoch is the latest, and be or hear one of its members.
 fn seen_to_be_away(
     cx: &Context,
-    evidence @ Evidence { configuration, peers, own }: Evidence<'_>,
+    evidence @ Evidence { configuration, peers, .. }: Evidence<'_>,
 ) -> ReplicaSet {
-    let members = configuration.member_set();
-    let is_current =
-        if own.standing == Standing::Open { evidence.failure(cx).is_none() } else { own.unhealthy.is_none() };
+    let (members, is_current) = (configuration.member_set(), is_current(cx, evidence));
+    let all = cx.known() | configuration.listed();
     let heard_by_members =
         members.iter().filter_map(|it| peers.heard(it)).map(|it| it.report.hears).reduce(|a, b| a | b);
     match heard_by_members {
         _ if peers.alive().is_empty() => ReplicaSet::EMPTY,
-        _ if Bug::BlameOthersForOwnAbsence.is_planted() || (is_current && members.contains(cx.me())) => {
-            cx.known()
-        }
-        Some(heard) if is_current => cx.known() - heard,
+        _ if Bug::BlameOthersForOwnAbsence.is_planted() || (is_current && members.contains(cx.me())) => all,
+        Some(heard) if is_current => all - heard,
         _ => ReplicaSet::EMPTY,
     }
 }
 
 fn is_present(cx: &Context, Heard { report, .. }: &Heard) -> bool {
     report.hears.contains(cx.me()) && !matches!(report.unhealthy, Some(Unhealthy::Disk | Unhealthy::Path))
+}
+
+/// Whether it is a member, or could be one at once. A witness need only be there.
+fn is_of_use(configuration: &Configuration, node: ReplicaId, heard: &Heard) -> bool {
+    let Report { standing, unhealthy, .. } = heard.report;
+    let is_ready = matches!(standing, Standing::Joining { ready: true, .. }) && unhealthy.is_none();
+    let is_in_epoch = heard.epoch >= configuration.epoch || Bug::HeardIsPresent.is_planted();
+    node.is_witness() || (is_in_epoch && (is_ready || standing.is_member()))
 }

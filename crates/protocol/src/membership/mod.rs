@@ -11,6 +11,6 @@ pub mod plan;
 pub(crate) mod reconfiguration;
 pub mod recover;
 mod replacement;
-mod retirement;
+pub(crate) mod retirement;
 pub(crate) mod slowness;
 pub mod trim;

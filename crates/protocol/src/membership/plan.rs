@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Loss, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet};
 
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
@@ -32,7 +32,9 @@ pub struct View<'a> {
     pub heard: &'a BTreeMap<ReplicaId, Heard>,
     /// Members to leave out if the shard can do without them, whatever they say of themselves.
     pub shunned: ReplicaSet,
-    /// Nodes that have been away for so long that they count as failures (Rule 18).
+    /// Nodes that have been away for so long that they should be replaced. Their disks still count.
+    pub overdue: ReplicaSet,
+    /// Nodes that an operator has given up, and that count as failures (Rule 18).
     pub lost: ReplicaSet,
     /// The operator's leave for the shard to go on without its missing replicas.
     pub loss_accepted: Option<Consent>,
@@ -90,11 +92,17 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         let is_forked = !(chosen & anchors).replicas().is_empty();
         return Err(if is_forked { Stuck::Diverged { shard } } else { Stuck::NoReplica { shard } });
     }
+    let configuration = &view.with_min_copies_for(replicas);
+    let view = View { configuration, ..view };
     let witnesses = (anchors | joiners.filter(|it| view.has(it, cut))).witnesses().filter(|_| !is_loss);
     let (wanted, members) = view.make_up_copies(replicas, witnesses, anchors, cut);
-    let members = view.one_on_each_machine_if_short(members, anchors);
+    let mut members = view.one_on_each_machine_if_short(members, anchors);
     if !is_loss && view.copies(members) < view.copies_required(members) {
-        return Err(Stuck::TooFewCopies { shard });
+        // Only an epoch can name a recruit, and only a recruit may be able to end the shortage. A full witness stays.
+        members = view.one_on_each_machine_if_short(view.fill(members, anchors, anchors), anchors);
+        if !view.finds_new_recruit(members) {
+            return Err(Stuck::TooFewCopies { shard });
+        }
     }
     let anchors_kept = (chosen | members) & anchors;
     let cut = view.shortest_log(anchors_kept);
@@ -135,9 +143,13 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let needs_space = !(view.such_that(|report| report.is_half_full) & members).is_empty();
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
         || (needs_space && lists.floor() != old.floor())
-        || view.replacement(members).recruits != old.recruits;
-    let lost = view.lost - members;
-    is_due.then(|| if lost.is_empty() { Reason::Upkeep } else { Reason::Lost(Names::all(old.shard, lost)) })
+        || view.replacement(members).recruits != old.recruits
+        || view.with_min_copies_for(members.replicas()).settings != old.settings;
+    let names = |nodes: ReplicaSet| {
+        Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))
+    };
+    let reason = names(view.lost & old.listed()).map(Reason::GivenUp);
+    is_due.then(|| reason.or(names(view.overdue | view.lost).map(Reason::Overdue)).unwrap_or(Reason::Upkeep))
 }
 
 impl View<'_> {
@@ -180,6 +192,29 @@ impl View<'_> {
         self.configuration.settings.min_copies.into()
     }
 
+    /// The configuration, with the `min_copies` that the files of all these `replicas` give, once as many of them as that
+    /// are there to stay. So it rises when an added replica is admitted, and falls before a removed one leaves.
+    fn with_min_copies_for(&self, replicas: ReplicaSet) -> Configuration {
+        let mut configuration = self.configuration.clone();
+        let staying = replicas & self.such_that(|report| !report.is_draining);
+        let wanted = |it| self.report(it).map(|report| report.min_copies);
+        if let Some(copies) = staying.iter().next().and_then(wanted)
+            && staying.iter().all(|it| wanted(it) == Some(copies))
+            && (1..=self.copies(staying)).contains(&copies.into())
+            && !Bug::FixedMinCopies.is_planted()
+        {
+            configuration.settings.min_copies = copies;
+        }
+        configuration
+    }
+
+    /// Where the process of `node` last said that it runs.
+    pub(super) fn place_of(&self, node: ReplicaId) -> Option<Place> {
+        let heard =
+            [node, node.as_replica(), node.as_witness()].into_iter().find_map(|it| self.heard.get(&it));
+        heard.map(|heard| heard.report.place).or_else(|| self.configuration.places.get(&node).copied())
+    }
+
     /// On how many machines these nodes are.
     pub(super) fn copies(&self, nodes: ReplicaSet) -> usize {
         self.one_on_each_machine(nodes.iter()).len()
@@ -201,13 +236,13 @@ impl View<'_> {
 
     /// Whether `node` is on another machine than each of `others`.
     pub(super) fn adds_a_copy(&self, others: ReplicaSet, node: ReplicaId) -> bool {
-        let machine = |it| self.heard.get(&it).map(|heard| heard.report.place.machine);
+        let machine = |it| self.place_of(it).map(|place| place.machine);
         let is_beside = |it| machine(it).is_some() && machine(it) == machine(node);
         !others.iter().any(is_beside) || Bug::CountOneMachineTwice.is_planted()
     }
 
     pub(super) fn shares_zone(&self, others: ReplicaSet, node: ReplicaId) -> bool {
-        let zone = |it| self.heard.get(&it).map(|heard| heard.report.place.zone);
+        let zone = |it| self.place_of(it).map(|place| place.zone);
         others.iter().any(|it| zone(it) == zone(node))
     }
 
@@ -241,7 +276,7 @@ impl View<'_> {
     /// for one of those may be unable to reach the cut, until an epoch has released that replica.
     fn failed_retired_replicas(&self) -> usize {
         let has_failed =
-            |&(&it, last): &(&ReplicaId, &Point)| match self.report(it).map(|report| report.standing) {
+            |&(&it, last): &(&ReplicaId, &Point)| match self.disk_report(it).map(|report| report.standing) {
                 _ if it.is_witness() || Bug::FullWitnessIsIndispensable.is_planted() => false,
                 Some(Standing::Joining { durable, .. }) if durable.slot < last.slot => true,
                 standing => standing == Some(Standing::Empty) || self.lost.contains(it),
@@ -249,7 +284,7 @@ impl View<'_> {
         self.configuration.retired.iter().filter(has_failed).count()
     }
 
-    /// Adds to `replicas` until they are `min_copies`: first good `witnesses`, and failing those any of the `anchors`.
+    /// Adds to `replicas` until they are `min_copies`: first good `witnesses`, and failing those shunned ones or any of the `anchors`.
     /// Returns the members after each of the two steps.
     fn make_up_copies(
         &self,
@@ -265,8 +300,13 @@ impl View<'_> {
             floor.is_some_and(|floor| floor.slot <= self.heard[&it].report.log_from)
         });
         let unwilling = self.such_that(|report| report.is_draining || report.unhealthy.is_some()) - full;
-        let wanted = self.fill(replicas, witnesses - unwilling - stays_full - self.shunned, anchors);
-        (wanted, self.fill(wanted, anchors - stays_full, anchors))
+        let gap = self.retirement(replicas, cut).gap(cut);
+        let closes_gap = |it| gap.is_none_or(|gap| self.heard[&it].report.log_from <= gap.slot);
+        let is_counted = |it| self.disk_report(it).is_some();
+        let willing = (witnesses - unwilling - stays_full).filter(|it| closes_gap(it) && is_counted(it));
+        let wanted = self.fill(replicas, willing - self.shunned, anchors);
+        let shunned = willing.filter(|_| !Bug::ShunRestartedWitness.is_planted());
+        (wanted, self.fill(wanted, (anchors - stays_full) | shunned, anchors))
     }
 
     fn fill(&self, mut members: ReplicaSet, candidates: ReplicaSet, anchors: ReplicaSet) -> ReplicaSet {
@@ -418,7 +458,7 @@ impl View<'_> {
         let Retirement { retired, bases } =
             if is_loss { Retirement::default() } else { self.retirement(members, cut) };
         let Replacement { replacements, recruits } = self.replacement(members);
-        Configuration {
+        let next = Configuration {
             epoch: old.epoch.next(),
             members: members.iter().map(|it| (it, self.heard[&it].incarnation)).collect(),
             retired,
@@ -429,7 +469,8 @@ impl View<'_> {
             ended,
             reason: String::new(),
             ..old.clone()
-        }
+        };
+        Configuration { places: self.places(&next), ..next }
     }
 }
 

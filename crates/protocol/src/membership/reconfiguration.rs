@@ -169,6 +169,15 @@ impl Reconfiguration {
         !self.has_proposed_loss || Bug::ProposeLossWhileFetching.is_planted()
     }
 
+    /// The nodes that have been of no use for `replace_after`.
+    pub fn overdue(&self) -> ReplicaSet {
+        self.absences.overdue()
+    }
+
+    pub fn give_up(&mut self, node: ReplicaId) {
+        self.absences.give_up(node);
+    }
+
     pub fn accept_loss(&mut self, consent: Consent) {
         self.loss_accepted = Some(consent);
     }
@@ -356,16 +365,18 @@ impl Reconfiguration {
         evidence: Evidence<'a>,
         heard: &'a BTreeMap<ReplicaId, Heard>,
     ) -> View<'a> {
-        let named_lost = match self.cause.or_else(|| cause_heard(cx, evidence)) {
-            Some(Cause { reason: Reason::Lost(names), .. }) => names.replicas,
-            _ => ReplicaSet::EMPTY,
+        let (overdue, lost) = match self.cause.or_else(|| cause_heard(cx, evidence)).map(|it| it.reason) {
+            Some(Reason::Overdue(names)) => (names.replicas, ReplicaSet::EMPTY),
+            Some(Reason::GivenUp(names)) => (ReplicaSet::EMPTY, names.replicas),
+            _ => (ReplicaSet::EMPTY, ReplicaSet::EMPTY),
         };
         View {
             configuration: evidence.configuration,
             sets: cx.grid().replicas,
             heard,
             shunned: self.repeat_offenders | self.slow(),
-            lost: self.absences.lost() | named_lost,
+            overdue: self.absences.overdue() | overdue,
+            lost: self.absences.lost() | lost,
             loss_accepted: self.loss_accepted,
         }
     }

@@ -1,15 +1,17 @@
-//! Who takes the place of a replica that is lost.
+//! Who takes the place of a replica that stays away, or that shares a machine with another.
 //!
-//! Each replica set has one place in a shard. When its holder is lost, the configuration names a spare as the *recruit*
+//! Each replica set has one place in a shard. When its holder is overdue, the configuration names a spare as the *recruit*
 //! for that place. The recruit copies the shard like any joiner. The place goes to whichever of the two is admitted
-//! first, and the other becomes a spare. No answer depends on any of this.
+//! first, and the other becomes a spare. A holder that shares a machine always yields to its recruit.
 
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
 use types::{ReplicaId, ReplicaSet};
 
+use crate::Unhealthy;
 use crate::membership::plan::View;
+use crate::transport::datagram::{Report, Standing};
 
 /// The lists of the same names in a configuration.
 pub struct Replacement {
@@ -20,16 +22,17 @@ pub struct Replacement {
 impl View<'_> {
     /// The lists for an epoch with these `members`.
     pub(super) fn replacement(&self, members: ReplicaSet) -> Replacement {
-        let old = self.configuration;
+        let (old, away) = (self.configuration, self.away() - members);
         let (mut replacements, mut recruits) = (old.replacements.clone(), BTreeMap::new());
         for (&set, &recruit) in &old.recruits {
             // Two shards may have recruited the same spare, which then serves only the first that it heard of.
             let is_taken = self.report(recruit.as_witness()).is_some_and(|report| !report.can_replace);
-            let is_needed = set < self.sets && !members.contains(old.holder_of(set));
-            let is_apart = self.adds_a_copy(self.other_holders(set, members), recruit.as_witness());
+            let is_needed =
+                set < self.sets && (!members.contains(old.holder_of(set)) || self.is_crowded(set));
+            let is_apart = self.adds_a_copy(self.other_holders(set), recruit);
             if members.contains(recruit) {
                 replacements.insert(set, recruit);
-            } else if is_needed && is_apart && !is_taken && !self.lost.contains(recruit) {
+            } else if is_needed && is_apart && !is_taken && !away.contains(recruit) {
                 recruits.insert(set, recruit);
             }
         }
@@ -43,43 +46,67 @@ impl View<'_> {
         for set in 0..self.sets {
             let is_vacant =
                 !recruits.contains_key(&set) && replacements.get(&set) == old.replacements.get(&set);
-            // Only a replica's own word says which machine it is on.
-            let others = self.other_holders(set, members);
-            let knows_machines = others.iter().all(|it| self.heard.contains_key(&it));
-            if is_vacant && knows_machines && (self.lost - members).contains(old.holder_of(set)) {
-                let taken = members.replicas() | others | recruits.values().copied().collect();
+            let others = self.other_holders(set);
+            let knows_machines = (others - away).iter().all(|it| self.place_of(it).is_some());
+            if is_vacant && knows_machines && (away.contains(old.holder_of(set)) || self.is_crowded(set)) {
+                let peers = members.replicas().without(old.holder_of(set));
+                let taken = peers | others | recruits.values().copied().collect();
                 recruits.extend(self.best_recruit(taken).map(|recruit| (set, recruit)));
             }
         }
         Replacement { replacements, recruits }
     }
 
-    /// Who has the other places than `set`, and is among the `members` or may come back.
-    fn other_holders(&self, set: u8, members: ReplicaSet) -> ReplicaSet {
-        let others =
-            (0..self.sets).filter(|&other| other != set && !Bug::RecruitBesideAbsentReplica.is_planted());
-        others.map(|other| self.configuration.holder_of(other)).collect::<ReplicaSet>()
-            - (self.lost - members)
+    /// Whether an epoch with these `members` would name a recruit that the present one lacks.
+    pub(super) fn finds_new_recruit(&self, members: ReplicaSet) -> bool {
+        let is_new =
+            |(set, recruit): (&u8, &ReplicaId)| self.configuration.recruits.get(set) != Some(recruit);
+        self.replacement(members).recruits.iter().any(is_new) && !Bug::NoRecruitWhileShort.is_planted()
     }
 
-    /// A spare with room, on another machine than the replicas in `taken`, and if possible in another zone.
+    fn away(&self) -> ReplicaSet {
+        self.overdue | self.lost
+    }
+
+    fn holders(&self, sets: impl Iterator<Item = u8>) -> ReplicaSet {
+        sets.map(|set| self.configuration.holder_of(set)).collect()
+    }
+
+    /// Who has the other places than `set`. Any of them may come back, however long it has been away.
+    fn other_holders(&self, set: u8) -> ReplicaSet {
+        self.holders((0..self.sets).filter(|&it| it != set && !Bug::RecruitBesideAbsentReplica.is_planted()))
+    }
+
+    /// Whether the holder of `set` is on the machine of an earlier set's, and the shard has too few machines for that reason.
+    fn is_crowded(&self, set: u8) -> bool {
+        !self.adds_a_copy(self.holders(0..set) - self.away(), self.configuration.holder_of(set))
+            && self.copies(self.holders(0..self.sets)) < self.min_copies()
+            && !Bug::CrowdedForEver.is_planted()
+    }
+
+    /// A spare with room or a replica that has lost its place, on another machine than the replicas in `taken`, and if
+    /// possible in another zone.
     fn best_recruit(&self, taken: ReplicaSet) -> Option<ReplicaId> {
-        let spares = self.such_that(|report| report.can_replace && report.unhealthy.is_none()).witnesses();
+        let is_fit = |report: &Report| matches!(report.unhealthy, None | Some(Unhealthy::Full));
+        let spares = self.such_that(|report| report.can_replace && is_fit(report)).witnesses();
+        let has_log = |report: &Report| matches!(report.standing, Standing::Joining { .. });
+        let former = self.such_that(|it| has_log(it) && is_fit(it) && !it.is_draining).replicas();
         let is_free = |it: ReplicaId| {
             let replica = it.as_replica();
             self.configuration.set_of(replica).is_none() && !taken.contains(replica)
         };
-        // A recruit that was named just now is heard only as a witness so far.
-        let neighbours = taken | taken.iter().map(ReplicaId::as_witness).collect();
-        let spares = spares.filter(|it| is_free(it) && self.adds_a_copy(neighbours, it));
-        let best = self.in_turn(spares).min_by_key(|&it| self.shares_zone(neighbours, it));
-        best.map(ReplicaId::as_replica)
+        let fit = (spares | (former & self.configuration.listed()))
+            .filter(|it| is_free(it) && self.adds_a_copy(taken, it));
+        self.in_turn(fit).min_by_key(|&it| self.shares_zone(taken, it)).map(ReplicaId::as_replica)
     }
 
-    /// `members`, less any recruit whose place is held by another of them.
+    /// `members`, less one of the two wherever they have both a place's holder and its recruit.
     pub(super) fn one_for_each_place(&self, members: ReplicaSet) -> ReplicaSet {
-        let outrun =
-            |(&set, &recruit)| members.contains(self.configuration.holder_of(set)).then_some(recruit);
+        let outrun = |(&set, &recruit)| {
+            let holder = self.configuration.holder_of(set);
+            let loser = if self.is_crowded(set) { holder } else { recruit };
+            (members.contains(holder) && members.contains(recruit)).then_some(loser)
+        };
         members - self.configuration.recruits.iter().filter_map(outrun).collect()
     }
 }

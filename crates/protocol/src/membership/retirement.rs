@@ -1,7 +1,7 @@
 //! Rule 18: whose disks the next configuration goes on counting, besides its members'.
 //!
-//! Every stretch of the log was on `min_copies` machines when it was committed. While the shard has fewer replicas than
-//! that, each former member is *retired* and keeps what it had, so this stays true of the whole log. A replica that is
+//! Every stretch of the log was on `min_copies` machines when it was committed. While the shard has replicas on fewer machines
+//! than that, each former member is *retired* and keeps what it had, so this stays true of the whole log. A replica that is
 //! retired can then be brought up to date from witnesses alone:
 //!
 //! ```text
@@ -11,15 +11,18 @@
 //! ```
 //!
 //! Only a real failure breaks such a chain. The replica at its start is then of no more use than a blank one, and is
-//! released, so that it may copy a checkpoint.
+//! released, so that it may copy a checkpoint. Time breaks none, and neither does a new host that has a counted disk's name.
+//!
+//! An epoch that answers nothing may have no witness. A chain can then have every answered entry and still end short of the
+//! cut. It has a *gap*, and the shard answers again only with witnesses that close it.
 
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Place, Point, ReplicaId, ReplicaSet, Slot};
 
 use crate::membership::plan::View;
-use crate::transport::datagram::Standing;
+use crate::transport::datagram::{Report, Standing};
 
 /// The lists of the same names in a configuration.
 #[derive(Default)]
@@ -33,6 +36,30 @@ impl Retirement {
     pub fn floor(&self) -> Option<Point> {
         self.retired.iter().filter(|(it, _)| !it.is_witness()).map(|(_, &last)| last).min()
     }
+
+    /// The earliest entry at which a retired replica's chain ends short of `cut`.
+    pub fn gap(&self, cut: Point) -> Option<Point> {
+        let replicas =
+            self.retired.iter().filter(|(it, _)| !it.is_witness() && !Bug::RetireNoWitness.is_planted());
+        replicas.map(|(_, &last)| self.reach(last, cut)).filter(|end| end.slot < cut.slot).min()
+    }
+
+    /// How far the witnesses can continue a log that ends at `end`. Those that are not retired have the `cut`.
+    fn reach(&self, mut end: Point, cut: Point) -> Point {
+        let stretches = self.bases.iter().map(|(it, &base)| (base, *self.retired.get(it).unwrap_or(&cut)));
+        while let Some((_, further)) =
+            stretches.clone().find(|(base, last)| (*base..last.slot).contains(&end.slot))
+        {
+            end = further;
+        }
+        end
+    }
+}
+
+/// The entry after which a witness must have the log to be named in the next epoch, if `configuration` has a gap.
+pub fn gap(configuration: &Configuration) -> Option<Point> {
+    let Configuration { retired, bases, .. } = configuration;
+    Retirement { retired: retired.clone(), bases: bases.clone() }.gap(configuration.last_cut())
 }
 
 impl View<'_> {
@@ -41,30 +68,58 @@ impl View<'_> {
         let is_whole = self.copies(members.replicas()) >= self.min_copies();
         let leavers = self.configuration.listed() - members - self.lost;
         let leavers = leavers.filter(|_| !is_whole && !Bug::RetireNobody.is_planted());
-        let mut retired: BTreeMap<_, _> =
+        let retired: BTreeMap<_, _> =
             leavers.iter().filter_map(|it| Some((it, self.last_entry_of(it, cut)?))).collect();
+        let witnesses = (members | retired.keys().copied().collect()).witnesses();
+        let bases = witnesses.iter().map(|it| (it, self.base_of(it))).collect();
+        let mut lists = Retirement { retired, bases };
 
-        let ends = members.iter().map(|it| (it, cut)).chain(retired.clone());
-        let stretches: Vec<_> =
-            ends.filter(|(it, _)| it.is_witness()).map(|(it, end)| (self.base_of(it), end.slot)).collect();
-        retired.retain(|it, last| it.is_witness() || reach(last.slot, &stretches) >= cut.slot);
+        let answered = match Bug::ShortEpochEndsACopy.is_planted() {
+            true => cut,
+            false => gap(self.configuration).unwrap_or(self.committed()).min(cut),
+        };
+        let is_broken = |(&it, &last): (&ReplicaId, &Point)| {
+            (!it.is_witness() && lists.reach(last, cut).slot < answered.slot).then_some(it)
+        };
+        let broken: ReplicaSet = lists.retired.iter().filter_map(is_broken).collect();
+        lists.retired.retain(|&it, _| !broken.contains(it));
 
-        let mut lists = Retirement { retired, bases: BTreeMap::new() };
         let floor = lists.floor().filter(|_| !Bug::RetireNoWitness.is_planted());
+        let Retirement { retired, bases } = &mut lists;
+        retired.retain(|it, last| !it.is_witness() || floor.is_some_and(|floor| last.slot > floor.slot));
+        bases.retain(|&it, _| members.contains(it) || retired.contains_key(&it));
         lists
-            .retired
-            .retain(|it, last| !it.is_witness() || floor.is_some_and(|floor| last.slot > floor.slot));
-        let witnesses = (members | lists.retired.keys().copied().collect()).witnesses();
-        lists.bases = witnesses.iter().map(|it| (it, self.base_of(it))).collect();
-        lists
+    }
+
+    /// Where the nodes are that `next` has a use for.
+    pub(super) fn places(&self, next: &Configuration) -> BTreeMap<ReplicaId, Place> {
+        let place = |node| match next.retired.contains_key(&node) && self.disk_report(node).is_none() {
+            true => self.configuration.places.get(&node).copied(),
+            false => self.place_of(node),
+        };
+        (next.listed() | next.roster(self.sets)).iter().filter_map(|it| Some((it, place(it)?))).collect()
+    }
+
+    /// What a listed node says of the disk that is counted. One on another host speaks for that disk only if it has as much.
+    pub(super) fn disk_report(&self, node: ReplicaId) -> Option<&Report> {
+        let (report, counted) = (self.report(node)?, self.configuration.places.get(&node));
+        let has_moved = counted.is_some_and(|it| it.host != report.place.host);
+        let has_as_much = || {
+            let reaches_back = self.configuration.bases.get(&node).is_none_or(|&it| report.log_from <= it);
+            reaches_back && report.standing.durable().is_some_and(|it| it.slot >= self.listed_with(node).slot)
+        };
+        (!has_moved || has_as_much() || Bug::NewHostEndsACopy.is_planted()).then_some(report)
+    }
+
+    /// The entry that the configuration counts on a listed node to have. A member has confirmed whatever was committed.
+    fn listed_with(&self, node: ReplicaId) -> Point {
+        self.configuration.retired.get(&node).copied().unwrap_or_else(|| self.committed())
     }
 
     /// The last entry up to `cut` that a listed node is known to have, unless it is known to have nothing.
     fn last_entry_of(&self, node: ReplicaId, cut: Point) -> Option<Point> {
-        let standing = self.report(node).map(|report| report.standing);
-        // A member has confirmed whatever was committed.
-        let listed = self.configuration.retired.get(&node).copied().unwrap_or(self.committed());
-        let last = standing.and_then(Standing::durable).unwrap_or(listed);
+        let standing = self.disk_report(node).map(|report| report.standing);
+        let last = standing.and_then(Standing::durable).unwrap_or_else(|| self.listed_with(node));
         // A replica's own report may be older than a witness's word on it.
         let is_vouched_for = !node.is_witness() && !Bug::IgnoreWhatReplicasHave.is_planted();
         let vouched = self.heard.keys().filter_map(|&it| self.report(it)?.on_every_replica);
@@ -74,15 +129,7 @@ impl View<'_> {
 
     fn base_of(&self, witness: ReplicaId) -> Slot {
         let has_log = |standing| !matches!(standing, Standing::Recovering | Standing::Empty);
-        let reported = self.report(witness).filter(|it| has_log(it.standing)).map(|it| it.log_from);
+        let reported = self.disk_report(witness).filter(|it| has_log(it.standing)).map(|it| it.log_from);
         reported.unwrap_or_else(|| self.configuration.bases[&witness])
     }
-}
-
-/// How far a log that ends at `end` can be continued from `stretches`, each given by its base and its end.
-fn reach(mut end: Slot, stretches: &[(Slot, Slot)]) -> Slot {
-    while let Some(&(_, further)) = stretches.iter().find(|(base, last)| (*base..*last).contains(&end)) {
-        end = further;
-    }
-    end
 }

@@ -2,7 +2,7 @@
 //! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, ReplicaId};
 
 use super::{Holdups, LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
@@ -43,7 +43,7 @@ impl Node {
         let names_a_stranger = is_named && !(configuration.member_set() - self.cx.known()).is_empty();
         let what = if configuration.cluster != config.cluster {
             format!("another cluster ID ({})", configuration.cluster)
-        } else if configuration.settings != config.settings {
+        } else if !configuration.settings.agree_with(&config.settings) {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || configuration.shard != self.shard() {
             "other nodes".to_owned()
@@ -234,6 +234,18 @@ impl Node {
         }
     }
 
+    /// Takes the operator's word that the disk of `node`, which is listed in `epoch`, is gone for good. The shard then has
+    /// a copy fewer until it is whole again. Returns whether that is still the epoch.
+    pub fn give_up(&mut self, node: ReplicaId, epoch: Epoch) -> bool {
+        let is_listed = |it: &Configuration| it.epoch == epoch && it.listed().contains(node);
+        let applies = self.configuration.as_ref().is_some_and(is_listed) && node != self.cx.me();
+        if applies {
+            self.reconfiguration.give_up(node);
+            self.cx.tell(Event::GivenUp(self.cx.name(node)));
+        }
+        applies
+    }
+
     /// Takes the operator's leave for its shard to go on without its missing replicas, in place of any earlier one.
     pub fn accept_loss(&mut self, consent: Consent) {
         if consent.shard == self.shard() && consent.epoch == self.epoch() {
@@ -245,9 +257,8 @@ impl Node {
 
 /// Tells the operator which replicas' disks the shard has stopped counting on, and who is to take their places.
 fn tell_changes_of_lists(cx: &mut Context, old: &Configuration, new: &Configuration) {
-    let is_whole = new.member_set().replicas().len() >= new.settings.min_copies.into();
     let released = (old.listed() - new.listed()).replicas();
-    if !is_whole && !released.is_empty() {
+    if !new.is_whole() && !released.is_empty() {
         cx.tell(Event::Released(cx.names(released)));
     }
     for (set, &recruit) in new.recruits.iter().filter(|&(set, it)| old.recruits.get(set) != Some(it)) {

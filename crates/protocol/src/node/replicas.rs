@@ -26,6 +26,11 @@ impl Node {
         self.manage_replicas();
     }
 
+    /// Takes up another cluster file's `min_copies`. The configuration follows when the replicas' files agree.
+    pub fn set_min_copies(&mut self, copies: u8) {
+        self.cx.config.settings.min_copies = copies;
+    }
+
     fn take_up(&mut self, grid: Grid) {
         self.cx.config.grid = grid;
         self.cx.count_replicas(self.configuration.as_ref());

@@ -35,6 +35,7 @@ impl Node {
             is_draining,
             has_diverged: self.has_diverged,
             place: cx.config.place,
+            min_copies: cx.config.settings.min_copies,
             is_resting: self.peers.is_resting,
             can_replace: self.can_replace && !is_draining,
             ..Report::default()
@@ -202,6 +203,9 @@ impl Node {
             retired: processes(listed(Configuration::listed) - members),
             roster: processes(cx.replicas()),
             recruits: processes(recruits),
+            overdue: processes(self.reconfiguration.overdue().replicas()),
+            min_copies: self.configuration.as_ref().map_or(cx.config.settings, |it| it.settings).min_copies,
+            is_whole: self.configuration.as_ref().is_some_and(Configuration::is_whole),
             standbys: processes(self.standbys(|_| true)) - processes(members),
             spares_with_room: processes(self.standbys(|it| it.can_replace)) - processes(cx.replicas()),
             reason: self

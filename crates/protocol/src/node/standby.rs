@@ -6,10 +6,10 @@
 
 use storage::Job;
 use types::planted::Bug;
-use types::{Point, ReplicaSet};
+use types::{Configuration, Point, ReplicaSet};
 
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
-use crate::membership::keep;
+use crate::membership::{keep, retirement};
 use crate::transport::datagram::{Report, Standing};
 use crate::{Action, Event, Now};
 
@@ -24,11 +24,17 @@ impl Node {
         self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())
     }
 
-    /// Whether the arbiter's configuration has given this replica's place to another, and no longer counts on it.
-    pub fn is_displaced(&self) -> bool {
+    /// Whether the arbiter's configuration has given this replica's place to another.
+    pub fn has_lost_place(&self) -> bool {
         let me = self.cx.me();
         let current = self.configuration.as_ref().filter(|_| self.arbiter_client.has_seen_configuration());
-        !me.is_witness() && current.is_some_and(|it| it.set_of(me).is_none() && !it.listed().contains(me))
+        !me.is_witness() && current.is_some_and(|it| it.set_of(me).is_none())
+    }
+
+    /// Whether it no longer counts on its disk either.
+    pub fn is_displaced(&self) -> bool {
+        self.has_lost_place()
+            && self.configuration.as_ref().is_some_and(|it| !it.listed().contains(self.cx.me()))
     }
 
     /// Wakes a witness that is called or listed as a member, and lets it rest when it has been neither for a while.
@@ -103,6 +109,7 @@ impl Node {
         if let Some(held) = held.filter(|held| end < reach && reach <= held.slot) {
             return witness.skip_as_retired(&mut self.cx, configuration, held);
         }
+        let committed = retirement::gap(configuration).filter(|gap| reach <= gap.slot).unwrap_or(committed);
         let has_reason = self.may_skip || reach > end || witness.is_half_full();
         let is_due = has_reason
             && !witness.is_skipping()
@@ -142,10 +149,7 @@ impl Node {
     /// That configuration outlives its members' disks, so the replica also waits to hear one of them. An empty folder waits
     /// for nothing: it is no copy, and its process may have a place in another shard.
     pub(super) fn manage_leaving(&mut self) {
-        let is_whole = self
-            .configuration
-            .as_ref()
-            .is_some_and(|it| it.member_set().replicas().len() >= it.settings.min_copies.into());
+        let is_whole = self.configuration.as_ref().is_some_and(Configuration::is_whole);
         let hears_member =
             || !self.member_sources().replicas().is_empty() || Bug::EraseWithoutHearingMember.is_planted();
         let is_empty = self.report.standing == Standing::Empty && !Bug::BlankReplicaKeepsProcess.is_planted();

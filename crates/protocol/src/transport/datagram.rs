@@ -23,7 +23,7 @@ const VERSION: u8 = 15;
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
 /// The most that a datagram with a heartbeat needs besides its piece.
-pub const HEARTBEAT_OVERHEAD: usize = 478;
+pub const HEARTBEAT_OVERHEAD: usize = 540;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +99,8 @@ pub struct Report {
     pub checkpoint: Option<Point>,
     /// Where it runs.
     pub place: Place,
+    /// What its cluster file gives for `min_copies`.
+    pub min_copies: u8,
     /// The last entry that it knows to be committed.
     pub committed: Point,
     /// The slot after which it can give others every entry. For a witness that is its base.
@@ -252,7 +254,8 @@ mod tests {
             throttle: u8::MAX,
             source: Some(ReplicaId(63)),
             checkpoint: Some(point),
-            place: Place { machine: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
+            place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
+            min_copies: u8::MAX,
             committed: point,
             log_from: point.slot,
             needs_copies: true,

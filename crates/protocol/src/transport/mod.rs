@@ -8,8 +8,8 @@ pub mod session;
 
 pub use link::Message;
 
-/// Every IP network carries this much, and the longest header fits in it.
-pub const MIN_DATAGRAM_BYTES: usize = 480;
+/// What the smallest `mtu` leaves for a datagram. The longest header fits in it.
+pub const MIN_DATAGRAM_BYTES: usize = 544;
 
 /// How much each of a member's `peers` may have in flight to it. They share half of its socket's `buffer`.
 pub(crate) fn peer_window(buffer: usize, peers: usize) -> usize {

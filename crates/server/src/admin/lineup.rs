@@ -18,6 +18,10 @@ pub struct Lineup {
     pub recruits: NodeSet,
     /// Its replicas, be they members, absent or recruits.
     pub roster: NodeSet,
+    /// On how many machines every answer must be.
+    pub min_copies: u8,
+    /// Whether as many machines have a replica that is a member.
+    pub is_whole: bool,
 }
 
 impl Lineup {
@@ -31,13 +35,16 @@ impl Lineup {
             retired: processes(configuration.retired.keys().copied().collect()),
             recruits: processes(configuration.recruits.values().copied().collect()),
             roster: processes(configuration.roster(grid.replicas)),
+            min_copies: configuration.settings.min_copies,
+            is_whole: configuration.is_whole(),
         }
     }
 
     /// What a replica or a witness last heard.
     pub fn known_to(status: &Status) -> Self {
-        let &Status { epoch, members, witnesses, retired, recruits, roster, .. } = status;
-        Self { epoch, members, witnesses, retired, recruits, roster }
+        let &Status { epoch, members, witnesses, retired, recruits, roster, min_copies, is_whole, .. } =
+            status;
+        Self { epoch, members, witnesses, retired, recruits, roster, min_copies, is_whole }
     }
 
     /// The members that are replicas.
@@ -45,7 +52,7 @@ impl Lineup {
         self.members - self.witnesses
     }
 
-    /// The replicas whose disks no longer count. With spares, those that were silent for too long or came back empty.
+    /// The replicas whose disks no longer count. With spares, those that came back empty or were given up.
     pub fn lost(self) -> NodeSet {
         self.roster - self.replicas() - self.recruits - self.retired
     }

@@ -111,14 +111,11 @@ impl Subject<'_> {
     /// Which disks the shard has. Only members tell, as the configuration that a joiner knows may be long out of date.
     fn copies(&self, status: &Status, page: &mut Exposition) {
         let (grid, lineup, shard) = (self.cluster.grid, Lineup::known_to(status), status.shard.0.to_string());
-        page.gauge(
-            "min_copies",
-            "On how many machines every answer is synced",
-            self.cluster.settings.min_copies,
-        );
+        page.gauge("min_copies", "On how many machines every answer is synced", lineup.min_copies);
         page.gauge("spares", "How many spares the cluster should have", grid.spares);
-        let lost =
-            lineup.lost().filter(|_| lineup.replicas().len() < self.cluster.settings.min_copies.into());
+        let lost = (lineup.lost()
+            | (status.overdue - lineup.recruits).filter(|_| lineup.recruits.is_empty()))
+        .filter(|_| !lineup.is_whole);
         let replacements = lineup.roster - lineup.recruits - grid.replicas_of(status.shard);
         for (name, help, processes) in [
             (

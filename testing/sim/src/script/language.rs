@@ -35,6 +35,10 @@ pub enum Command {
     Send { count: u32 },
     /// Gives every cluster file so many replica sets, until the next `heal`.
     SetReplicas { count: u8 },
+    /// Gives every cluster file this `min_copies`.
+    SetMinCopies { count: u8 },
+    /// The operator gives up the disk of this replica.
+    GiveUp { node: String },
     /// Lets time pass.
     Run { span: Duration },
     /// Runs until the condition holds, and fails if it does not in time.
@@ -79,6 +83,8 @@ pub enum ProcessEvent {
     Crash { nodes: Vec<String> },
     /// Cuts their power, and loses their disks. One that is started again is a blank machine with the same name.
     Destroy { nodes: Vec<String> },
+    /// Stops the process, and gives its name to a new host with an empty disk. `roll-back-disk` brings a saved one along.
+    Move { node: String },
     /// Asks them to leave. Each process ends once it has.
     Drain { nodes: Vec<String> },
     /// Stops their processes for a while. The script goes on meanwhile.

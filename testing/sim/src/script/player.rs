@@ -82,6 +82,10 @@ impl<'a> Player<'a> {
                 .processes()
                 .iter()
                 .for_each(|process| self.world.set_replicas(process, *count)),
+            Command::SetMinCopies { count } => {
+                self.world.machines().iter().for_each(|process| self.world.set_min_copies(process, *count))
+            }
+            Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
             Command::Run { span } => self.run(**span)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
@@ -151,7 +155,8 @@ impl<'a> Player<'a> {
         let nodes = match event {
             Start { nodes } | Crash { nodes } | Drain { nodes } | Resume { nodes } => self.nodes(nodes),
             Destroy { nodes } | Pause { nodes, .. } | StepWallClock { nodes, .. } => self.nodes(nodes),
-            SkewClock { node, .. }
+            Move { node }
+            | SkewClock { node, .. }
             | Starve { node, .. }
             | StallAtEpochs { node, .. }
             | SlowLedger { node, .. }
@@ -167,6 +172,7 @@ impl<'a> Player<'a> {
                 Start { .. } => self.world.start(node),
                 Crash { .. } => self.world.stop(node, Death::PowerCut),
                 Destroy { .. } => self.world.destroy(node)?,
+                Move { .. } => self.world.move_to_new_host(node)?,
                 Drain { .. } => self.world.drain(node),
                 Pause { span, suspend: false, .. } => self.world.pause(node, **span),
                 Pause { span, suspend: true, .. } => self.world.suspend(node, **span),

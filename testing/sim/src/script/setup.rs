@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use types::{Grid, NodeId, Settings, Tuning};
+use types::{Grid, NodeId, ReplicaId, Settings, ShardId, Tuning};
 
 use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, RequestPath, Traffic};
 use crate::spares::Spares;
@@ -31,6 +31,9 @@ pub struct Setup {
     /// The process whose machine the arbiter shares, and with it the wall clock.
     #[arg(long)]
     arbiter_beside: Option<String>,
+    /// The process whose machine the last replica set's first node shares.
+    #[arg(long, conflicts_with = "spare_beside")]
+    last_replica_beside: Option<String>,
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
@@ -38,6 +41,8 @@ pub struct Setup {
     witness_bytes: ByteSize,
     #[arg(long, default_value = "60s")]
     replace_after: humantime::Duration,
+    #[arg(long)]
+    give_up_silent_replicas: bool,
     /// Turns `evict_slow_replicas` off.
     #[arg(long)]
     wait_for_slow_replicas: bool,
@@ -102,6 +107,7 @@ impl Setup {
             scrub_bytes_per_s: MIB,
             witness_bytes: self.witness_bytes.0,
             replace_after_millis: self.replace_after.as_millis() as u32,
+            give_up_silent_replicas: self.give_up_silent_replicas,
             evict_slow_replicas: !self.wait_for_slow_replicas,
             ..Tuning::default()
         };
@@ -109,13 +115,15 @@ impl Setup {
         let second = Duration::from_secs(1);
         let grid =
             Grid { replicas: self.replicas, shards: self.shards, routers: self.routers, spares: self.spares };
+        let last_replica = grid.node(ReplicaId(self.replicas - 1), ShardId(0));
         let find =
             |name: &Option<String>| name.as_ref().map(|name| grid.find(name).expect("the cluster has it"));
         Parameters {
             profile: Profile::Calm,
             grid,
             spares: Spares {
-                lodger: find(&self.spare_beside).map(|host| (NodeId::spare(0), host)),
+                lodger: (find(&self.spare_beside).map(|host| (NodeId::spare(0), host)))
+                    .or(find(&self.last_replica_beside).map(|host| (last_replica, host))),
                 without_room: find(&self.without_room),
                 arbiters_host: find(&self.arbiter_beside),
                 ..Spares::default()

@@ -8,6 +8,7 @@ use types::{MemberId, NodeId};
 use super::disk::DiskTrouble;
 use super::folders::Folders;
 use super::{Roles, World};
+use crate::failure::Step;
 
 /// Something that an operator could see.
 #[derive(Debug)]
@@ -90,6 +91,30 @@ impl World {
     /// Unlike the network layer's cut, this leaves the node's other calls as quick as ever.
     pub fn set_reaches_arbiter(&mut self, node: NodeId, reaches: bool) {
         self.hosts[node].reaches_arbiter = reaches;
+    }
+
+    /// Changes `min_copies` in the machine's cluster file, which a running process follows.
+    pub fn set_min_copies(&mut self, node: NodeId, copies: u8) {
+        let host = &mut self.hosts[node];
+        host.min_copies = copies;
+        host.process.iter_mut().for_each(|process| process.core.set_min_copies(copies));
+    }
+
+    /// Stops the process, and gives its name to a new host with an empty disk.
+    pub fn move_to_new_host(&mut self, node: NodeId) -> Step {
+        self.hosts[node].moves += 1;
+        self.destroy(node)
+    }
+
+    /// The operator tells the shard's replicas that the disk of `node` is gone.
+    pub fn give_up(&mut self, node: NodeId) {
+        let MemberId { shard, replica } = self.as_replica(node);
+        let epoch = self.configuration(shard).epoch;
+        self.checker.copies[shard.index()].note_loss(node);
+        for holder in self.roles(shard).holders.iter() {
+            let process = self.hosts[holder].process.as_mut();
+            process.and_then(|it| it.core.replica_mut()).map(|it| it.give_up(replica, epoch));
+        }
     }
 
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {

@@ -184,11 +184,13 @@ pub fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
     }
 }
 
-/// `frame_bytes` and `min_copies` are in the configuration, and their defaults depend on the number of replicas, so they are
-/// written down.
+/// `frame_bytes` is fixed, and its default depends on the number of replicas, so it is written down. `min_copies` follows the
+/// replicas, unless a test cluster has set it lower. It never falls to one by itself.
 fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow::Result<Draft> {
     let frame_bytes = Override::new("frame_bytes", Size(cluster.settings.frame_bytes.into()));
-    let min_copies = Override::new("min_copies", cluster.settings.min_copies);
+    let follows = cluster.settings.min_copies == cluster.grid.replicas && replicas > 1;
+    let min_copies =
+        Override::new("min_copies", if follows { replicas } else { cluster.settings.min_copies });
     Ok(Draft::read(&file.path)?.with(&[Override::new("replicas", replicas), frame_bytes, min_copies]))
 }
 

@@ -55,14 +55,18 @@ impl Overview<'_> {
         let standbys = self.standbys(shard);
         let has_room = |spare| self.report_of(spare).is_some_and(|it| it.has_room && it.status.is_none());
         let lacks_room = (standbys | lineup.witnesses).filter(has_room).is_empty();
-        let is_short = lineup.replicas().len() < self.cluster.settings.min_copies.into();
-        let lost = lineup.lost().filter(|_| is_short);
+        let lost = lineup.lost().filter(|_| !lineup.is_whole);
+        let members = lineup.replicas().iter().filter_map(|member| self.status_of(member));
+        let overdue = members.fold(NodeSet::EMPTY, |all, it| all | it.overdue) & lineup.retired;
+        let is_crowded = !lineup.is_whole && lineup.replicas().len() >= lineup.min_copies.into();
         let remarks = [
             of(lineup.witnesses, "{} stands in as a witness"),
             of(lineup.retired, "keep the disk of {}, which still counts as a copy"),
             of(lost, "{} is given up as lost, so older state has a copy fewer"),
+            of(overdue, "{} has stayed away too long"),
+            is_crowded.then(|| "two of its replicas are on one machine".into()),
             of(lineup.recruits, "{} copies the shard to replace it"),
-            (!lost.is_empty() && lineup.recruits.is_empty() && lacks_room)
+            ((!(lost | overdue).is_empty() || is_crowded) && lineup.recruits.is_empty() && lacks_room)
                 .then(|| "no spare has the room to replace it".into()),
             of(self.replacements(shard), "{} has the place of a node that was lost"),
             (standbys.is_empty() && self.serves(shard) && grid.replicas > 1)

@@ -116,7 +116,7 @@ impl<'a> Overview<'a> {
     /// Whether a replica of the shard takes requests, with enough replicas to decide them.
     fn serves(&self, shard: ShardId) -> bool {
         let can_decide = |status: &Status| {
-            status.members.len() >= self.cluster.settings.min_copies.into() && status.state != State::Diverged
+            status.members.len() >= status.min_copies.into() && status.state != State::Diverged
         };
         let mut reports = self.replicas_of(shard).iter().filter_map(|node| self.report_of(node));
         reports.any(|report| report.is_serving && report.status.as_ref().is_some_and(can_decide))

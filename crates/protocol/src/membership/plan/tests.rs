@@ -63,6 +63,7 @@ impl Scene {
             sets: self.heard.len() as u8,
             heard: &heard.collect(),
             shunned: ReplicaSet::EMPTY,
+            overdue: ReplicaSet::EMPTY,
             lost: ReplicaSet::EMPTY,
             loss_accepted: self.loss_accepted,
         })

@@ -92,8 +92,8 @@ scenarios! {
         harness.expect_same_answers("r0s0 and the second recruit")
     }
 
-    /// A spare that has no room stands in for a lost replica for good, and its log goes round and round.
-    one_crash_never_stops_a_shard(harness: witness_only()) {
+    /// In a test cluster that gives up silent replicas, a spare that has no room stands in for good, and its log goes round and round.
+    one_crash_never_stops_a_shard(harness: witness_only().set("give_up_silent_replicas", true)) {
         harness.allow_alarm(RELEASED);
         harness.allow_alarm("no spare has room");
         harness.kill("r1s0");
@@ -104,6 +104,19 @@ scenarios! {
             Ok(admin::process_status(harness.cluster(), spare).is_ok_and(|it| it.timings.sync.count() > syncs))
         })?;
         harness.expect_service()
+    }
+
+    /// In any other cluster that replica's disk counts however long it is away, and has every answer when the other is destroyed.
+    time_ends_no_copy(harness: witness_only()) {
+        harness.allow_alarm(FULL);
+        harness.allow_alarm("no spare has room");
+        evict_by_a_pause(harness, &["r1s0"])?;
+        harness.expect_log("r0s0", "no spare has room")?;
+        harness.expect_log("spare0", FULL)?;
+        destroy(harness, &["r0s0"])?;
+        harness.thaw("r1s0");
+        harness.start("r0s0")?;
+        harness.expect_same_answers("r1s0, from the full witness,")
     }
 
     /// The only witness's log fills. The shard raises an alarm and refuses, until the replica is back.

@@ -105,7 +105,15 @@ pub fn plan_from(
     let by_node =
         (0..).map(ReplicaId).zip(heard).filter_map(|(node, heard)| Some((node, (*heard)?))).collect();
     let (shunned, lost) = (ReplicaSet::EMPTY, ReplicaSet::EMPTY);
-    plan(View { configuration, sets: heard.len() as u8, heard: &by_node, shunned, lost, loss_accepted })
+    plan(View {
+        configuration,
+        sets: heard.len() as u8,
+        heard: &by_node,
+        shunned,
+        overdue: lost,
+        lost,
+        loss_accepted,
+    })
 }
 
 /// A proposer's cluster file may have fewer replicas than there are. It then hears nothing of the others.

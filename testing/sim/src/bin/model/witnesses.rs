@@ -171,6 +171,10 @@ impl Bounds {
         grid.replica_ids() | witnesses.collect()
     }
 
+    fn place(self, node: ReplicaId) -> Place {
+        Place::of_its_own(NodeId(self.machine(node)))
+    }
+
     fn machine(self, node: ReplicaId) -> u16 {
         let is_beside_first = self.shares_machine && self.ids().witnesses().iter().next() == Some(node);
         if is_beside_first { 0 } else { node.0.into() }
@@ -215,8 +219,9 @@ impl Witnesses {
         let mut found = Vec::new();
         for (heard, lost) in views.iter().flat_map(|heard| [(heard, ReplicaSet::EMPTY), (heard, lost)]) {
             let (sets, shunned) = (self.bounds.replicas, ReplicaSet::EMPTY);
+            let (overdue, loss_accepted) = (ReplicaSet::EMPTY, None);
             let view =
-                View { configuration: &configuration, sets, heard, shunned, lost, loss_accepted: None };
+                View { configuration: &configuration, sets, heard, shunned, overdue, lost, loss_accepted };
             let Ok(mut next) = plan(view).map(|plan| plan.configuration) else { continue };
             if self.bounds.forgets_cuts {
                 next.ended.drain(..next.ended.len() - 1);
@@ -242,7 +247,7 @@ impl Witnesses {
             },
             hears: self.bounds.ids(),
             unhealthy: is_ill.then_some(Unhealthy::Clock),
-            place: Place::of_its_own(NodeId(self.bounds.machine(from))),
+            place: self.bounds.place(from),
             committed,
             log_from: base,
             on_every_replica: Some(vouched),
@@ -509,6 +514,7 @@ impl Model for Witnesses {
         let configuration = self.records.share(Configuration {
             epoch: Epoch(1),
             members: ids.replicas().iter().map(|id| (id, incarnation)).collect(),
+            places: ids.replicas().iter().map(|id| (id, self.bounds.place(id))).collect(),
             first_slot: Slot(1),
             ended: vec![Ended { epoch: Epoch(0), cut: Point::default(), loss: None }],
             ..Configuration::genesis(ClusterId(1), SHARD, settings, HashKey::new([1; 16]))

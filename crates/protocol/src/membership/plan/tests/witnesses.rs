@@ -1,6 +1,6 @@
 //! Which witness and which recruit a plan prefers. That the lists are safe is for the model to show.
 
-use types::Place;
+use types::NodeId;
 
 use super::*;
 
@@ -20,7 +20,7 @@ impl Failover {
         let hears = SPARES.into_iter().chain([ReplicaId(0)]).collect();
         let word = |id: ReplicaId| {
             let like = heard[usize::from(id.is_witness())].unwrap();
-            let place = Place { machine: id.0.into(), zone: id.0.into(), is_with_arbiter: false };
+            let place = Place::of_its_own(NodeId(id.0.into()));
             let (committed, log_from) = (at(108), Slot(105));
             let report =
                 Report { hears, place, committed, log_from, can_replace: id.is_witness(), ..like.report };
@@ -40,6 +40,7 @@ impl Failover {
             sets: 2,
             heard,
             shunned: ReplicaSet::EMPTY,
+            overdue: ReplicaSet::EMPTY,
             lost: *lost,
             loss_accepted: None,
         };
