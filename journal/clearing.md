@@ -18,7 +18,7 @@ A mark is a number that can be written once, and a flag. The ledger's entry for 
 in the feed that belong to no card.
 
 The likeliest way to post twice is human: correct a declined line, and run the whole file again. The file's digest then changes, and with it every ID. So one more mark ties the file's name to its digest. A file that is edited
-*and* renamed is still posted twice, and nothing links a row to a 0220 that has already posted the same purchase. The report shows such purchases as `no_hold`.
+*and* renamed was still posted twice, as was a purchase that a 0220 had posted, until [a sample of rows](bugs/clear-posts-a-changed-file-again.md) and [the history of holds](bugs/clear-posts-a-completed-purchase.md) were added.
 
 A batch is small because a run that stops leaves one batch in doubt. Without an archive the command stops there, and does not guess.
 

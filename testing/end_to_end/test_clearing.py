@@ -10,7 +10,7 @@ from collections import Counter
 
 import duckdb
 import pytest
-from clients import message, new_key
+from clients import Curl, Line, about, message, new_key
 from processes import Cluster, eventually
 
 ACCOUNTS, OPENING = 200, 10**6
@@ -48,9 +48,8 @@ def test_each_row_is_matched_to_its_authorization_and_the_report_adds_up(cluster
     line.ask(dinner)
     curl.decide("POST", account, "/holds", {"amount": 5_000}, hotel)
     curl.decide("POST", account, "/pending-refunds", {"amount": 300}, refund)
-    quote = {"sent_at": dinner["7"], "trace": dinner["11"], "acquirer": dinner["32"], "terminal": dinner["41"]}
     rows = [
-        {"amount": 4_600, "merchant": "CAFE, UPSTAIRS", **quote},
+        {"amount": 4_600, "merchant": "CAFE, UPSTAIRS", **quote(dinner)},
         {"amount": 2_000, "type": "partial", "hold": hotel},
         {"amount": 300, "type": "refund", "hold": refund},
         {"amount": 900},
@@ -84,6 +83,45 @@ def test_nothing_is_posted_from_a_file_that_is_malformed_cut_short_or_corrected_
     write(file, [good, bad | {"amount": 1_250}])
     assert "a file with other rows has been cleared" in clear(cluster, str(file))[2]
     assert "report is of a file with other rows" in clear(cluster, f"{file} --name another-{file.name}")[2]
+    assert curl.balance(card) == 9_900
+
+
+def quote(original):
+    return {"sent_at": original["7"], "trace": original["11"], "acquirer": original["32"], "terminal": original["41"]}
+
+
+@pytest.mark.parametrize("history", ["", "--archive archive --identity certificates/holders/issuer.pem"])
+def test_a_purchase_that_a_0200_or_0220_has_posted_is_not_posted_again(tmp_path, history):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl, line = Curl(cluster.http), Line(cluster.iso8583)
+        account = curl.open(10_000, currency=978)
+        completed, tipped, reversed = (message("0100", account, 1_000) for _ in range(3))
+        financial = message("0200", account, 1_000)
+        for each in [completed, tipped, reversed, financial, about("0220", completed), about("0220", tipped), about("0400", reversed)]:
+            assert line.ask(each)["39"] == "00"
+        amounts = [(completed, 1_000), (financial, 1_000), (reversed, 1_000), (tipped, 1_200)]
+        write(tmp_path / "day.csv", [{"account": account, "amount": amount} | quote(it) for it, amount in amounts])
+
+        assert "give an --archive" in clear(cluster, "day.csv --identity certificates/holders/issuer.pem")[2]
+        assert clear(cluster, f"day.csv {history}")[0] == 1
+        results = [("posted_before",), ("posted_before",), ("no_hold",), ("posted_otherwise",)]
+        assert (query(tmp_path / "day.csv.report", "result"), curl.balance(account)) == (results, 6_000)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
+def test_a_0220_that_follows_its_clearing_row_is_not_posted_again(cluster, curl, line, card, file):
+    dinner = message("0100", card, 4_000)
+    line.ask(dinner)
+    clear(cluster, str(write(file, [{"account": card, "amount": 4_000} | quote(dinner)])))
+    line.ask(about("0220", dinner))
+    assert curl.balance(card) == 6_000
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/rows-copied-out-of-a-large-file.md")
+def test_a_row_that_is_copied_out_of_a_large_file_is_not_posted_again(cluster, curl, card, file):
+    rows = [{"account": card, "amount": 1, "note": row} for row in range(100)]
+    clear(cluster, str(write(file, rows)))
+    clear(cluster, str(write(file.with_stem(f"copy-{file.stem}"), rows[50:51])))
     assert curl.balance(card) == 9_900
 
 

@@ -22,7 +22,8 @@ impl CardKey {
     pub fn create(path: &Path) -> io::Result<()> {
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(rand::random::<[u8; KEY_BYTES]>()))?;
-        file.sync_all()
+        file.sync_all()?;
+        durable::sync_name(path)
     }
 
     /// Reads a key's file.

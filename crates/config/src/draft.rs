@@ -1,7 +1,6 @@
 //! Writing a cluster file that explains itself.
 
 use std::fmt::Display;
-use std::fs;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -156,11 +155,8 @@ impl Draft {
     /// Checks the draft, and only then replaces the file at `path`, in one step.
     pub fn write(&self, path: &Path) -> Result<Cluster, ConfigError> {
         let cluster = self.check(path)?;
-        let temporary = path.with_extension("new");
         let text = self.text.as_ref().map_or_else(|| self.render(&cluster), |text| edit(text, &self.keys));
-        fs::write(&temporary, text)
-            .and_then(|()| fs::File::open(&temporary)?.sync_all())
-            .and_then(|()| fs::rename(&temporary, path))
+        durable::replace(path, text.as_bytes(), 0o666)
             .map_err(|error| ConfigError::Write { path: path.into(), error })?;
         Ok(cluster)
     }

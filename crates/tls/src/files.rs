@@ -1,7 +1,6 @@
 //! The certificate folder, and reading and replacing its files.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -92,17 +91,9 @@ pub(crate) fn section(label: &str, der: &[u8]) -> String {
 
 /// Replaces a file in one step, so that a process that watches it never sees half.
 pub(crate) fn replace(path: &Path, text: &str, readers: Readers) -> Result<(), TrustError> {
-    let write = || -> io::Result<()> {
-        let folder = path.parent().expect("every file is in the certificate folder");
-        fs::create_dir_all(folder)?;
-        let permissions = Permissions::from_mode(readers as u32);
-        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().map_err(|error| TrustError::Write(path.into(), error))
+    durable::create_folder(durable::folder_of(path), 0o777)
+        .and_then(|()| durable::replace(path, text.as_bytes(), readers as u32))
+        .map_err(|error| TrustError::Write(path.into(), error))
 }
 
 /// Only a warning: secret stores and copying tools set modes that their users cannot always choose.

@@ -135,6 +135,11 @@ impl Position {
             place: u64::from(shard.0) << 32 | u64::from(sequencer.0) << Self::INDEX_BITS | u64::from(index),
         }
     }
+
+    /// The shard that gave it.
+    pub fn shard(self) -> ShardId {
+        ShardId((self.place >> 32) as u16)
+    }
 }
 
 /// The end of one attempt. Only a decided answer has a position and a balance; in others both are zero.

@@ -61,10 +61,15 @@ impl<R: Read> Records<R> {
             if !has_row {
                 return Ok(None);
             }
+            let breaks = self.record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
+            // A quote that is still open has taken in the ending that we add.
+            let lacks_ending = self.record.as_slice().ends_with(b"\n")
+                && self.reader.get_ref().get_ref().get_ref().1.is_empty();
+            let line = self.reader.position().line() - breaks - u64::from(!lacks_ending);
+            // No column needs a line break, and a stray quote would hide the rows behind it in one field.
+            ensure!(breaks == 0, "line {line} does not end; look for a missing quote");
             if self.record.len() > 1 || !self.record[0].trim_ascii().is_empty() {
-                let quoted_breaks =
-                    self.record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
-                return Ok(Some(Line((self.reader.position().line() - quoted_breaks - 1).max(from))));
+                return Ok(Some(Line(line.max(from))));
             }
         }
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
+use types::Slot;
 
 /// Replies that are this late delay new requests, so a cluster that slows down is not pressed further.
 const LONGEST_LEAD: Duration = Duration::from_millis(20);
@@ -49,13 +50,30 @@ pub struct Sender {
     between_requests: Duration,
     next_due: Instant,
     age_of_ids: Duration,
+    latest_slot: Slot,
 }
 
 impl Sender {
     /// Sends at most `rate` requests a second to a ledger with this `retry_window`.
     pub fn new(client: Client, rate: NonZero<u32>, retry_window: Duration) -> Self {
         let between_requests = Duration::from_secs(1) / rate.get();
-        Self { client, between_requests, next_due: Instant::now(), age_of_ids: retry_window * 7 / 8 }
+        let age_of_ids = retry_window * 7 / 8;
+        Self { client, between_requests, next_due: Instant::now(), age_of_ids, latest_slot: Slot(0) }
+    }
+
+    /// The latest slot in which any of its requests was decided.
+    pub(crate) fn latest_slot(&self) -> Slot {
+        self.latest_slot
+    }
+
+    /// How long it takes to send so many requests.
+    pub(crate) fn time_for(&self, requests: u32) -> Duration {
+        self.between_requests * requests
+    }
+
+    /// The time for an ID that need not be remembered for long. See [`Self::settle`].
+    pub(crate) fn dated_back_millis(&self) -> u64 {
+        dated_back(self.client.new_id(), self.age_of_ids).millis()
     }
 
     /// Settles the request that `send` makes for each row. Every attempt has an ID of its own, so the request must
@@ -69,11 +87,20 @@ impl Sender {
         profile_bytes: impl Fn(&T) -> usize,
         send: impl Fn(&Client, RequestId, &T) -> Pending,
     ) -> anyhow::Result<Vec<Settled>> {
-        let age_millis = self.age_of_ids.as_millis() as u64;
+        let (client, age) = (self.client.clone(), self.age_of_ids);
+        self.settle_from(rows, |_| dated_back(client.new_id(), age), profile_bytes, send)
+    }
+
+    /// The same, with each row's `first_id` for its first attempt.
+    pub(crate) fn settle_from<'a, T: 'a>(
+        &mut self,
+        rows: impl IntoIterator<Item = &'a T>,
+        first_id: impl Fn(&T) -> RequestId,
+        profile_bytes: impl Fn(&T) -> usize,
+        send: impl Fn(&Client, RequestId, &T) -> Pending,
+    ) -> anyhow::Result<Vec<Settled>> {
         let send = |client: &Client, row: &T, is_first: bool| {
-            let id = client.new_id();
-            let millis = id.millis().saturating_sub(if is_first { age_millis } else { 0 });
-            send(client, RequestId::new(millis, id.0), row)
+            send(client, if is_first { first_id(row) } else { client.new_id() }, row)
         };
         let requests = self.send_until(rows, profile_bytes, send, |_| false)?;
         let settled = requests.into_iter().filter_map(|Request { reply, was_in_doubt, .. }| match reply {
@@ -115,6 +142,11 @@ impl Sender {
             self.attempt(open, &profile_bytes, |client, row| send(client, row, is_first));
             let left: Vec<_> = requests.iter().filter(|request| is_open(request)).collect();
             let Some(outcome) = left.first().map(|request| request.reply.outcome()) else {
+                let slots = requests.iter().filter_map(|request| match &request.reply {
+                    Reply::Decided(decision) => Some(decision.position.slot),
+                    _ => None,
+                });
+                self.latest_slot = slots.fold(self.latest_slot, Slot::max);
                 return Ok(requests);
             };
             if left.len() < fewest_left {
@@ -156,6 +188,10 @@ impl Sender {
         thread::sleep(due.saturating_duration_since(now));
         due.max(now)
     }
+}
+
+fn dated_back(id: RequestId, age: Duration) -> RequestId {
+    RequestId::new(id.millis().saturating_sub(age.as_millis() as u64), id.0)
 }
 
 fn check_for_hope(outcome: Outcome, waited: Duration) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@
 
 use anyhow::{Context, bail};
 use client::{CardId, Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::AccountId;
+use types::{AccountId, LinkedCard};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::Sender;
@@ -21,43 +21,88 @@ pub struct Marked {
     pub is_done: bool,
 }
 
+/// One round of requests about markers.
+pub trait Markers {
+    fn read_all(&mut self, markers: &[Marker]) -> anyhow::Result<Vec<Option<Marked>>>;
+
+    /// Writes each value unless there is one already, and returns whichever stands.
+    fn claim_all(&mut self, claims: &[(Marker, u64)]) -> anyhow::Result<Vec<Marked>>;
+
+    fn finish_all(&mut self, markers: &[Marker]) -> anyhow::Result<()>;
+
+    fn read(&mut self, marker: Marker) -> anyhow::Result<Option<Marked>> {
+        Ok(self.read_all(&[marker])?.remove(0))
+    }
+
+    fn claim(&mut self, marker: Marker, value: u64) -> anyhow::Result<Marked> {
+        Ok(self.claim_all(&[(marker, value)])?.remove(0))
+    }
+}
+
 impl Marker {
     /// Its value is the low half of the digest of the file that was cleared under this name.
     pub fn of_name(name: &str) -> Self {
-        Self(CardId(xxh3_128(format!("clearing name {name}").as_bytes())))
+        Self::called(&format!("name {name}"))
     }
 
-    /// Its value is the time in the batch's IDs. It is done once each row has had its answer.
+    /// Its value has the time in the batch's IDs. It is done once each row has had its answer.
     pub fn of_batch(digest: u128, first_row: u64) -> Self {
-        Self(CardId(xxh3_128(format!("clearing batch {digest:032x} {first_row}").as_bytes())))
+        Self::called(&format!("batch {digest:032x} {first_row}"))
     }
 
-    pub fn read(self, sender: &mut Sender) -> anyhow::Result<Option<Marked>> {
-        let card = ask(sender, |client, _| client.read_card(self.0))?.card();
-        Ok(card.map(|card| Marked { value: card.account.0, is_done: card.is_blocked }))
+    /// Its value says whose the fingerprint is. It is done once that file has given it up, to the next `generation`.
+    pub fn of_fingerprint(hash: u128, generation: u32) -> Self {
+        Self::called(&format!("fingerprint {hash:032x} {generation}"))
     }
 
-    /// Writes `value` unless there is one already, and returns whichever stands.
-    pub fn claim(self, sender: &mut Sender, value: u64) -> anyhow::Result<Marked> {
-        match ask(sender, |client, id| client.link_card(self.0, id, AccountId(value)))?.outcome {
+    /// One of the markers that keep a set of this batch's rows.
+    pub fn word(self, set: &str, index: usize) -> Self {
+        Self::called(&format!("{set} {:032x} {index}", self.0.0))
+    }
+
+    fn called(name: &str) -> Self {
+        Self(CardId(xxh3_128(format!("clearing {name}").as_bytes())))
+    }
+}
+
+impl Markers for Sender {
+    fn read_all(&mut self, markers: &[Marker]) -> anyhow::Result<Vec<Option<Marked>>> {
+        let reads = ask(self, markers, |client, _, marker| client.read_card(marker.0))?;
+        let marked = |card: LinkedCard| Marked { value: card.account.0, is_done: card.is_blocked };
+        Ok(reads.iter().map(|read| read.card().map(marked)).collect())
+    }
+
+    fn claim_all(&mut self, claims: &[(Marker, u64)]) -> anyhow::Result<Vec<Marked>> {
+        let links = ask(self, claims, |client, id, &(marker, value)| {
+            client.link_card(marker.0, id, AccountId(value))
+        })?;
+        let standing = claims.iter().zip(links).map(|(&(marker, value), link)| match link.outcome {
             Outcome::OK => Ok(Marked { value, is_done: false }),
-            Outcome::CARD_EXISTS => self.read(sender)?.context("the ledger has lost a marker"),
+            Outcome::CARD_EXISTS => self.read(marker)?.context("the ledger has lost a marker"),
             outcome => bail!("the ledger cannot note how far the file has come, as it answers `{outcome}`"),
-        }
+        });
+        standing.collect()
     }
 
-    pub fn finish(self, sender: &mut Sender) -> anyhow::Result<()> {
-        match ask(sender, |client, id| client.block_card(self.0, id))?.outcome {
-            Outcome::OK => Ok(()),
-            outcome => bail!("the ledger cannot note a batch as done, as it answers `{outcome}`"),
+    fn finish_all(&mut self, markers: &[Marker]) -> anyhow::Result<()> {
+        let blocks = ask(self, markers, |client, id, marker| client.block_card(marker.0, id))?;
+        match blocks.iter().find(|block| !block.is_ok()) {
+            None => Ok(()),
+            Some(block) => bail!("the ledger cannot note a batch as done, as it answers `{}`", block.outcome),
         }
     }
 }
 
 /// The ID has the present time, so a clock that is far off is refused here, before a batch is tied to it.
-fn ask(sender: &mut Sender, send: impl Fn(&Client, RequestId) -> Pending) -> anyhow::Result<Decision> {
-    match sender.settle_once([&()], |client, ()| send(client, client.new_id()))?.remove(0) {
+fn ask<T>(
+    sender: &mut Sender,
+    subjects: &[T],
+    send: impl Fn(&Client, RequestId, &T) -> Pending,
+) -> anyhow::Result<Vec<Decision>> {
+    let replies = sender.settle_once(subjects, |client, subject| send(client, client.new_id(), subject))?;
+    let decision = |reply| match reply {
         Reply::Decided(decision) => Ok(decision),
         _ => bail!("the cluster finds the requests' IDs too old; set this machine's clock"),
-    }
+    };
+    replies.into_iter().map(decision).collect()
 }

@@ -5,16 +5,31 @@
 //! used. So the rows go in batches, and the first run to reach a batch chooses its time and leaves that *in the ledger*,
 //! as a write-once `marker`. The rest of the ID comes from the file's contents and the row's number.
 //!
-//! Nothing that safety needs is thus on this machine. The `report` only saves work, and keeps each row's result.
+//! Nothing that safety needs is thus on this machine. The `report` keeps each row's result, and is believed only as far as
+//! the markers bear it out.
 //!
-//! The file is read twice. The first pass checks every row and changes nothing. The second posts.
+//! A file with other rows has other IDs. So that it cannot repeat the rows of an earlier one, each file also claims its name,
+//! and the `fingerprints` of a sample of its rows.
+//!
+//! The file is read up to three times. The first pass checks every row. The second finds the `completions` among the rows that name
+//! holds. Only the third changes anything.
 
+mod barrier;
+mod batch;
+mod completions;
+mod fingerprints;
+mod history;
 mod marker;
 mod passes;
 mod poster;
 mod report;
+mod row_set;
 mod rows;
 mod summary;
+
+use std::time::UNIX_EPOCH;
+
+use types::UnixTime;
 
 pub use passes::Clearing;
 pub use poster::Poster;
@@ -23,3 +38,7 @@ pub use summary::{Summary, Total};
 
 /// The rows that share a marker. A row's ID depends on it, so it can never change.
 pub const BATCH_ROWS: usize = 1_024;
+
+fn now() -> UnixTime {
+    UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
+}

@@ -2,18 +2,26 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use client::CardKey;
-use types::{RequestId, UnixTime};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use super::marker::{Marked, Marker};
-use super::poster::Item;
-use super::report::{DONE_BEFORE, Entry, IN_DOUBT, Report};
-use super::{BATCH_ROWS, Flaw, Poster, Row, Rows, Summary};
-use crate::bulk::{Line, Observer, Pass, Source};
+use super::batch::{Batch, Stage};
+use super::completions::{Completion, Completions};
+use super::fingerprints::{Place, Sample, Sampler};
+use super::marker::{Marked, Marker, Markers};
+use super::report::{DONE_BEFORE, Entry, Report};
+use super::row_set::RowSet;
+use super::rows::add_to_digest;
+use super::{BATCH_ROWS, Poster, Rows, Summary, now};
+use crate::bulk::{Observer, Pass, Source};
+
+/// While the shards' clocks are apart, up to so many batches share each wait for the slowest.
+const MOST_BATCHES_TOGETHER: u32 = 16;
+/// A wait that is shorter than this is not worth leaving more than one batch in doubt for.
+const SHORT_WAIT: Duration = Duration::from_millis(50);
 
 /// A file that has been read once.
 pub struct Clearing<'a, O> {
@@ -21,73 +29,60 @@ pub struct Clearing<'a, O> {
     card_key: Option<&'a CardKey>,
     observer: O,
     digest: u128,
+    /// The digest under which earlier versions cleared it.
+    text_digest: u128,
+    sample: Sample,
     malformed: u64,
     total: u128,
-}
-
-struct Batch {
-    digest: u128,
-    /// How many rows come before it.
-    first_row: u64,
-    rows: Vec<(Line, Result<Row, Flaw>)>,
-}
-
-impl Batch {
-    fn marker(&self) -> Marker {
-        Marker::of_batch(self.digest, self.first_row)
-    }
-
-    /// Every version must agree on this.
-    fn id(&self, millis: u64, index: usize) -> RequestId {
-        let name = [self.digest, u128::from(self.first_row) + index as u128].map(u128::to_le_bytes);
-        RequestId::new(millis, xxh3_128(name.as_flattened()))
-    }
-
-    /// The entries that `decide` makes of the well-formed rows. It is not asked about a batch that is done, not even
-    /// for the rows that were declined, since those may have been corrected and posted in another file.
-    fn entries(
-        &self,
-        marked: Marked,
-        decide: impl FnOnce(Vec<Item>) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Vec<Entry>> {
-        let entry = |(index, (line, row)): (_, &(_, _))| Entry::new(*line, self.id(marked.value, index), row);
-        let mut entries: Vec<_> = self.rows.iter().enumerate().map(entry).collect();
-        let items = self
-            .rows
-            .iter()
-            .zip(&mut entries)
-            .filter_map(|((_, row), entry)| Some((row.as_ref().ok()?, entry)));
-        if marked.is_done {
-            items.for_each(|(_, entry)| entry.result = DONE_BEFORE.into());
-        } else {
-            decide(items.collect())?;
-        }
-        Ok(entries)
-    }
+    names_holds: bool,
+    completions: Completions,
+    summary: Summary,
 }
 
 impl<'a, O: Observer> Clearing<'a, O> {
     /// Makes the first pass, which needs no cluster.
-    pub fn read(file: &'a Path, card_key: Option<&'a CardKey>, observer: O) -> anyhow::Result<Self> {
-        let mut this =
-            Self { source: Source::at(file)?, card_key, observer, digest: 0, malformed: 0, total: 0 };
-        let (mut rows, mut digest) = (this.rows()?, Xxh3Default::new());
+    pub fn read(file: &'a Path, card_key: Option<&'a CardKey>, mut observer: O) -> anyhow::Result<Self> {
+        let source = Source::at(file)?;
+        let mut rows = Rows::new(source.open()?, card_key, now())?;
+        let (mut digest, mut text_digest) = (Xxh3Default::new(), Xxh3Default::new());
+        let (mut sampler, mut index, mut malformed, mut total) = (Sampler::new(rows.card_key), 0, 0, 0);
+        let mut names_holds = false;
         while let Some(line) = rows.advance()? {
             let row = rows.row();
-            rows.add_to_digest(&row, &mut digest);
+            add_to_digest(&row, &mut digest);
+            rows.add_to_text_digest(&row, &mut text_digest);
             match row {
-                Ok(row) => this.total += u128::from(row.amount),
+                Ok(row) => {
+                    total += u128::from(row.amount);
+                    names_holds |= row.hold.is_some();
+                    sampler.add(Place { index, line }, &row);
+                }
                 Err(flaw) => {
-                    this.malformed += 1;
-                    this.observer.found(line, &flaw);
+                    malformed += 1;
+                    observer.found(line, &flaw);
                 }
             }
-            if line.0.is_multiple_of(BATCH_ROWS as u64) {
-                this.observer.advanced(Pass::Reading, this.source.share(&rows.records));
+            index += 1;
+            if index.is_multiple_of(BATCH_ROWS as u64) {
+                observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
-        this.source.check_unchanged()?;
-        Ok(Self { digest: digest.digest128(), ..this })
+        source.check_unchanged()?;
+        let (digest, text_digest) = (digest.digest128(), text_digest.digest128());
+        let (sample, completions, summary) = (sampler.finish(digest), Completions::new(), Summary::default());
+        Ok(Self {
+            source,
+            card_key,
+            observer,
+            digest,
+            text_digest,
+            sample,
+            malformed,
+            total,
+            names_holds,
+            completions,
+            summary,
+        })
     }
 
     /// How many rows are malformed.
@@ -102,12 +97,16 @@ impl<'a, O: Observer> Clearing<'a, O> {
 
     /// Finds what the ledger would decline, and changes nothing.
     pub fn rehearse(mut self, name: &str, mut poster: Poster) -> anyhow::Result<Summary> {
-        self.check_name(name, Marker::of_name(name).read(&mut poster.sender)?)?;
-        self.each_batch(Pass::Checking, |batch| {
-            let marked =
-                batch.marker().read(&mut poster.sender)?.unwrap_or(Marked { value: 0, is_done: false });
-            batch.entries(marked, |items| poster.rehearse(items))
-        })
+        if !self.recognise(name, &mut poster)? {
+            self.sample.check(&mut poster.sender)?;
+        }
+        self.find_completions(&mut poster)?;
+        let mut rows = self.rows()?;
+        while let Some(batch) = self.next_batch(&mut rows, self.summary.rows)? {
+            self.count(batch.rehearse(&mut poster)?);
+            self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
+        }
+        Ok(self.summary)
     }
 
     /// Posts the rows that no run has posted. It stops at a batch with rows in doubt, unless it `may_leave_doubts`.
@@ -118,106 +117,192 @@ impl<'a, O: Observer> Clearing<'a, O> {
         may_leave_doubts: bool,
         mut poster: Poster,
     ) -> anyhow::Result<Summary> {
-        let mut report = Report::open(report)?;
-        self.check_name(name, Some(Marker::of_name(name).claim(&mut poster.sender, self.digest as u64)?))?;
-        let mut resumed_after = 0;
-        let mut summary = self.each_batch(Pass::Posting, |batch| {
-            let belongs = |index, entry: &Entry| entry.id() == batch.id(entry.id().millis(), index);
-            let (entries, marked) = match report.read_batch(batch.rows.len(), belongs)? {
-                Some(entries) => {
-                    resumed_after += entries.len() as u64;
-                    let marked = batch.marker().read(&mut poster.sender)?;
-                    let Some(marked) = marked.filter(|marked| marked.value == entries[0].id().millis()) else {
-                        bail!("the report is of another cluster, or from before a restore; choose another --report");
-                    };
-                    (entries, marked)
-                }
-                None => {
-                    let marked = batch.marker().claim(&mut poster.sender, now().millis())?;
-                    let entries = batch.entries(marked, |items| poster.post(items))?;
-                    if !may_leave_doubts {
-                        check_for_doubts(&entries)?;
-                    }
-                    report.append(&entries)?;
-                    (entries, marked)
-                }
-            };
-            if !marked.is_done && check_for_doubts(&entries).is_ok() {
-                batch.marker().finish(&mut poster.sender)?;
+        let is_begun = self.recognise(name, &mut poster)?;
+        let first = self.batch_from(0);
+        let mut report = Report::open(report, |entry| entry.id() == first.id(entry.id().millis(), 0))?;
+        if !is_begun {
+            self.sample.check(&mut poster.sender)?;
+        }
+        self.find_completions(&mut poster)?;
+        let unchecked = self.completions.values().filter(|&&found| found == Completion::Unchecked).count();
+        ensure!(
+            unchecked == 0 || may_leave_doubts,
+            "nothing was posted, since the holds of {unchecked} lines have ended, and a 0200 or 0220 may have posted \
+             them; give an --archive that reaches back to their authorizations, or add --skip-errors to decline them. \
+             --dry-run lists them"
+        );
+        self.claim_file(name, is_begun, &mut poster)?;
+
+        let (mut rows, mut together) = (self.rows()?, 1);
+        let batch_time = poster.sender.time_for(BATCH_ROWS as u32).max(SHORT_WAIT);
+        while let batches = self.next_batches(&mut rows, together)?
+            && !batches.is_empty()
+        {
+            let waited = self.post_batches(&batches, &mut report, may_leave_doubts, &mut poster)?;
+            together = (waited.div_duration_f64(batch_time) as u32).clamp(1, MOST_BATCHES_TOGETHER);
+            self.observer.advanced(Pass::Posting, self.source.share(&rows.records));
+        }
+        if self.summary.errors == self.summary.rows {
+            self.sample.give_up_file(&mut poster.sender)?;
+        }
+        Ok(self.summary)
+    }
+
+    /// Whether some run has begun these rows. It fails if `name` is that of other rows.
+    fn recognise(&mut self, name: &str, poster: &mut Poster) -> anyhow::Result<bool> {
+        let [text, parsed] = [self.text_digest, self.digest].map(|digest| Marker::of_batch(digest, 0));
+        let found = poster.sender.read_all(&[text, parsed, Marker::of_name(name)])?;
+        if found[0].is_some() || found[2].is_some_and(|name| name.value == self.text_digest as u64) {
+            self.digest = self.text_digest;
+        }
+        self.check_name(name, found[2])?;
+        Ok(found[0].or(found[1]).is_some())
+    }
+
+    /// Makes the second pass. What was decided about a batch that has been claimed stands.
+    fn find_completions(&mut self, poster: &mut Poster) -> anyhow::Result<()> {
+        let (mut rows, mut first_row, mut suspects) = (self.rows()?, 0, Vec::new());
+        while self.names_holds
+            && let Some(batch) = self.next_batch(&mut rows, first_row)?
+        {
+            if poster.sender.read(batch.marker())?.is_none() {
+                suspects.extend(poster.suspects_in(&batch)?);
             }
-            Ok(entries)
-        })?;
-        summary.resumed_after = resumed_after;
-        Ok(summary)
+            first_row += BATCH_ROWS as u64;
+            self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
+        }
+        self.completions = poster.completions_among(&suspects)?;
+        Ok(())
+    }
+
+    fn claim_file(&self, name: &str, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
+        self.check_name(name, Some(poster.sender.claim(Marker::of_name(name), self.digest as u64)?))?;
+        if !is_begun {
+            self.sample.claim(&mut poster.sender)?;
+            poster.pass_barrier()?;
+        }
+        Ok(())
     }
 
     /// A file that is corrected has other IDs, so all that the first version posted would be posted again.
     fn check_name(&self, name: &str, marked: Option<Marked>) -> anyhow::Result<()> {
         ensure!(
             marked.is_none_or(|marked| marked.value == self.digest as u64),
-            "nothing was posted, since a file with other rows has been cleared as `{name}`; finish that one as it was, \
-             and put corrected lines in a file of their own, or give a new file a --name of its own"
+            "nothing was posted, since a file with other rows has been cleared as `{name}`, or these rows with another \
+             --card-key; finish that one as it was, and put corrected lines in a file of their own. Only a file of \
+             other purchases should get a --name of its own"
         );
         Ok(())
+    }
+
+    /// Claims the batches, posts their rows and finishes them, with a barrier between each step and the next. Returns how
+    /// long it waited at those.
+    fn post_batches(
+        &mut self,
+        batches: &[Batch],
+        report: &mut Report,
+        may_leave_doubts: bool,
+        poster: &mut Poster,
+    ) -> anyhow::Result<Duration> {
+        let begin = |batch: &Batch| batch.begin(report.read_batch(batch.rows.len())?, poster);
+        let stages = batches.iter().map(begin).collect::<anyhow::Result<Vec<_>>>()?;
+        let is_any_open = stages.iter().any(|stage| matches!(stage, Stage::Open(_)));
+        let mut waited = if is_any_open { poster.pass_barrier()? } else { Duration::ZERO };
+
+        let (mut results, mut answered) = (Vec::new(), Vec::new());
+        for (batch, stage) in batches.iter().zip(stages) {
+            let entries = match stage {
+                Stage::Done { entries, is_reported } => {
+                    self.summary.resumed_after += if is_reported { entries.len() as u64 } else { 0 };
+                    entries
+                }
+                Stage::Open(claim) => {
+                    let entries = batch.post(&claim, poster)?;
+                    if !entries.iter().any(Entry::is_in_doubt) {
+                        answered.push((batch, RowSet::of(entries.iter().map(Entry::is_declined))));
+                    }
+                    entries
+                }
+            };
+            results.push(entries);
+        }
+        let reported = results.into_iter().try_for_each(|entries| {
+            if !may_leave_doubts {
+                check_for_doubts(&entries)?;
+            }
+            report.write_batch(&entries).map(|()| self.count(entries))
+        });
+        waited += self.finish(&answered, poster)?;
+        reported.map(|()| waited)
+    }
+
+    /// Notes each batch's declined rows, and then that it is done. Returns how long it waited at barriers.
+    fn finish(&self, batches: &[(&Batch, RowSet)], poster: &mut Poster) -> anyhow::Result<Duration> {
+        if batches.is_empty() {
+            return Ok(Duration::ZERO);
+        }
+        let mut waited = poster.pass_barrier()?;
+        let mut with_declines = batches.iter().filter(|(_, declined)| declined.mask() != 0).peekable();
+        if with_declines.peek().is_some() {
+            for (batch, declined) in with_declines {
+                batch.note_declines(declined, &mut poster.sender)?;
+                self.sample.give_up_rows(batch.first_row, declined, &mut poster.sender)?;
+            }
+            waited += poster.pass_barrier()?;
+        }
+        poster.sender.finish_all(&batches.iter().map(|(batch, _)| batch.marker()).collect::<Vec<_>>())?;
+        Ok(waited)
+    }
+
+    fn count(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            if let Some(complaint) = entry.complaint() {
+                self.observer.found(entry.line, &complaint);
+            }
+            self.summary.may_hide_declines |= self.digest == self.text_digest && entry.result == DONE_BEFORE;
+            self.summary.add(entry);
+        }
     }
 
     fn rows(&self) -> anyhow::Result<Rows<'a, File>> {
         Rows::new(self.source.open()?, self.card_key, now())
     }
 
-    fn each_batch(
-        &mut self,
-        pass: Pass,
-        mut settle: impl FnMut(&Batch) -> anyhow::Result<Vec<Entry>>,
-    ) -> anyhow::Result<Summary> {
-        let (mut rows, mut summary) = (self.rows()?, Summary::default());
-        loop {
-            let mut batch = Batch { digest: self.digest, first_row: summary.rows, rows: Vec::new() };
-            while batch.rows.len() < BATCH_ROWS
-                && let Some(line) = rows.advance()?
-            {
-                batch.rows.push((line, rows.row()));
-            }
-            self.source.check_unchanged()?;
-            if batch.rows.is_empty() {
-                return Ok(summary);
-            }
-            for entry in settle(&batch)? {
-                if let Some(complaint) = entry.complaint() {
-                    self.observer.found(entry.line, &complaint);
-                }
-                summary.add(entry);
-            }
-            self.observer.advanced(pass, self.source.share(&rows.records));
+    fn batch_from(&self, first_row: u64) -> Batch {
+        let completions = self.completions.range(first_row..first_row + BATCH_ROWS as u64);
+        Batch {
+            digest: self.digest,
+            has_text_digest: self.digest == self.text_digest,
+            first_row,
+            rows: Vec::new(),
+            completions: completions.map(|(&index, &found)| (index, found)).collect(),
         }
+    }
+
+    /// At most so `many` of the batches that follow those in the summary.
+    fn next_batches(&self, rows: &mut Rows<File>, many: u32) -> anyhow::Result<Vec<Batch>> {
+        let first_rows = (self.summary.rows..).step_by(BATCH_ROWS).take(many as usize);
+        first_rows.map_while(|first_row| self.next_batch(rows, first_row).transpose()).collect()
+    }
+
+    fn next_batch(&self, rows: &mut Rows<File>, first_row: u64) -> anyhow::Result<Option<Batch>> {
+        let mut batch = self.batch_from(first_row);
+        while batch.rows.len() < BATCH_ROWS
+            && let Some(line) = rows.advance()?
+        {
+            batch.rows.push((line, rows.row()));
+        }
+        self.source.check_unchanged()?;
+        Ok((!batch.rows.is_empty()).then_some(batch))
     }
 }
 
 fn check_for_doubts(entries: &[Entry]) -> anyhow::Result<()> {
-    let mut lines = entries.iter().filter(|entry| entry.result == IN_DOUBT).map(|entry| entry.line.0);
+    let mut lines = entries.iter().filter(|entry| entry.is_in_doubt()).map(|entry| entry.line.0);
     let Some(first) = lines.next() else { return Ok(()) };
     bail!(
         "an earlier run stopped within lines {first} to {}, too long ago for the ledger to tell which of them it posted; \
          give an --archive that reaches back to then, or add --skip-errors to list them as in_doubt and go on",
         lines.next_back().unwrap_or(first)
     )
-}
-
-fn now() -> UnixTime {
-    UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn ids_and_markers_are_the_same_in_every_version() {
-        let batch = Batch { digest: 7, first_row: 2 * BATCH_ROWS as u64, rows: Vec::new() };
-        let names = [batch.id(1, 3).0, batch.marker().0.0, Marker::of_name("monday.csv").0.0];
-        assert_eq!(
-            names,
-            [0x1519baaf461585b056973, 0xeb67370fa92753cb9b52a69a0d671c8, 0x416f059d01c040d822dd1c525d4aa4fe]
-        );
-    }
 }

@@ -9,7 +9,7 @@ use edge::Order;
 use edge::http::Id;
 use serde::{Deserialize, Serialize};
 use types::{AccountId, Annotations, CardId, Currency, EncodedAnnotations, Instruction, RequestId, UnixTime};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::bulk::{Line, Records};
 
@@ -58,14 +58,37 @@ pub(super) enum Holder {
     Card(CardId),
 }
 
+impl Holder {
+    pub fn number(self) -> u128 {
+        match self {
+            Self::Account(account) => account.0.into(),
+            Self::Card(card) => card.0,
+        }
+    }
+}
+
 /// Money that the network has moved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub(super) holder: Holder,
     pub(super) row_type: RowType,
     pub(super) amount: u64,
-    hold: Option<RequestId>,
+    pub(super) hold: Option<RequestId>,
+    /// The ID that it would have had as a 0200.
+    pub(super) financial_id: Option<RequestId>,
     annotations: EncodedAnnotations,
+    pub(super) hashes: Hashes,
+}
+
+/// What a row says apart from its holder, however the file spells it. Every version must agree on these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Hashes {
+    /// Of every field.
+    pub exact: u128,
+    /// Of the fields that tell it from other purchases, without the zeros that a spreadsheet drops.
+    pub loose: u128,
+    /// Whether it has a reference that makes an equal row in another file the same purchase.
+    pub is_unique: bool,
 }
 
 impl Row {
@@ -119,7 +142,7 @@ pub enum Flaw {
 pub struct Rows<'a, R> {
     pub(super) records: Records<R>,
     /// Only if the file names cards.
-    card_key: Option<&'a CardKey>,
+    pub(super) card_key: Option<&'a CardKey>,
     now: UnixTime,
 }
 
@@ -157,7 +180,7 @@ impl<'a, R: Read> Rows<'a, R> {
             None => Holder::Account(AccountId(number("account")?)),
         };
         let amount = self.records.parse("amount").filter(|&amount: &i64| amount > 0).ok_or(Flaw::Amount)?;
-        let hold = self.hold()?;
+        let (hold, financial_id) = (self.hold(100)?, self.hold(200)?);
         let row_type = match &self.records.field("type").to_ascii_lowercase()[..] {
             b"" | b"purchase" => RowType::Purchase,
             b"partial" if hold.is_none() => return Err(Flaw::PartOfNothing),
@@ -165,7 +188,33 @@ impl<'a, R: Read> Rows<'a, R> {
             b"refund" => RowType::Refund,
             _ => return Err(Flaw::Type),
         };
-        Ok(Row { holder, row_type, amount: amount.cast_unsigned(), hold, annotations: self.annotations()? })
+        let (amount, annotations) = (amount.cast_unsigned(), self.annotations()?);
+        let hashes = self.hashes(row_type, amount, hold);
+        Ok(Row { holder, row_type, amount, hold, financial_id, annotations, hashes })
+    }
+
+    /// Those of the present row, which is well-formed.
+    fn hashes(&self, row_type: RowType, amount: u64, hold: Option<RequestId>) -> Hashes {
+        let text = |column| self.records.field(column);
+        let number = |column| self.records.parse::<u64>(column).map_or([0xff; 8], u64::to_le_bytes);
+        // The ID that `sent_at` leads to depends on the year in which the file is read.
+        let id = hold.filter(|_| !text("hold").is_empty()).unwrap_or_default().0.to_le_bytes();
+        let acquirer = self.records.parse("acquirer").unwrap_or(0_u64).to_le_bytes();
+        let authorization = [&id[..], &number("sent_at"), &number("trace"), &acquirer].concat();
+        let money = [row_type.name().as_bytes(), &amount.to_le_bytes()].concat();
+        let codes = [number("currency"), number("category")].concat();
+        let texts = ["terminal", "retrieval_number", "merchant", "note"].map(text);
+
+        let [terminal, retrieval_number, merchant, note] = texts.map(without_leading_zeros);
+        let has_retrieval_number = !text("retrieval_number").is_empty();
+        // Two parts of one hold may well be equal.
+        let is_unique = has_retrieval_number || hold.is_some() && row_type != RowType::Partial;
+        let reference = if is_unique { retrieval_number } else { merchant };
+        Hashes {
+            exact: hash_of_fields([&money[..], &authorization, &codes].into_iter().chain(texts)),
+            loose: hash_of_fields([&money[..], &authorization, terminal, reference, note]),
+            is_unique,
+        }
     }
 
     /// A field that may be empty.
@@ -173,7 +222,8 @@ impl<'a, R: Read> Rows<'a, R> {
         (!self.records.field(column).is_empty()).then(|| self.records.parse(column).ok_or(flaw)).transpose()
     }
 
-    fn hold(&self) -> Result<Option<RequestId>, Flaw> {
+    /// The ID in the `hold` column, or else that of the message of this type which the other columns quote.
+    fn hold(&self, message_type: u16) -> Result<Option<RequestId>, Flaw> {
         let number = |column| self.optional::<u64>(column, Flaw::Authorization);
         match (self.optional("hold", Flaw::Hold)?, number("sent_at")?, number("trace")?) {
             (hold, None, None) => Ok(hold.map(|Id(id)| id)),
@@ -181,7 +231,8 @@ impl<'a, R: Read> Rows<'a, R> {
             (None, Some(sent_at @ ..10_000_000_000), Some(trace @ ..1_000_000)) => {
                 let acquirer = self.optional("acquirer", Flaw::Number("acquirer"))?.unwrap_or_default();
                 let terminal = self.records.field("terminal");
-                let id = edge::iso8583::authorization_id(sent_at, trace, acquirer, terminal, self.now);
+                let id =
+                    edge::iso8583::message_id(message_type, sent_at, trace, acquirer, terminal, self.now);
                 id.map(Some).ok_or(Flaw::Authorization)
             }
             _ => Err(Flaw::Authorization),
@@ -201,18 +252,11 @@ impl<'a, R: Read> Rows<'a, R> {
         if annotations.is_valid() { Ok(EncodedAnnotations::new(&annotations)) } else { Err(Flaw::Reference) }
     }
 
-    /// Adds the present `row` to a digest of the file, which the order of columns, quotes and line endings do not change.
-    ///
-    /// The digest reaches the ledger, and a card's number could be found from it by trying them all. So it has a card's ID
-    /// instead, and nothing of a flawed row, where the number could be in any field.
-    pub(super) fn add_to_digest(&self, row: &Result<Row, Flaw>, digest: &mut Xxh3Default) {
+    /// Adds the present `row` to the digest that earlier versions made of a file, from its fields as they are spelled.
+    pub(super) fn add_to_text_digest(&self, row: &Result<Row, Flaw>, digest: &mut Xxh3Default) {
         digest.update(&[row.is_ok().into()]);
         let Ok(row) = row else { return };
-        let holder = match row.holder {
-            Holder::Account(account) => account.0.into(),
-            Holder::Card(card) => card.0,
-        };
-        digest.update([holder, row.amount.into()].map(u128::to_le_bytes).as_flattened());
+        digest.update([row.holder.number(), row.amount.into()].map(u128::to_le_bytes).as_flattened());
         for (field, column) in OPTIONAL.iter().map(|name| self.records.field(name)).zip(2_u64..) {
             if !field.is_empty() {
                 digest.update([column, field.len() as u64].map(u64::to_le_bytes).as_flattened());
@@ -220,6 +264,28 @@ impl<'a, R: Read> Rows<'a, R> {
             }
         }
     }
+}
+
+/// Adds a row to the digest of its file, which no other spelling of the same rows changes.
+///
+/// The digest reaches the ledger, and a card's number could be found from it by trying them all. So it has a card's ID
+/// instead, and nothing of a flawed row, where the number could be in any field.
+pub(super) fn add_to_digest(row: &Result<Row, Flaw>, digest: &mut Xxh3Default) {
+    let words = row.as_ref().map_or([0; 2], |row| [row.holder.number(), row.hashes.exact]);
+    digest.update(words.map(u128::to_le_bytes).as_flattened());
+}
+
+fn hash_of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> u128 {
+    let mut bytes = Vec::new();
+    for field in fields {
+        bytes.extend((field.len() as u64).to_le_bytes());
+        bytes.extend(field);
+    }
+    xxh3_128(&bytes)
+}
+
+fn without_leading_zeros(field: &[u8]) -> &[u8] {
+    &field[field.iter().take_while(|&&byte| byte == b'0').count()..]
 }
 
 #[cfg(test)]
@@ -232,7 +298,7 @@ mod tests {
         let (mut rows, mut all) = (Rows::new(text.as_bytes(), None, NEW_YEAR_2028)?, Vec::new());
         let mut digest = Xxh3Default::new();
         while rows.advance()?.is_some() {
-            rows.add_to_digest(&rows.row(), &mut digest);
+            rows.add_to_text_digest(&rows.row(), &mut digest);
             all.push(rows.row());
         }
         Ok((all, digest.digest128()))
@@ -245,6 +311,34 @@ mod tests {
         assert_eq!(first, 0x9ca9_5a82_5579_3ff9_e85b_5bab_251c_aa4c);
         assert_eq!(digest("\u{feff}Merchant,note,amount,account\r\n\"CAFE\",,100, 7\r\n\r\n,,5,8"), first);
         assert_ne!(digest("account,amount,note\n7,100,CAFE\n8,5,\n"), first);
+    }
+
+    #[test]
+    fn a_rows_hashes_are_the_same_in_every_version_and_for_every_spelling() {
+        let hashes = |fields| {
+            let text = format!("account,amount,type,sent_at,trace,acquirer,currency\n{fields}");
+            read(&text).unwrap().0[0].as_ref().unwrap().hashes
+        };
+        let first = hashes("7,100,,0102030405,000001,,036");
+        assert_eq!(
+            first,
+            Hashes {
+                exact: 0x8025683a25ef9bba12c243cca102bdad,
+                loose: 0xed1c9cda2e85cba2585f4ed5f0a7b0c4,
+                is_unique: true
+            }
+        );
+        assert_eq!(hashes("7,100,Purchase,102030405,1,0,36"), first);
+        assert_ne!(hashes("7,100,,0102030405,10,,036").loose, first.loose);
+    }
+
+    #[test]
+    fn a_stray_quote_is_an_error_that_names_its_line() {
+        for rest in ["", "\n", "\n2,5,b\n", "\r\n2,5,b\r\n3,5,12\"\r\n4,5,d\r\n"] {
+            let error =
+                read(&format!("account,amount,note\n1,5,\"a, b\"\n\n1,5,\"Chez Ada{rest}")).unwrap_err();
+            assert!(error.to_string().starts_with("line 4 does not end"), "{rest:?}: {error}");
+        }
     }
 
     #[test]

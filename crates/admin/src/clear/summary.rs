@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Serialize, Serializer};
 
 use super::RowType;
-use super::report::{DONE_BEFORE, Entry, IN_DOUBT, POSTED, READY};
+use super::report::{DONE_BEFORE, Entry, IN_DOUBT, POSTED, POSTED_BEFORE, READY};
 
 type Group = (Option<u16>, Option<RowType>, String);
 
@@ -16,7 +16,7 @@ pub struct Summary {
     pub rows: u64,
     /// Those that the report has as posted, by this run or an earlier one.
     pub posted: u64,
-    /// Those that a run with another report has dealt with.
+    /// Those that a run with another report has posted, or a 0200, a 0220 or a capture.
     pub done_before: u64,
     /// Those that are malformed, or that the ledger declined.
     pub errors: u64,
@@ -26,6 +26,9 @@ pub struct Summary {
     pub ready: u64,
     /// How many rows the report had before this run.
     pub resumed_after: u64,
+    /// Whether `done_before` has rows of an earlier version, which did not note those that it declined.
+    #[serde(skip)]
+    pub may_hide_declines: bool,
     #[serde(serialize_with = "values")]
     totals: BTreeMap<Group, Total>,
 }
@@ -53,7 +56,7 @@ impl Summary {
         let Entry { currency, row_type, result, amount, to_arrears, .. } = entry;
         self.rows += 1;
         *match &result[..] {
-            DONE_BEFORE => &mut self.done_before,
+            DONE_BEFORE | POSTED_BEFORE => &mut self.done_before,
             IN_DOUBT => &mut self.in_doubt,
             READY => &mut self.ready,
             result if POSTED.contains(&result) => &mut self.posted,

@@ -1,38 +1,51 @@
 //! How far an import has come, kept in a small file.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
-use types::{ClusterId, Digest};
+use types::{ClusterId, Digest, RequestId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::Line;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
     cluster: String,
     rows: String,
-    /// Every row up to here has been dealt with.
-    pub done: Line,
-    /// No row after this has been sent.
-    pub begun: Line,
+    /// Up to here, the accounts that exist are this import's, but for the lines that are listed below.
+    pub reached: Line,
+    /// The lines whose accounts are somebody else's.
+    pub conflicts: BTreeSet<Line>,
+    /// The lines that were being sent when it was saved, or whose fate an earlier run could not tell.
+    pub unsure: BTreeSet<Line>,
+    /// The time in the IDs of the latest batch.
+    pub sent_millis: u64,
+}
+
+/// Whose an account is, if it exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opener {
+    ThisImport,
+    SomebodyElse,
+    Unsure,
 }
 
 impl Bookmark {
     /// The bookmark at `path`, or one at the start if there is none.
     pub fn load(path: &Path, cluster: ClusterId, rows: Digest) -> anyhow::Result<Self> {
-        let start =
-            Self { cluster: cluster.to_string(), rows: rows.to_string(), done: Line(0), begun: Line(0) };
+        let start = Self { cluster: cluster.to_string(), rows: rows.to_string(), ..Self::default() };
         let name = path.display();
         let text = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(start),
             read => read.with_context(|| format!("cannot read {name}"))?,
         };
-        let found: Self = serde_json::from_slice(&text)
-            .with_context(|| format!("{name} is no import's bookmark; choose another --bookmark"))?;
+        let found: Self = serde_json::from_slice(&text).with_context(|| {
+            format!("{name} is no bookmark of this version's import; choose another --bookmark")
+        })?;
         ensure!(found.cluster == start.cluster, "{name} is of another cluster; choose another --bookmark");
         ensure!(
             found.rows == start.rows,
@@ -42,17 +55,24 @@ impl Bookmark {
         Ok(found)
     }
 
+    pub fn opener_of(&self, line: Line) -> Opener {
+        if self.unsure.contains(&line) {
+            Opener::Unsure
+        } else if line > self.reached || self.conflicts.contains(&line) {
+            Opener::SomebodyElse
+        } else {
+            Opener::ThisImport
+        }
+    }
+
+    /// The ID with which the latest batch opens the account of `line`.
+    pub fn id_of(&self, line: Line) -> RequestId {
+        RequestId::new(self.sent_millis, xxh3_128(format!("import {} {}", self.rows, line.0).as_bytes()))
+    }
+
     /// Replaces the file whole, so that a crash leaves the old bookmark or the new.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let save = || {
-            let path = std::path::absolute(path)?;
-            let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
-            let mut file = NamedTempFile::new_in(folder)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
-            file.as_file().sync_data()?;
-            file.persist(&path)?;
-            File::open(folder)?.sync_all()
-        };
-        save().with_context(|| format!("cannot write {}; choose another --bookmark", path.display()))
+        durable::replace(path, &serde_json::to_vec(self)?, 0o600)
+            .with_context(|| format!("cannot write {}; choose another --bookmark", path.display()))
     }
 }

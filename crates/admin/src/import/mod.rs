@@ -6,8 +6,9 @@
 //!
 //! So the file is read three times. The first pass finds the numbers that repeat. The second looks every account
 //! up, and reports each line that is wrong; a dry run ends here. The third opens them, a batch at a time, and writes
-//! a bookmark before each. Whatever exists within the bookmark was absent when it was checked, or was reported
-//! then. Whatever lies beyond it has never been sent, and is checked again when the import resumes.
+//! a bookmark before each. An account that differs from its row counts as this import's only if the bookmark says that
+//! it was opened, or if the ledger still remembers the request that opened it. The bookmark is never believed about an
+//! account that does not exist, since the ledger may have lost it.
 
 mod bookmark;
 mod passes;

@@ -3,18 +3,18 @@
 use std::path::Path;
 
 use anyhow::bail;
-use client::{Annotations, ClusterId, Outcome, Statement};
+use client::{Annotations, Client, ClusterId, Outcome, Pending, RequestId, Statement};
 use serde::Serialize;
 
 use crate::bulk::{Line, Observer, Pass, Sender, Settled, Source};
-use crate::import::bookmark::Bookmark;
+use crate::import::bookmark::{Bookmark, Opener};
 use crate::import::survey::{Repeats, survey};
 use crate::import::{Flaw, Row, Rows};
 
 /// The rows between two bookmarks.
 const BATCH_ROWS: usize = 16_384;
 
-/// What became of the rows. The last four add up to the first.
+/// What became of the rows. The last five add up to the first.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Tally {
     /// All but the header and blank lines.
@@ -25,6 +25,8 @@ pub struct Tally {
     pub done_before: u64,
     /// Those that this run found wrong.
     pub errors: u64,
+    /// Those whose account differs, and may or may not have been opened by this import.
+    pub in_doubt: u64,
     /// Those that are right, and still to be opened.
     pub to_open: u64,
 }
@@ -36,8 +38,8 @@ pub struct Import<'a, O> {
     observer: O,
     bookmark: Bookmark,
     bookmark_path: &'a Path,
-    /// The lines that are not to be sent.
-    passed_over: Vec<Line>,
+    /// Whether each line's account is still to be opened.
+    is_missing: Vec<bool>,
     /// The size of the file's first profile.
     profile_bytes: Option<usize>,
     needed_memory: u64,
@@ -62,13 +64,12 @@ impl<'a, O: Observer> Import<'a, O> {
             observer,
             bookmark,
             bookmark_path,
-            passed_over: Vec::new(),
+            is_missing: Vec::new(),
             profile_bytes: None,
             needed_memory: 0,
             tally: Tally::default(),
         };
         import.check_rows(repeats)?;
-        import.passed_over.sort_unstable();
         Ok(import)
     }
 
@@ -90,12 +91,7 @@ impl<'a, O: Observer> Import<'a, O> {
             let row = rows.row().and_then(|row| self.keep_profile_size(row));
             let row = row.and_then(|row| earlier.map_or(Ok(row), |earlier| Err(Flaw::Duplicate(earlier))));
             self.needed_memory += row.as_ref().map_or(0, Row::memory);
-            match row {
-                _ if line <= self.bookmark.done => self.tally.done_before += 1,
-                // An earlier run has checked it, and may have opened it.
-                Ok(_) if line <= self.bookmark.begun => self.tally.to_open += 1,
-                row => batch.push((line, row)),
-            }
+            batch.push((line, row));
             if self.tally.rows.is_multiple_of(BATCH_ROWS as u64) {
                 self.check_batch(std::mem::take(&mut batch))?;
                 self.observer.advanced(Pass::Checking, self.source.share(&rows.0));
@@ -111,113 +107,183 @@ impl<'a, O: Observer> Import<'a, O> {
     }
 
     fn check_batch(&mut self, batch: Vec<(Line, Result<Row, Flaw>)>) -> anyhow::Result<()> {
-        let rows = || batch.iter().filter_map(|(_, row)| row.as_ref().ok());
-        let summaries =
-            self.sender.settle(rows(), |_| 0, |client, _, row| client.read_summary(row.account))?;
-        let existing =
-            rows().zip(&summaries).filter(|(_, summary)| summary.decision.is_ok()).map(|(row, _)| row);
-        let profiles =
-            self.sender.settle(existing, profile_bytes, |client, _, row| client.read_profile(row.account))?;
-        let (mut summaries, mut profiles) = (summaries.into_iter(), profiles.into_iter());
-
-        for (line, row) in batch {
-            let exists = row.and_then(|row| {
-                let summary = summaries.next().expect("each row was looked up").decision;
-                let Some(statement) = summary.statement() else { return Ok(false) };
-                let profile = profiles.next().expect("each account's profile was read").decision.payload;
-                expect_same(&row, &statement, &profile).map(|()| true)
-            });
-            match exists {
-                Ok(false) => self.tally.to_open += 1,
-                Ok(true) => self.tally.done_before += 1,
-                Err(flaw) => self.report(line, flaw),
-            }
-            self.passed_over.extend((exists != Ok(false)).then_some(line));
+        let sound: Vec<_> =
+            batch.iter().filter_map(|(line, row)| Some((*line, row.as_ref().ok()?))).collect();
+        let mut findings = self.look_up(&sound)?.into_iter();
+        for (line, row) in &batch {
+            let found = row.as_ref().map_or_else(
+                |&flaw| Found::Wrong(flaw),
+                |_| findings.next().expect("each row was looked up"),
+            );
+            self.note(*line, found);
         }
         Ok(())
     }
 
-    fn report(&mut self, line: Line, flaw: Flaw) {
-        self.tally.errors += 1;
-        self.observer.found(line, &flaw);
+    /// Compares each row with its account, unless the bookmark says that this import opened that.
+    fn look_up(&mut self, rows: &[(Line, &Row)]) -> anyhow::Result<Vec<Found>> {
+        let summaries =
+            self.sender.settle(rows, |_| 0, |client, _, (_, row)| client.read_summary(row.account))?;
+        let (mut findings, mut others) = (Vec::new(), Vec::new());
+        for (index, (&(line, row), summary)) in rows.iter().zip(summaries).enumerate() {
+            let statement = summary.decision.statement();
+            findings.push(if statement.is_some() { Found::Done } else { Found::Missing });
+            let statement = statement.filter(|_| self.bookmark.opener_of(line) != Opener::ThisImport);
+            others.extend(statement.map(|statement| (index, row, statement)));
+        }
+        let read = |client: &Client, _, (_, row, _): &(_, &Row, _)| client.read_profile(row.account);
+        let profiles = self.sender.settle(&others, |(_, row, _)| row.profile.len(), read)?;
+
+        let mut unsure = Vec::new();
+        for ((index, row, statement), profile) in others.into_iter().zip(profiles) {
+            let Some(field) = difference(row, &statement, &profile.decision.payload) else { continue };
+            let line = rows[index].0;
+            if self.bookmark.opener_of(line) == Opener::Unsure {
+                unsure.push((index, field, self.bookmark.id_of(line), row));
+            } else {
+                findings[index] = Found::Wrong(Flaw::Conflict(field));
+            }
+        }
+        // The account exists, so this changes nothing. It is `ok` only as the first answer to the request that opened it.
+        let replies = self.sender.settle_once(&unsure, |client, &(.., id, row)| open(client, id, row))?;
+        for (&(index, field, ..), reply) in unsure.iter().zip(replies) {
+            if reply.outcome() != Outcome::OK {
+                findings[index] = Found::Wrong(Flaw::InDoubt(field));
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Counts a line, and has the next bookmark tell of it.
+    fn note(&mut self, line: Line, found: Found) {
+        self.bookmark.unsure.remove(&line);
+        self.bookmark.conflicts.remove(&line);
+        match found {
+            Found::Missing => {
+                self.tally.to_open += 1;
+                self.is_missing.resize(line.0 as usize, false);
+                self.is_missing.push(true);
+            }
+            Found::Opened => self.tally.opened += 1,
+            Found::Done => self.tally.done_before += 1,
+            Found::Wrong(flaw @ Flaw::InDoubt(_)) => {
+                self.tally.in_doubt += 1;
+                self.bookmark.unsure.insert(line);
+                self.observer.found(line, &flaw);
+            }
+            Found::Wrong(flaw) => {
+                self.tally.errors += 1;
+                self.bookmark
+                    .conflicts
+                    .extend(matches!(flaw, Flaw::Conflict(_) | Flaw::Overtaken).then_some(line));
+                self.observer.found(line, &flaw);
+            }
+        }
     }
 
     /// Makes the last pass, which opens every account whose line is right.
     pub fn open(mut self) -> anyhow::Result<Tally> {
-        let (mut rows, mut batch) = (Rows::new(self.source.open()?)?, Vec::new());
-        let Bookmark { done, begun: begun_before, .. } = self.bookmark;
+        let (mut rows, mut batch, mut last) = (Rows::new(self.source.open()?)?, Vec::new(), Line(0));
         while let Some(line) = rows.advance()? {
-            if line > done && self.passed_over.binary_search(&line).is_err() {
+            last = line;
+            if self.is_missing.get(line.0 as usize) == Some(&true) {
                 batch.extend(rows.row().map(|row| (line, row)));
             }
             if batch.len() == BATCH_ROWS {
-                self.open_batch(&std::mem::take(&mut batch), begun_before)?;
+                self.open_batch(&std::mem::take(&mut batch))?;
                 self.observer.advanced(Pass::Opening, self.source.share(&rows.0));
             }
         }
-        self.open_batch(&batch, begun_before)?;
+        self.open_batch(&batch)?;
         self.source.check_unchanged()?;
+        self.bookmark.reached = last;
         self.bookmark.save(self.bookmark_path)?;
         Ok(self.tally)
     }
 
-    fn open_batch(&mut self, batch: &[(Line, Row)], begun_before: Line) -> anyhow::Result<()> {
+    fn open_batch(&mut self, batch: &[(Line, Row)]) -> anyhow::Result<()> {
         let Some(&(last, _)) = batch.last() else { return Ok(()) };
         self.source.check_unchanged()?;
-        self.bookmark.begun = last.max(begun_before);
+        self.bookmark.reached = self.bookmark.reached.max(last);
+        self.bookmark.unsure.extend(batch.iter().map(|&(line, _)| line));
+        self.bookmark.sent_millis = self.sender.dated_back_millis();
         self.bookmark.save(self.bookmark_path)?;
-        let answers =
-            self.sender.settle(batch.iter().map(|(_, row)| row), profile_bytes, |client, id, row| {
-                let annotations = Annotations { currency: row.currency, ..Annotations::default() };
-                client.with_annotations(&annotations).open(
-                    row.account,
-                    id,
-                    row.balance,
-                    row.limit,
-                    &row.profile,
-                )
-            })?;
-        for (&(line, _), Settled { decision, was_in_doubt }) in batch.iter().zip(answers) {
+
+        let answers = self.sender.settle_from(
+            batch,
+            |(line, _)| self.bookmark.id_of(*line),
+            |(_, row)| row.profile.len(),
+            |client, id, (_, row)| open(client, id, row),
+        )?;
+        let mut existing = Vec::new();
+        for ((line, row), Settled { decision, was_in_doubt }) in batch.iter().zip(answers) {
             self.tally.to_open -= 1;
             match decision.outcome {
-                Outcome::OK => self.tally.opened += 1,
-                Outcome::ACCOUNT_EXISTS if line <= begun_before => self.tally.done_before += 1,
-                Outcome::ACCOUNT_EXISTS if was_in_doubt => self.tally.opened += 1,
-                Outcome::ACCOUNT_EXISTS => self.report(line, Flaw::Overtaken),
-                Outcome::LEDGER_FULL => bail!(
-                    "line {}: its shard's account_memory is full; the lines before it are imported, and the \
-                     whole file needs a larger cluster",
-                    line.0
-                ),
-                Outcome::WRONG_PROFILE_SIZE => bail!(
-                    "line {}: this ledger's profiles have another size; `clockwork profile` shows one",
-                    line.0
-                ),
-                outcome => bail!("line {}: the ledger declined it as `{outcome}`", line.0),
+                Outcome::OK => self.note(*line, Found::Opened),
+                Outcome::ACCOUNT_EXISTS => existing.push(((*line, row), was_in_doubt)),
+                outcome => bail!("line {}: {}", line.0, why_declined(outcome)),
             }
         }
-        self.bookmark.done = last;
+        self.compare(existing)
+    }
+
+    /// For accounts that have appeared since the file was checked. Each says whether an earlier attempt may have opened it.
+    fn compare(&mut self, existing: Vec<((Line, &Row), bool)>) -> anyhow::Result<()> {
+        let rows: Vec<_> = existing.iter().map(|&(row, _)| row).collect();
+        for (((line, _), was_in_doubt), found) in existing.into_iter().zip(self.look_up(&rows)?) {
+            let found = match found {
+                Found::Missing => bail!("line {}: the ledger has lost its account; run this again", line.0),
+                Found::Done if was_in_doubt => Found::Opened,
+                Found::Wrong(_) if !was_in_doubt => Found::Wrong(Flaw::Overtaken),
+                found => found,
+            };
+            self.note(line, found);
+        }
         Ok(())
     }
 }
 
-fn profile_bytes(row: &Row) -> usize {
-    row.profile.len()
+/// What has become of a row.
+#[derive(Clone, Copy)]
+enum Found {
+    Missing,
+    Opened,
+    Done,
+    Wrong(Flaw),
 }
 
-/// Whether an account that exists is just as its row describes it.
-fn expect_same(row: &Row, statement: &Statement, profile: &[u8]) -> Result<(), Flaw> {
+fn open(client: &Client, id: RequestId, row: &Row) -> Pending {
+    let annotations = Annotations { currency: row.currency, ..Annotations::default() };
+    client.with_annotations(&annotations).open(row.account, id, row.balance, row.limit, &row.profile)
+}
+
+fn why_declined(outcome: Outcome) -> String {
+    match outcome {
+        Outcome::LEDGER_FULL => {
+            "its shard's account_memory is full; the lines before it are imported, and the \
+                                 whole file needs a larger cluster"
+                .into()
+        }
+        Outcome::WRONG_PROFILE_SIZE => {
+            "this ledger's profiles have another size; `clockwork profile` shows one".into()
+        }
+        outcome => format!("the ledger declined it as `{outcome}`"),
+    }
+}
+
+/// The field in which an account is not as its row describes it, if any.
+fn difference(row: &Row, statement: &Statement, profile: &[u8]) -> Option<&'static str> {
     // An account without a profile reads zeros once another in its shard has one.
     let has_none = row.profile.is_empty() && profile.iter().all(|&byte| byte == 0);
     if statement.posted != row.balance {
-        Err(Flaw::Conflict("balance"))
+        Some("balance")
     } else if statement.limit != row.limit {
-        Err(Flaw::Conflict("limit"))
+        Some("limit")
     } else if row.currency.is_some() && statement.currency != row.currency {
-        Err(Flaw::Conflict("currency"))
+        Some("currency")
     } else if profile != row.profile && !has_none {
-        Err(Flaw::Conflict("profile"))
+        Some("profile")
     } else {
-        Ok(())
+        None
     }
 }

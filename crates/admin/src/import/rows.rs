@@ -55,6 +55,11 @@ pub enum Flaw {
     Duplicate(Line),
     #[error("the account exists already, with another {0}")]
     Conflict(&'static str),
+    #[error(
+        "in doubt; the account has another {0}, so either somebody else opened it, or an interrupted attempt did and it \
+         has been used since; the feed says which"
+    )]
+    InDoubt(&'static str),
     #[error("somebody else opened the account after the file was checked")]
     Overtaken,
 }
@@ -120,11 +125,11 @@ mod tests {
 
     #[test]
     fn a_spreadsheets_export_is_read_with_the_lines_that_an_editor_shows() {
-        let text = "\u{feff}Limit,\"Number\",profile, Balance\r\n-5,\"7\",0aFF, 12\r\n\r\n\n0,\"\n8\",,\"1\"\r\n0,9,,1";
+        let text = "\u{feff}Limit,\"Number\",profile, Balance\r\n-5,\"7\",0aFF, 12\r\n\r\n\n0,\" 8\",,\"1\"\r\n0,9,,1";
         let row = |account, balance, limit, profile: &[u8]| {
             Ok(Row { account: AccountId(account), balance, limit, currency: None, profile: profile.into() })
         };
-        let expected = [(2, row(7, 12, -5, &[10, 255])), (5, row(8, 1, 0, &[])), (7, row(9, 1, 0, &[]))];
+        let expected = [(2, row(7, 12, -5, &[10, 255])), (5, row(8, 1, 0, &[])), (6, row(9, 1, 0, &[]))];
         assert_eq!(read(text).unwrap(), expected);
     }
 

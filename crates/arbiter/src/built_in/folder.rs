@@ -49,7 +49,7 @@ pub(crate) struct Handled {
 impl Folder {
     pub(crate) fn open(path: &Path, cluster: ClusterId, grid: Grid) -> Result<Self, ArbiterError> {
         let disk = |error| ArbiterError::Disk(path.into(), error);
-        fs::create_dir_all(path).map_err(disk)?;
+        durable::create_folder(path, 0o777).map_err(disk)?;
         let handle = File::open(path).map_err(disk)?;
         handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => ArbiterError::InUse(path.into()),

@@ -9,6 +9,8 @@ use admin::clear::{BATCH_ROWS, Clearing, Poster, RowType, Summary};
 use anyhow::ensure;
 use archive::{Archive, Place};
 use client::Role;
+use client::feed::Sources;
+use config::Cluster;
 
 use super::request::cards::load_key;
 use super::request::connect;
@@ -40,7 +42,8 @@ pub struct Args {
     /// Where to write each row's result [default: FILE.csv.report]
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes, to resume after the retry window
+    /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes, to resume after the retry window, and to
+    /// see what became of holds that have ended
     #[arg(long, value_name = "DIR")]
     archive: Option<String>,
     /// Only check the file, against the ledger too
@@ -49,7 +52,7 @@ pub struct Args {
     /// Post the lines that are right even if others are malformed or in doubt
     #[arg(long)]
     skip_errors: bool,
-    /// Requests a second. A row takes one, or two if it names a card
+    /// Requests a second. A row takes one, or two if it names a card, and twice as many if it names a hold
     #[arg(long, value_name = "R", default_value = "20000")]
     rate: NonZero<u32>,
     /// Print the totals as one JSON object
@@ -61,7 +64,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let poster = poster(args)?;
     let card_key = args.card_key.as_deref().map(load_key).transpose()?;
     let clearing = Clearing::read(&args.file, card_key.as_ref(), Progress::new(&args.file))?;
-    let may_go_on = clearing.malformed() == 0 || args.skip_errors || args.dry_run;
+    let malformed = clearing.malformed();
+    let may_go_on = malformed == 0 || args.skip_errors || args.dry_run;
     ensure!(may_go_on, "nothing was posted; correct those lines, or add --skip-errors");
     ensure!(
         args.total.is_none_or(|total| total == clearing.total()),
@@ -82,11 +86,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         say_summary(&summary, args.dry_run);
     }
+    ensure!(summary.in_doubt == 0, "to settle the lines in doubt, run this again with --archive");
     ensure!(
-        summary.in_doubt == 0,
-        "to settle the lines in doubt, run this again with --archive and another --report"
+        !summary.may_hide_declines,
+        "an earlier version cleared these rows, and only its report says which it declined; give that --report"
     );
-    let is_acceptable = summary.errors == 0 || args.skip_errors;
+    // `--skip-errors` gives up only the lines that were known to be wrong beforehand.
+    let is_acceptable = summary.errors == if args.skip_errors { malformed } else { 0 };
     ensure!(is_acceptable || !args.dry_run, "those lines would not be posted");
     ensure!(is_acceptable, "all but those lines were posted; put them, corrected, in a file of their own");
     Ok(ExitCode::SUCCESS)
@@ -104,7 +110,14 @@ fn poster(args: &Args) -> anyhow::Result<Poster> {
     let place = args.archive.as_deref().map(Place::at).transpose()?;
     let archive = place.map(|place| Archive::at(place).of_cluster(cluster.id));
     let client = connect(&cluster, cluster.credentials_for(Role::Issuer)?.watch()?)?;
-    Ok(Poster::new(Sender::new(client, args.rate, window), archive))
+    Ok(Poster::new(Sender::new(client, args.rate, window), cluster.grid.shards, archive, feed(&cluster)))
+}
+
+/// The nodes' feed, if this machine has settlement's certificate too.
+fn feed(cluster: &Cluster) -> Option<Sources> {
+    let credentials = cluster.credentials_for(Role::Settlement).ok()?;
+    let credentials = Some(credentials).filter(|it| it.identity().role() == Role::Settlement)?;
+    Sources::follow(credentials.watch().ok()?, cluster.follow_feed()).ok()
 }
 
 fn say_summary(summary: &Summary, is_dry_run: bool) {

@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{env, fs, thread};
+use std::{env, thread};
 
 use anyhow::{Context, bail, ensure};
 use config::{Address, Cluster, EtcdUrl, Override};
@@ -106,7 +106,8 @@ impl Args {
             self.routers.unwrap_or(0).into(),
             self.spares.unwrap_or(replicas.saturating_sub(1).into()).into(),
         )?;
-        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
+        durable::create_folder(&self.dir, 0o777)
+            .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let layout = Layout::for_development(grid, &self.dir, &self.overrides())?;
         let arbiter_kind =
             if self.etcd.is_empty() { ArbiterKind::BuiltIn } else { ArbiterKind::Etcd(self.etcd.clone()) };

@@ -57,14 +57,14 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     );
 
     let checked = import.tally();
-    let is_acceptable = |tally: Tally| tally.errors == 0 || args.skip_errors;
+    let is_acceptable = |tally: Tally| tally.errors + tally.in_doubt == 0 || args.skip_errors;
     let tally = if is_acceptable(checked) && !args.dry_run {
         import.open()?
     } else {
         drop(import);
         checked
     };
-    let Tally { rows, opened, done_before, errors, to_open } = tally;
+    let Tally { rows, opened, done_before, errors, in_doubt, to_open } = tally;
     if args.json {
         say!("{}", serde_json::to_string(&tally)?);
     } else {
@@ -73,6 +73,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         say!(
             "{rows} rows: {opened} opened, {done_before} done before, {errors} wrong, {to_open} still to open."
         );
+        if in_doubt > 0 {
+            say!("{} more are in doubt.", count(in_doubt));
+        }
     }
     ensure!(is_acceptable(checked), "nothing was opened; correct those lines, or add --skip-errors");
     ensure!(is_acceptable(tally), "those accounts were left as they are, and all others were opened");

@@ -93,7 +93,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 /// A failure takes the folder away again, so that the command can be repeated with other sizes.
 fn in_new_folder<T>(folder: &Path, fill: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
     ensure!(!folder.exists(), "{} exists; restore into a new folder", folder.display());
-    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    durable::create_folder(folder, 0o777).with_context(|| format!("cannot create {}", folder.display()))?;
     fill().inspect_err(|_| _ = fs::remove_dir_all(folder))
 }
 

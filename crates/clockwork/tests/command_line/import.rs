@@ -113,6 +113,29 @@ fn an_import_that_is_killed_resumes_after_the_retry_window_and_leaves_used_accou
 }
 
 #[test]
+fn a_conflict_in_the_interrupted_batch_is_reported_by_every_later_run() {
+    let harness = Harness::started(&Layout::small(PAIR));
+    write_accounts(&harness, 1_000);
+    let mut import = Background::start(harness.path(), "import accounts.csv --rate 150");
+    eventually("the first account", || (balance(&harness, 0) != 0).then_some(()));
+    import.end_with(Signal::KILL);
+    harness.decide(&format!("open --account {} --balance 1", FIRST + 999)).exits(0);
+
+    harness.run("import accounts.csv").says("accounts.csv:1001: in doubt").exits(1);
+    harness.run("import accounts.csv --skip-errors").exits(0);
+    harness.run("import accounts.csv").says("accounts.csv:1001: in doubt").exits(1);
+}
+
+#[test]
+fn accounts_that_the_ledger_has_lost_are_opened_again_whatever_the_bookmark_says() {
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    write_accounts(&harness, 100);
+    harness.lose_what(|harness| _ = harness.run("import accounts.csv").exits(0));
+    harness.run("import accounts.csv").exits(0).says("100 opened");
+    assert_eq!(balance(&harness, 99), 199);
+}
+
+#[test]
 fn an_import_goes_on_through_a_failover_under_checked_load() {
     const ROWS: u64 = 50_000;
     let mut harness = Harness::started(&Layout::small(PAIR));

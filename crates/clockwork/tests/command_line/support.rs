@@ -249,6 +249,8 @@ pub trait CommandLine {
     /// The cluster that a restore has made in `folder`, once all its nodes serve.
     fn restored(folder: &Path) -> Self;
     /// A signal takes a moment to reach every thread of the processes that are running.
+    /// Has shard 0 of two replicas give up, by `recover accept-loss`, all that it decides during `work`.
+    fn lose_what(&mut self, work: impl FnOnce(&Self));
     fn wait_until_paused(&self);
     fn run(&self, line: &str) -> Ran;
     fn decide(&self, request: &str) -> Ran;
@@ -290,6 +292,16 @@ impl CommandLine for Harness {
 
     fn restored(folder: &Path) -> Self {
         in_service(Self::resume(Path::new(BINARY), folder).unwrap().with_timeout(TIMEOUT))
+    }
+
+    fn lose_what(&mut self, work: impl FnOnce(&Self)) {
+        self.kill("r0s0");
+        work(self);
+        self.kill("r1s0");
+        self.start("r0s0").unwrap();
+        status_when(self.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
+        self.run("recover accept-loss --shard 0 --lose-acknowledged-answers").exits(0);
+        self.wait_until_in_service(self.named(&["r0s0"])).unwrap();
     }
 
     fn wait_until_paused(&self) {

@@ -24,7 +24,7 @@ pub use field::Field;
 use meaning::Meaning;
 pub use meaning::Task;
 pub use message::{Flaw, Message, MessageType};
-pub use origin::{authorization_id, request_id, sent_at};
+pub use origin::{message_id, request_id, sent_at};
 pub use response::Draft;
 
 /// What to do about one message.

@@ -78,15 +78,16 @@ impl<'a> Origin<'a> {
     }
 }
 
-/// The ID of the 0100 that had these fields 7, 11, 32 and 41, within half a year of `now`.
-pub fn authorization_id(
+/// The ID of the 0100 or 0200 that had these fields 7, 11, 32 and 41, within half a year of `now`.
+pub fn message_id(
+    message_type: u16,
     sent_at: u64,
     trace: u64,
     acquirer: u64,
     terminal: &[u8],
     now: UnixTime,
 ) -> Option<RequestId> {
-    let (message_type, sent_millis) = (MessageType(100), nearest_millis(sent_at, now)?);
+    let (message_type, sent_millis) = (MessageType(message_type), nearest_millis(sent_at, now)?);
     Some(Origin { message_type, trace, sent_millis, acquirer, terminal: terminal.trim_ascii() }.id())
 }
 

@@ -8,9 +8,8 @@ mod etcd;
 mod signer;
 
 use std::collections::BTreeSet;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -67,8 +66,8 @@ impl Authority {
             return Err(TrustError::Exists(folder.0.clone()));
         }
         let own = folder.authority();
-        let made = std::fs::create_dir_all(&folder.0)
-            .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(&own));
+        let made =
+            durable::create_folder(&folder.0, 0o777).and_then(|()| durable::create_folder(&own, 0o700));
         made.map_err(|error| TrustError::Write(own, error))?;
         let mut authority = Self::lock(folder, cluster)?;
         replace(&folder.authorities(), "", Readers::Anyone)?;

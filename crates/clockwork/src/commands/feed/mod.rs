@@ -98,8 +98,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         });
         written.and_then(|()| out.flush()).context("cannot write to standard output")
     });
-    followed.or_else(|error| if is_broken_pipe(&error) { Ok(()) } else { Err(error) })?;
-    Ok(ExitCode::SUCCESS)
+    match followed {
+        // With `--until-now`, success says that every record was written.
+        Err(error) if is_broken_pipe(&error) && !args.until_now => Ok(ExitCode::SUCCESS),
+        followed => followed.map(|()| ExitCode::SUCCESS),
+    }
 }
 
 impl Args {

@@ -1,0 +1,242 @@
+//! The rows that share a marker, and what the ledger keeps about them.
+//!
+//! Every run must come to the same end for each row, since a row that one run reports as declined will be posted from
+//! another file. The ledger sees to that for the rows that it is sent, by their IDs. A row with an unknown card is never sent,
+//! nor is one whose purchase has been completed, and either can change at any time. So the run that claims the batch also notes which rows are left out.
+
+use types::{AccountId, Outcome, RequestId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::completions::{Completion, Completions};
+use super::marker::{Marker, Markers};
+use super::poster::Item;
+use super::report::{DECLINED_BEFORE, DISPUTED, DONE_BEFORE, Entry, POSTED_BEFORE, UNCHECKED};
+use super::row_set::RowSet;
+use super::{Flaw, Poster, Row, now};
+use crate::bulk::Line;
+
+/// The names of a batch's sets of rows.
+const LEFT_OUT: &str = "left out";
+const COMPLETED: &str = "completed";
+const DECLINED: &str = "declined";
+/// The marker's value has the time in so many low bits, and above them the mask of the rows that are left out.
+const TIME_BITS: u32 = 48;
+
+pub struct Batch {
+    pub digest: u128,
+    /// Whether an earlier version began the file, under the digest of its text.
+    pub has_text_digest: bool,
+    /// How many rows come before it.
+    pub first_row: u64,
+    pub rows: Vec<(Line, Result<Row, Flaw>)>,
+    /// What this run has found about its rows.
+    pub completions: Completions,
+}
+
+/// Where a batch stands.
+pub enum Stage {
+    /// Each row has had its answer. The entries are the report's, if `is_reported`.
+    Done { entries: Vec<Entry>, is_reported: bool },
+    /// Some of its rows may have been sent.
+    Open(Claim),
+}
+
+/// What every run does with an open batch.
+pub struct Claim {
+    millis: u64,
+    left_out: RowSet,
+    /// Those of them whose money has moved already.
+    completed: RowSet,
+    accounts: Vec<Option<AccountId>>,
+}
+
+impl Batch {
+    pub fn marker(&self) -> Marker {
+        Marker::of_batch(self.digest, self.first_row)
+    }
+
+    /// Every version must agree on this.
+    pub fn id(&self, millis: u64, index: usize) -> RequestId {
+        let name = [self.digest, u128::from(self.first_row) + index as u128].map(u128::to_le_bytes);
+        let id = RequestId::new(millis, xxh3_128(name.as_flattened()));
+        if self.has_text_digest { id } else { with_signature(id) }
+    }
+
+    /// Claims it for the present time, unless some run has.
+    pub fn begin(&self, reported: Option<Vec<Entry>>, poster: &mut Poster) -> anyhow::Result<Stage> {
+        if let Some(marked) = poster.sender.read(self.marker())?.filter(|marked| marked.is_done) {
+            return self.recall(millis_in(marked.value), reported, poster);
+        }
+        let accounts = poster.accounts_of(self)?;
+        let (own, batch, ledger) = (self.own_claim(accounts), self.marker(), &mut poster.sender);
+        let marked = ledger.claim(batch, u64::from(own.left_out.mask()) << TIME_BITS | own.millis)?;
+        let mask = (marked.value >> TIME_BITS) as u16;
+        let completed = own.completed.claim(mask, batch, COMPLETED, ledger)?;
+        let left_out = own.left_out.claim(mask, batch, LEFT_OUT, ledger)?;
+        // The run that claimed it may have found a card that was linked just after we looked.
+        let accounts = if left_out == own.left_out { own.accounts } else { poster.accounts_of(self)? };
+        Ok(Stage::Open(Claim { millis: millis_in(marked.value), left_out, completed, accounts }))
+    }
+
+    /// What this run would claim.
+    fn own_claim(&self, accounts: Vec<Option<AccountId>>) -> Claim {
+        let (unknown, indexes) = (self.unknown_cards(&accounts), 0..self.rows.len());
+        Claim {
+            millis: now().millis(),
+            left_out: RowSet::of(
+                indexes.clone().map(|it| unknown.contains(it) || self.completion(it).is_some()),
+            ),
+            completed: RowSet::of(indexes.map(|it| self.completion(it) == Some(Completion::Same))),
+            accounts,
+        }
+    }
+
+    fn completion(&self, index: usize) -> Option<Completion> {
+        self.completions.get(&(self.first_row + index as u64)).copied()
+    }
+
+    /// What would become of its rows. It changes nothing.
+    pub fn rehearse(&self, poster: &mut Poster) -> anyhow::Result<Vec<Entry>> {
+        let (batch, accounts) = (self.marker(), poster.accounts_of(self)?);
+        let ledger = &mut poster.sender;
+        let claim = match ledger.read(batch)? {
+            None => self.own_claim(accounts),
+            Some(marked) if marked.is_done => {
+                return Ok(self.done_entries(millis_in(marked.value), RowSet::read(batch, DECLINED, ledger)?));
+            }
+            Some(_) => {
+                let (left_out, completed) =
+                    (RowSet::read(batch, LEFT_OUT, ledger)?, RowSet::read(batch, COMPLETED, ledger)?);
+                Claim { millis: 0, left_out, completed, accounts }
+            }
+        };
+        self.decide(&claim, |items| poster.rehearse(items))
+    }
+
+    pub fn post(&self, claim: &Claim, poster: &mut Poster) -> anyhow::Result<Vec<Entry>> {
+        self.decide(claim, |items| poster.post(items))
+    }
+
+    /// Notes which of its rows are `declined`. That must come before it is finished.
+    pub fn note_declines(&self, declined: &RowSet, ledger: &mut impl Markers) -> anyhow::Result<()> {
+        declined.claim(declined.mask(), self.marker(), DECLINED, ledger).map(drop)
+    }
+
+    /// A report may be of another cluster, or of rows that a restore has lost, so it counts only if the ledger agrees.
+    fn recall(
+        &self,
+        millis: u64,
+        reported: Option<Vec<Entry>>,
+        poster: &mut Poster,
+    ) -> anyhow::Result<Stage> {
+        let declined = RowSet::read(self.marker(), DECLINED, &mut poster.sender)?;
+        // Earlier versions noted no declines, so the report may know of more.
+        let agrees = |(index, entry): (usize, &Entry)| {
+            entry.id() == self.id(millis, index)
+                && !entry.is_in_doubt()
+                && (entry.is_declined() == declined.contains(index)
+                    || self.has_text_digest && entry.is_declined())
+        };
+        Ok(match reported.filter(|entries| entries.iter().enumerate().all(agrees)) {
+            Some(entries) => Stage::Done { entries, is_reported: true },
+            None => Stage::Done { entries: self.done_entries(millis, declined), is_reported: false },
+        })
+    }
+
+    /// Not even the declined rows are sent again, since they may have been corrected and posted in another file.
+    fn done_entries(&self, millis: u64, declined: RowSet) -> Vec<Entry> {
+        let mut entries = self.blank_entries(millis);
+        for (index, entry) in entries.iter_mut().enumerate().filter(|(_, entry)| entry.is_in_doubt()) {
+            entry.result = if declined.contains(index) { DECLINED_BEFORE } else { DONE_BEFORE }.into();
+        }
+        entries
+    }
+
+    /// The entries that `send` makes of the rows that have an account.
+    fn decide(
+        &self,
+        claim: &Claim,
+        send: impl FnOnce(Vec<Item>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<Entry>> {
+        let (mut entries, mut items) = (self.blank_entries(claim.millis), Vec::new());
+        for (index, ((_, row), entry)) in self.rows.iter().zip(&mut entries).enumerate() {
+            match (row, claim.accounts[index]) {
+                _ if claim.left_out.contains(index) => entry.result = self.why_left_out(index, claim),
+                (Ok(row), Some(account)) => {
+                    entry.account = Some(account.0);
+                    items.push((row.order(account, entry.id()), entry));
+                }
+                _ => {}
+            }
+        }
+        send(items)?;
+        // The claim misses an unknown card if a restore has lost its link. Only finishing the batch makes that decline final.
+        let unknown = self.unknown_cards(&claim.accounts);
+        if entries.iter().enumerate().all(|(index, entry)| unknown.contains(index) || !entry.is_in_doubt()) {
+            let strays = entries.iter_mut().filter(|entry| entry.is_in_doubt());
+            strays.for_each(|entry| entry.result = Outcome::UNKNOWN_CARD.to_string());
+        }
+        Ok(entries)
+    }
+
+    fn why_left_out(&self, index: usize, claim: &Claim) -> String {
+        match self.completion(index) {
+            _ if claim.completed.contains(index) => POSTED_BEFORE.into(),
+            _ if claim.accounts[index].is_none() => Outcome::UNKNOWN_CARD.to_string(),
+            Some(Completion::Disputed) => DISPUTED.into(),
+            Some(Completion::Unchecked) => UNCHECKED.into(),
+            _ => DECLINED_BEFORE.into(),
+        }
+    }
+
+    fn unknown_cards(&self, accounts: &[Option<AccountId>]) -> RowSet {
+        RowSet::of(self.rows.iter().zip(accounts).map(|((_, row), account)| row.is_ok() && account.is_none()))
+    }
+
+    /// Each well-formed row is in doubt.
+    fn blank_entries(&self, millis: u64) -> Vec<Entry> {
+        let entry = |(index, (line, row)): (_, &(_, _))| Entry::new(*line, self.id(millis, index), row);
+        self.rows.iter().enumerate().map(entry).collect()
+    }
+}
+
+/// Whether `id` is that of some file's row. Its low 32 bits are then a hash of the others.
+pub fn is_id_of_a_row(id: RequestId) -> bool {
+    with_signature(id) == id
+}
+
+fn with_signature(id: RequestId) -> RequestId {
+    let high = id.0 >> 32;
+    RequestId(high << 32 | u128::from(xxh3_128(&high.to_le_bytes()) as u32))
+}
+
+fn millis_in(value: u64) -> u64 {
+    value & ((1 << TIME_BITS) - 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clear::BATCH_ROWS;
+
+    #[test]
+    fn ids_and_markers_are_the_same_in_every_version() {
+        let batch = Batch {
+            digest: 7,
+            has_text_digest: true,
+            first_row: 2 * BATCH_ROWS as u64,
+            rows: Vec::new(),
+            completions: Completions::new(),
+        };
+        let names = [batch.id(1, 3).0, batch.marker().0.0, Marker::of_name("monday.csv").0.0];
+        assert_eq!(
+            names,
+            [0x1519baaf461585b056973, 0xeb67370fa92753cb9b52a69a0d671c8, 0x416f059d01c040d822dd1c525d4aa4fe]
+        );
+        let id = Batch { has_text_digest: false, ..batch }.id(1, 3);
+        assert_eq!(
+            (id.0, is_id_of_a_row(id), is_id_of_a_row(RequestId(names[0]))),
+            (0x1519baaf461581b128e87, true, false)
+        );
+    }
+}

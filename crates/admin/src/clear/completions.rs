@@ -1,0 +1,161 @@
+//! Finding the rows whose money has moved already, by a 0200, a 0220, a capture or an earlier file.
+//!
+//! The ledger forgets a hold that has ended, and cannot tell one that was posted from one that expired. So unless a row's hold is
+//! still open and untouched, the `history` of its account decides. Where that is not to be had, the row is not posted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use client::feed::Change;
+use types::{AccountId, Kind, Outcome, RequestId, Statement};
+
+use super::batch::is_id_of_a_row;
+use super::{Row, RowType};
+
+/// Why a row is not to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completion {
+    /// Its very amount has been posted.
+    Same,
+    /// Something has been posted that may be this row, or a part of it.
+    Disputed,
+    /// The history does not reach back to its authorization.
+    Unchecked,
+}
+
+/// Rows by their indexes in the file.
+pub type Completions = BTreeMap<u64, Completion>;
+
+/// A row whose authorization may have been completed.
+#[derive(Clone, Copy, Debug)]
+pub struct Suspect {
+    /// How many rows come before it.
+    pub index: u64,
+    pub account: AccountId,
+    /// The ID of the hold that it names, and the ID that a 0200 with the same fields has.
+    pub names: [RequestId; 2],
+    row_type: RowType,
+    amount: u64,
+    /// Statements do not list pending refunds. If they add up to enough, that must do where there is no history.
+    may_be_pending: bool,
+}
+
+impl Suspect {
+    /// `None` unless the row names a hold that the account's `statement` does not show as open and untouched.
+    pub fn of(index: u64, row: &Row, account: AccountId, statement: &Statement) -> Option<Self> {
+        let (&Row { row_type, amount, .. }, hold) = (row, row.hold?);
+        let is_untouched = statement.holds.iter().any(|open| open.id == hold && open.captured == 0);
+        let may_be_pending = row_type == RowType::Refund && statement.pending_refunds >= amount;
+        let names = [hold, row.financial_id.unwrap_or(hold)];
+        (!is_untouched).then_some(Self { index, account, names, row_type, amount, may_be_pending })
+    }
+
+    /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
+    pub fn judge(&self, changes: &[Change], is_covered: bool) -> Option<Completion> {
+        let (by_files, by_others): (Vec<_>, Vec<_>) =
+            self.postings(changes).partition(|it| is_id_of_a_row(it.id));
+        let is_same = |it: &Posted| it.amount == self.amount.into();
+        let is_same_and_final = |it: &Posted| is_same(it) && it.is_final && self.row_type != RowType::Partial;
+        let sum: i128 = by_others.iter().map(|it| it.amount).sum();
+        if by_others.iter().any(is_same_and_final) {
+            Some(Completion::Same)
+        } else if by_files.iter().any(is_same_and_final)
+            || by_others.iter().any(|it| it.is_final || is_same(it))
+            || sum == self.amount.into()
+        {
+            Some(Completion::Disputed)
+        } else {
+            let saw_authorization =
+                changes.iter().any(|it| self.names.contains(&it.id) && it.kind.opens_hold());
+            (!is_covered && !saw_authorization && !self.may_be_pending).then_some(Completion::Unchecked)
+        }
+    }
+
+    /// What has moved money in the row's direction for its authorization, less what was reversed.
+    fn postings(&self, changes: &[Change]) -> impl Iterator<Item = Posted> {
+        // A message may quote an advice or an increment in place of the authorization.
+        let mut names = BTreeSet::from(self.names);
+        let (mut postings, sign) = (BTreeMap::new(), if self.row_type == RowType::Refund { 1 } else { -1 });
+        for change in changes {
+            if names.contains(&change.id) || change.hold.is_some_and(|hold| names.contains(&hold)) {
+                names.insert(change.id);
+                names.extend(change.hold);
+            }
+        }
+        for change in changes.iter().filter(|it| it.outcome == Outcome::OK && it.posted_change != 0) {
+            if names.contains(&change.id) || change.hold.is_some_and(|hold| names.contains(&hold)) {
+                let first = Posted { id: change.id, amount: 0, is_final: change.kind != Kind::POST_PART };
+                postings.entry(change.id).or_insert(first).amount += sign * i128::from(change.posted_change);
+            }
+        }
+        postings.into_values().filter(|posted| posted.amount > 0)
+    }
+}
+
+struct Posted {
+    id: RequestId,
+    amount: i128,
+    is_final: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use client::feed::FeedPosition;
+    use types::Slot;
+
+    use super::*;
+
+    const HOLD: RequestId = RequestId(1);
+    const FINANCIAL: RequestId = RequestId(2);
+
+    fn change(kind: Kind, id: u128, hold: Option<RequestId>, posted_change: i64) -> Change {
+        Change {
+            position: FeedPosition::start_of(Slot(1)),
+            time: Default::default(),
+            account: AccountId(1),
+            id: RequestId(id),
+            kind,
+            outcome: Outcome::OK,
+            amount: posted_change.abs(),
+            available_change: 0,
+            posted_change,
+            arrears_change: 0,
+            balance: 0,
+            hold,
+            annotations: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_row_is_held_back_if_its_money_has_moved_or_may_have() {
+        use Completion::{Disputed, Same};
+        use RowType::{Partial, Purchase, Refund};
+        let post = |amount| change(Kind::POST, 7, Some(HOLD), amount);
+        let part = |amount| change(Kind::POST_PART, 8, Some(HOLD), amount);
+        let advice = change(Kind::FORCE_HOLD, 9, Some(HOLD), 0);
+        for (row_type, changes, expected) in [
+            (Purchase, vec![], None),
+            (Purchase, vec![post(-46)], Some(Same)),
+            (Purchase, vec![change(Kind::AUTHORIZE, FINANCIAL.0, None, -46)], Some(Same)),
+            (Purchase, vec![advice, change(Kind::POST, 7, Some(RequestId(9)), -46)], Some(Same)),
+            (Purchase, vec![change(Kind::POST, 7, Some(RequestId(9)), -46)], None),
+            (Purchase, vec![post(-46), change(Kind::REVERSE, 7, None, 46)], None),
+            (Purchase, vec![post(-40)], Some(Disputed)),
+            (Purchase, vec![part(-20)], None),
+            (Partial, vec![part(-46)], Some(Disputed)),
+            (Refund, vec![post(-46)], None),
+            (Refund, vec![change(Kind::POST_REFUND, 7, Some(HOLD), 46)], Some(Same)),
+        ] {
+            let names = [HOLD, FINANCIAL];
+            let suspect = Suspect {
+                index: 0,
+                account: AccountId(1),
+                names,
+                row_type,
+                amount: 46,
+                may_be_pending: false,
+            };
+            assert_eq!(suspect.judge(&changes, true), expected, "{row_type:?} after {changes:?}");
+            assert_eq!(suspect.judge(&[], false), Some(Completion::Unchecked));
+        }
+    }
+}

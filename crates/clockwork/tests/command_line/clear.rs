@@ -1,0 +1,143 @@
+//! `clear`, after restores and operators' slips. `testing/end_to_end/test_clearing.py` has its ordinary work.
+
+use std::collections::HashMap;
+use std::fs;
+
+use harness::Layout;
+use harness::rig::Harness;
+use rustix::process::Signal;
+use serde_json::Value;
+use types::Grid;
+
+use crate::support::{Background, CommandLine, PAIR, eventually};
+
+const OPENING: i64 = 1_000_000;
+const CARD: &str = "4111111111111111";
+
+fn write(harness: &Harness, name: &str, text: impl AsRef<str>) {
+    fs::write(harness.path().join(name), text.as_ref()).unwrap();
+}
+
+fn with_accounts(harness: Harness, accounts: u64) -> Harness {
+    let rows: String = (1..=accounts).map(|number| format!("{number},{OPENING},0\n")).collect();
+    write(&harness, "accounts.csv", format!("number,balance,limit\n{rows}"));
+    harness.run("import accounts.csv").exits(0);
+    harness
+}
+
+fn taken(harness: &Harness, account: u64) -> i64 {
+    OPENING
+        - harness.decide(&format!("balance --account {account}")).exits(0).json()["balance"].as_i64().unwrap()
+}
+
+/// Each row takes one minor unit, from each of the `accounts` in turn.
+fn sales(rows: u64, accounts: u64) -> String {
+    let rows: String = (0..rows).map(|row| format!("{},1,sale {row}\n", 1 + row % accounts)).collect();
+    format!("account,amount,note\n{rows}")
+}
+
+fn link(harness: &Harness, key: &str, card: &str, account: u64) {
+    write(harness, "cards.csv", format!("card,account\n{card},{account}\n"));
+    harness.run(&format!("card import cards.csv --card-key {key}")).exits(0);
+}
+
+/// Stops a run somewhere after it has posted to account 1.
+fn paused_run(harness: &Harness, options: &str) -> Background {
+    let run = Background::start(harness.path(), &format!("clear {options}"));
+    eventually("the first rows", || (taken(harness, 1) > 0).then_some(()));
+    run.signal(Signal::STOP);
+    run
+}
+
+#[test]
+fn the_same_command_posts_the_rows_that_a_restore_has_lost_and_keeps_the_old_report() {
+    let old = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    write(&old, "day.csv", sales(1_500, 1));
+    let mut run = paused_run(&old, "day.csv --rate 300");
+    old.run("backup --to backup").exits(0);
+    run.end_with(Signal::KILL);
+    old.run("clear day.csv").exits(0);
+
+    old.run("restore --from backup --dir new --spares 0 --set log_bytes=16MiB --set min_copies=1").exits(0);
+    let new = Harness::restored(&old.path().join("new"));
+    let was_whole = taken(&new, 1) == 1_500;
+    new.run("clear ../day.csv").exits(0);
+    assert_eq!(taken(&new, 1), 1_500);
+    assert!(was_whole || old.path().join("day.csv.report.1").exists());
+    assert_eq!(new.run("clear ../day.csv --json").exits(0).json()["resumed_after"], 1_500);
+}
+
+/// A backup ends at one slot, so this order is what keeps rows and their markers together in it.
+#[test]
+fn rows_lie_between_the_claim_and_the_finish_of_their_batch_while_clocks_are_apart() {
+    let harness = with_accounts(
+        Harness::with_clocks_apart(Layout::small(Grid::new(2, 2)).set("feed_bytes", "32MiB")),
+        32,
+    );
+    write(&harness, "day.csv", sales(12 * 1_024, 32));
+    harness.run("clear day.csv").exits(0);
+
+    let (mut claims, mut finishes, mut rows) = (HashMap::new(), HashMap::new(), Vec::new());
+    for line in harness.run("feed --from start --until-now").exits(0).stdout.lines() {
+        let change: Value = serde_json::from_str(line).unwrap();
+        let (slot, account) = (change["slot"].as_u64().unwrap(), change["account"].as_u64().unwrap());
+        match change["kind"].as_str().unwrap() {
+            "link_card" if change["outcome"] == "ok" => _ = claims.insert(account, slot),
+            "block_card" => _ = finishes.entry(account).or_insert(slot),
+            "post" => rows.push(slot),
+            _ => {}
+        }
+    }
+    assert_eq!((finishes.len(), rows.len()), (12, 12 * 1_024));
+    for (index, slot) in rows.into_iter().enumerate() {
+        let claimed = finishes.keys().filter(|marker| claims[marker] <= slot).count();
+        let finished = finishes.values().filter(|&&finish| finish < slot).count();
+        assert!((finished * 1_024..claimed * 1_024).contains(&index), "row {index} in slot {slot}");
+    }
+}
+
+#[test]
+fn a_declined_row_is_never_called_done_and_can_be_posted_once_from_another_file() {
+    let harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    let clear = |name: &str, rows: &str| {
+        write(&harness, name, format!("account,amount,retrieval_number,note\n{rows}"));
+        harness.run(&format!("clear {name} --skip-errors"))
+    };
+    clear("monday.csv", "1,100,77,\n2,4600,78,\n").exits(1);
+    clear("first.csv", "2,4600,78,\n").says("first.csv:2: declined as `unknown_account`").exits(1);
+    harness.decide(&format!("open --account 2 --balance {OPENING}")).exits(0);
+    clear("second.csv", "2,4600,78,\n").says("second.csv:2: declined in an earlier run").exits(1);
+    clear("third.csv", "2,4600,78,again\n").exits(0);
+    clear("monday-corrected.csv", "1,100,0077,\n3,4600,78,\n")
+        .fails_with("line 2, and perhaps others, came before");
+    assert_eq!([1, 2].map(|account| taken(&harness, account)), [100, 4_600]);
+}
+
+#[test]
+fn a_file_is_not_posted_again_under_another_card_key_or_in_another_spelling() {
+    let harness = with_accounts(Harness::started(&Layout::small(PAIR)), 1);
+    for key in ["old.key", "new.key"] {
+        harness.run(&format!("card new-key {key}")).exits(0);
+        link(&harness, key, CARD, 1);
+    }
+    write(&harness, "a.csv", format!("card,amount,type,category\n{CARD},4600,,0742\n"));
+    write(&harness, "b.csv", format!("card,amount,type,category\n{CARD},4600,purchase,742\n"));
+    harness.run("clear a.csv --card-key old.key").exits(0);
+    harness.run("clear b.csv --card-key new.key").fails_with("with another --card-key");
+    harness.run("clear b.csv --card-key old.key").exits(0).says("0 posted, 1 done before");
+    assert_eq!(taken(&harness, 1), 4_600);
+}
+
+#[test]
+fn a_card_that_was_unknown_when_its_batch_began_is_left_out_by_every_run() {
+    const OTHER: &str = "5105105105105100";
+    let harness = with_accounts(Harness::started(&Layout::small(PAIR)), 2);
+    harness.run("card new-key key").exits(0);
+    link(&harness, "key", CARD, 1);
+    write(&harness, "day.csv", format!("card,amount\n{OTHER},5000\n{}", format!("{CARD},1\n").repeat(1_000)));
+    paused_run(&harness, "day.csv --card-key key --rate 500").end_with(Signal::KILL);
+
+    link(&harness, "key", OTHER, 2);
+    harness.run("clear day.csv --card-key key").says("day.csv:2: declined").exits(1);
+    assert_eq!([1, 2].map(|account| taken(&harness, account)), [1_000, 0]);
+}
