@@ -82,6 +82,8 @@ fn payments(slot: u64, rate: u64) -> Vec<Change> {
             posted_change: -amount,
             balance: random.random_range(0..1_000_000),
             arrears_change: 0,
+            terms: 0,
+            cap_day: 0,
             hold: None,
             annotations: if has_references { reference(&mut random) } else { EncodedAnnotations::default() },
         }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use client::feed::FeedError;
 use place::PlaceError;
-use types::{ClusterId, Slot};
+use types::{ClusterId, ShardId, Slot};
 
 /// Why the archive could not be written or read.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +21,12 @@ pub enum ArchiveError {
     /// It has no manifest, but has files that one must have listed.
     #[error("{0} has changes but no manifest; put that back, or archive to a new place")]
     NoManifest(String),
+    /// Going on from it would publish changes twice.
+    #[error(
+        "the manifest is older than {0}; put a later one back, or move that file and all later ones elsewhere, and they \
+         are written again from the feed"
+    )]
+    OldManifest(String),
     /// The manifest is of another release.
     #[error("the archive has format {0}, which this release cannot read; use the release that wrote it")]
     OtherFormat(u32),
@@ -32,7 +38,7 @@ pub enum ArchiveError {
     OtherCluster(ClusterId),
     /// Nothing says where the old cluster's history and the new one's part.
     #[error(
-        "this cluster's feed does not begin with a restore, or no longer reaches back to it; archive to a new place"
+        "this cluster's feed does not begin with a restore of any cluster whose history the archive has; archive to a new place"
     )]
     NotRestored,
     /// The archive has fallen behind what the nodes keep.
@@ -46,6 +52,13 @@ pub enum ArchiveError {
         /// The first that it could get.
         oldest: Slot,
     },
+    /// The writer was away for so many epochs that nobody can tell whether the shard has accepted a loss, or where.
+    #[error(
+        "shard {} cannot confirm that it still has what the archive has read; run `clockwork archive --accept-gap` to go on, \
+         and late requests from before now are refused",
+        .0.0
+    )]
+    OtherHistory(ShardId),
     /// The writer has yet to learn the ledger's time, at its first start or after a gap or a restore.
     #[error("the archive has only just been started; try again")]
     Starting,
@@ -55,6 +68,9 @@ pub enum ArchiveError {
     /// The manifest lists a file that is not there.
     #[error("the archive's file {0} is missing; put it back")]
     Missing(String),
+    /// The file is sound, but is not the one that the manifest lists under its name.
+    #[error("the archive's file {0} is not the one that its manifest lists; put the right one back")]
+    Replaced(String),
     /// A file is not what was written.
     #[error("the archive's file {0} is damaged ({1}); put a sound copy back")]
     Damaged(String, String),

@@ -3,31 +3,50 @@
 //! What the archive has is final, so a retry of that is answered from here. What it lacks may have been decided since it was
 //! last written, which only the ledger can tell. So the archive never says "no": it says what it has and how far it reaches, and
 //! the ledger decides or refuses.
+//!
+//! Both hold only while the archive has the ledger's own history, which it has not between an accepted loss and its repair. So each
+//! late request begins with a read of its shard's [`Lineage`].
 
+use client::feed::FeedPosition;
 use client::{Decision, Reply};
-use types::{Late, LateStep, NodeId, Outcome, Position, Request};
+use types::{Branch, Late, LateStep, Lineage, NodeId, Outcome, Position, Request};
 
 use crate::{Archive, History, Result};
 
 /// What to do with a request that is too old for the ledger alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Settlement {
-    /// Give it this: its first answer, `id_conflict`, or `too_old` if the archive does not reach back to it.
+    /// Give it this: its first answer, `id_conflict`, or `too_old` if the archive does not reach back to it. Or `archive_behind`, if the
+    /// archive is not known to have the ledger's history.
     Reply(Reply),
     /// [Wrap](Late::wrap) it in this, and send it with an issuer's certificate.
     Send(Late),
 }
 
 impl Archive {
-    /// After an error, refuse the request as `archive_behind`.
-    pub fn settle(&self, request: &Request) -> Result<Settlement> {
-        Ok(self.history(request.account, request.id)?.settle(request))
+    /// `lineage` is the ledger's reply to [`Lineage::request`] for the request's account. After an error, refuse the request
+    /// as `archive_behind`.
+    pub fn settle(&self, request: &Request, lineage: &Reply) -> Result<Settlement> {
+        let refusal = |outcome| Ok(Settlement::Reply(Reply::Refused(outcome)));
+        let Reply::Decided(read) = lineage else { return refusal(Outcome::ARCHIVE_BEHIND) };
+        let (shard, lineage) = (FeedPosition::from(read.position).shard(), Lineage::decode(&read.payload));
+        self.with_manifest(|manifest| {
+            let history = self.history_in(manifest, request.account, request.id)?;
+            let branch = manifest.lineages.get(shard.index()).and_then(|it| it.at(manifest.complete_slot));
+            let Some(branch) = branch.filter(|&branch| lineage.is_ok_and(|it| it.has(branch))) else {
+                return refusal(Outcome::ARCHIVE_BEHIND);
+            };
+            if history.changes.iter().any(|change| change.position.slot <= manifest.unconfirmed_through) {
+                return refusal(Outcome::TOO_OLD);
+            }
+            Ok(history.settle(request, branch))
+        })
     }
 }
 
 impl History {
-    fn settle(&self, request: &Request) -> Settlement {
-        Settlement::Reply(match LateStep::of(request, &self.changes, self.coverage.through.time) {
+    fn settle(&self, request: &Request, branch: Branch) -> Settlement {
+        Settlement::Reply(match LateStep::of(request, &self.changes, self.coverage.through.time, branch) {
             LateStep::Answered { change, payload } => Reply::Decided(Decision {
                 outcome: change.outcome,
                 position: Position {

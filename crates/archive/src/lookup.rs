@@ -28,7 +28,8 @@ const ATTEMPTS: usize = 3;
 pub struct Archive {
     place: Place,
     cluster: Option<ClusterId>,
-    tables: Mutex<HashMap<String, Arc<Table>>>,
+    /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
+    tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
     threads: rayon::ThreadPool,
 }
 
@@ -140,18 +141,25 @@ impl Archive {
 
     /// What became of a request.
     pub fn history(&self, account: AccountId, id: RequestId) -> Result<History> {
-        self.with_manifest(|manifest| {
-            let may_have = |extent: &Extent| extent.id_millis.is_some_and(|span| span.contains(id.millis()));
-            let runs = [&manifest.entries, &manifest.stragglers]
-                .map(|list| manifest::runs(&self.place, list, may_have));
-            let runs: Vec<_> = runs.into_iter().flatten().collect::<Result<_>>()?;
-            let mut changes = self.find(&runs, account, &Filter::Id(id))?;
-            changes.retain(|change| !change.is_expiry());
-            // A straggler may have been found in both lists.
-            changes.sort_by_key(|change| change.position);
-            changes.dedup();
-            Ok(History { changes, coverage: Coverage::of(manifest)? })
-        })
+        self.with_manifest(|manifest| self.history_in(manifest, account, id))
+    }
+
+    pub(crate) fn history_in(
+        &self,
+        manifest: &Manifest,
+        account: AccountId,
+        id: RequestId,
+    ) -> Result<History> {
+        let may_have = |extent: &Extent| extent.id_millis.is_some_and(|span| span.contains(id.millis()));
+        let runs =
+            [&manifest.entries, &manifest.stragglers].map(|list| manifest::runs(&self.place, list, may_have));
+        let runs: Vec<_> = runs.into_iter().flatten().collect::<Result<_>>()?;
+        let mut changes = self.find(&runs, account, &Filter::Id(id))?;
+        changes.retain(|change| !change.is_expiry());
+        // A straggler may have been found in both lists.
+        changes.sort_by_key(|change| change.position);
+        changes.dedup();
+        Ok(History { changes, coverage: Coverage::of(manifest)? })
     }
 
     /// One page of an account's changes.
@@ -198,10 +206,10 @@ impl Archive {
     }
 
     /// Everything that `look` reads is listed by one manifest, so it sees each change once.
-    fn with_manifest<T>(&self, look: impl Fn(&Manifest) -> Result<T>) -> Result<T> {
+    pub(crate) fn with_manifest<T>(&self, look: impl Fn(&Manifest) -> Result<T>) -> Result<T> {
         for _ in 1..ATTEMPTS {
             match look(&self.manifest()?) {
-                Err(ArchiveError::Missing(_)) => {}
+                Err(ArchiveError::Missing(_) | ArchiveError::Replaced(_)) => {}
                 found => return found,
             }
         }
@@ -210,15 +218,21 @@ impl Archive {
 
     /// What each of `runs` has, in their order.
     fn find(&self, runs: &[Entry], account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
-        let find = |run: &Entry| {
-            let cached = self.tables.lock().unwrap().get(&run.name).cloned();
-            match cached.map(|table| table.find(account, filter)) {
-                None | Some(Err(ArchiveError::Missing(_))) => self.open(run)?.find(account, filter),
-                Some(found) => found,
-            }
-        };
+        let find = |run| self.find_in(run, account, filter);
         let found: Result<Vec<_>> = self.threads.install(|| runs.par_iter().map(find).collect());
         Ok(found?.concat())
+    }
+
+    fn find_in(&self, run: &Entry, account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
+        let filter = &if run.losses.is_empty() { filter.clone() } else { filter.without_limit() };
+        let cached =
+            self.tables.lock().unwrap().get(&run.name).cloned().filter(|(extent, _)| *extent == run.extent);
+        let mut found = match cached.map(|(_, table)| table.find(account, filter)) {
+            None | Some(Err(ArchiveError::Missing(_))) => self.open(run)?.find(account, filter)?,
+            Some(found) => found?,
+        };
+        found.retain(|change| !run.losses.iter().any(|loss| loss.covers(change)));
+        Ok(found)
     }
 
     fn open(&self, run: &Entry) -> Result<Arc<Table>> {
@@ -226,12 +240,14 @@ impl Archive {
         let mut tables = run.staged_as.iter().chain([&run.name]).map(|name| Table::open(&self.place, name));
         let table =
             tables.find_map(Result::transpose).ok_or_else(|| ArchiveError::Missing(run.name.clone()))?;
-        let (table, mut tables) = (Arc::new(table?), self.tables.lock().unwrap());
+        let table = Arc::new(table?);
+        run.expect_records(table.records())?;
+        let mut tables = self.tables.lock().unwrap();
         if tables.len() >= OPEN_TABLES {
             // Most are of recent runs that are long gone, and a footer costs little to read again.
             tables.clear();
         }
-        tables.insert(run.name.clone(), table.clone());
+        tables.insert(run.name.clone(), (run.extent, table.clone()));
         Ok(table)
     }
 }

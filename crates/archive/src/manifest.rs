@@ -13,13 +13,15 @@ use client::feed::{Change, Progress};
 use place::{Place, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use types::{ClusterId, ShardId, Slot, UnixTime};
+use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::damaged;
 use crate::{ArchiveError, Result, format_time};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// It lacks what says which history the archive has, and its runs lack the last two columns.
+const FORMAT_WITHOUT_HISTORY: u32 = 2;
 /// A change is a straggler if its ID is older than this. Most reversals come sooner, after a timeout.
 const STRAGGLER_MILLIS: u64 = 60_000;
 /// Spark and Hive skip names that begin with an underscore.
@@ -42,8 +44,21 @@ pub struct Manifest {
     pub complete_time: UnixTime,
     /// No change from this ledger time on is missing. `None` after a gap, until the time of its end is known.
     pub gapless_since: Option<UnixTime>,
-    /// By shard, the slot of its last change.
-    pub last_changes: Vec<Slot>,
+    /// By shard, which history was read up to `complete_slot`. There are none after a gap or a restore, until the feed has told them.
+    #[serde(default)]
+    pub lineages: Vec<Lineage>,
+    /// The backups through which the cluster descends from the archive's first, oldest first.
+    #[serde(default)]
+    pub origins: Vec<Origin>,
+    /// The slots in which some shard has had another history than the archive's.
+    #[serde(default)]
+    pub given_up: Vec<Span<Slot>>,
+    /// Nobody could tell whether the cluster still has the changes up to this slot, so no request is settled with them.
+    #[serde(default)]
+    pub unconfirmed_through: Slot,
+    /// How often it has gone back to read the feed again.
+    #[serde(default)]
+    pub rewinds: u32,
     /// What the entries still have, although the cluster has lost it.
     pub loss: Option<Loss>,
     /// In the order of their slots.
@@ -53,12 +68,15 @@ pub struct Manifest {
 }
 
 /// The changes that a cluster gave up.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// `None` for every shard.
     pub shard: Option<ShardId>,
     /// The last slot that survived.
     pub kept: Slot,
+    /// Whether the cluster still has them, and they only make way for the same changes with others among them.
+    #[serde(default)]
+    pub is_read_again: bool,
 }
 
 impl Loss {
@@ -75,6 +93,9 @@ pub struct Entry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staged_as: Option<String>,
     pub extent: Extent,
+    /// What could not be taken out of a published run, because its file had been taken away.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,14 +169,21 @@ impl Extent {
     }
 
     /// The name under which a run of these changes is published. Names sort in the feed's order.
-    pub fn published_name(&self) -> String {
-        format!("{PUBLISHED}/date={:.10}/from-{:020}.parquet", format_time(self.times.0), self.slots.0.0)
+    ///
+    /// No name is used again after a rewind, as a replaced writer's call to remove the earlier file may still be on its way.
+    pub fn published_name(&self, rewinds: u32) -> String {
+        let suffix = if rewinds > 0 { format!("-{rewinds}") } else { String::new() };
+        format!(
+            "{PUBLISHED}/date={:.10}/from-{:020}{suffix}.parquet",
+            format_time(self.times.0),
+            self.slots.0.0
+        )
     }
 }
 
 /// The first slot of the published run that has this name.
 pub fn first_slot_of(name: &str) -> Option<Slot> {
-    name.rsplit_once("/from-")?.1.strip_suffix(".parquet")?.parse().ok().map(Slot)
+    name.rsplit_once("/from-")?.1.strip_suffix(".parquet")?.split('-').next()?.parse().ok().map(Slot)
 }
 
 /// A name that no file has had, so that whatever is known of a file stays true.
@@ -176,7 +204,9 @@ impl Manifest {
         }
         let Some(file) = place.read_tail(NAME, None)? else { return Ok(None) };
         match parse::<AnyFormat>(NAME, &file.bytes)?.format {
-            FORMAT => Ok(Some((parse(NAME, &file.bytes)?, file.version))),
+            FORMAT_WITHOUT_HISTORY | FORMAT => {
+                Ok(Some((Self { format: FORMAT, ..parse(NAME, &file.bytes)? }, file.version)))
+            }
             other => Err(ArchiveError::OtherFormat(other)),
         }
     }
@@ -191,6 +221,28 @@ impl Manifest {
         if role == Role::Stragglers { &mut self.stragglers } else { &mut self.entries }
     }
 
+    /// Whether it has yet to get anything from any cluster.
+    pub fn is_blank(&self) -> bool {
+        self.complete_time == UnixTime(0)
+            && self.entries.is_empty()
+            && self.lineages.is_empty()
+            && self.origins.is_empty()
+    }
+
+    /// The slot up to which the archive follows the history of `cluster`, if that is its own or one that this descends from.
+    pub fn reach_in(&self, cluster: ClusterId) -> Option<Slot> {
+        let left_at = self.origins.iter().find(|origin| origin.cluster == cluster).map(|origin| origin.slot);
+        left_at.or((cluster == self.cluster).then_some(self.complete_slot))
+    }
+
+    /// The first of these published files that was written after this manifest, if it is not the latest.
+    pub fn first_unknown<'a>(&self, published: &'a [String]) -> Option<&'a String> {
+        let end =
+            self.entries.iter().rfind(|entry| entry.role != Role::Recent).map(|entry| entry.extent.slots.1);
+        // A repair strikes files from the manifest before it removes them.
+        published.iter().find(|name| first_slot_of(name) > end && self.loss.is_none())
+    }
+
     pub fn progress(&self) -> Progress {
         Progress { slot: self.complete_slot, time: self.complete_time }
     }
@@ -202,7 +254,13 @@ impl Entry {
         let name = private_name("page");
         place.write(&name, &to_json(&entries))?;
         let extent = entries.iter().map(|entry| entry.extent).reduce(Extent::join).expect("no page is empty");
-        Ok(Self { name, role: Role::Page(level), staged_as: None, extent })
+        Ok(Self { name, role: Role::Page(level), staged_as: None, extent, losses: Vec::new() })
+    }
+
+    /// Fails unless a file with so many changes can be this run. An earlier copy of a repaired one has more.
+    pub fn expect_records(&self, records: u64) -> Result<()> {
+        let fits = records == self.extent.records || !self.losses.is_empty();
+        if fits { Ok(()) } else { Err(ArchiveError::Replaced(self.name.clone())) }
     }
 
     pub fn level(&self) -> u8 {

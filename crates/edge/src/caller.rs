@@ -86,7 +86,10 @@ impl Caller {
     /// request needs only the edge's own role.
     async fn settle(self, order: Order, done: impl FnOnce(Reply) + Send + 'static) {
         let (archive, asked) = (self.archive.as_ref().expect("the edge has one"), order.clone());
-        match archive.look(move |archive| archive.settle(&asked.request())).await {
+        let (deliver, lineage) = oneshot::channel();
+        self.client.submit(types::Lineage::request(order.request().account), |reply| _ = deliver.send(reply));
+        let lineage = lineage.await.expect("the client ends every request");
+        match archive.look(move |archive| archive.settle(&asked.request(), &lineage)).await {
             Ok(Settlement::Reply(reply)) => done(reply),
             Ok(Settlement::Send(late)) => {
                 self.client.submit(

@@ -1,7 +1,7 @@
 //! What a snapshot gives out.
 
 use serde::{Deserialize, Serialize};
-use types::{Budgets, Digest, Epoch, Point};
+use types::{Budgets, Digest, Epoch, Lineage, Point};
 
 /// One step of a snapshot.
 #[derive(Debug)]
@@ -51,6 +51,8 @@ pub struct Image {
     /// In order, which is that of loading. Each came from this snapshot, or else is listed by the previous image.
     pub parts: Vec<PartKey>,
     pub(crate) totals: Totals,
+    /// It follows from the log alone, so `applied` covers it and the digest need not.
+    pub(crate) lineage: Box<Lineage>,
 }
 
 impl Image {
@@ -58,7 +60,14 @@ impl Image {
     pub fn empty() -> Self {
         let totals = Totals::default();
         let digest = totals.digest(Sums::default());
-        Self { applied: Point::default(), applied_epoch: Epoch::default(), digest, parts: Vec::new(), totals }
+        Self {
+            applied: Point::default(),
+            applied_epoch: Epoch::default(),
+            digest,
+            parts: Vec::new(),
+            totals,
+            lineage: Box::default(),
+        }
     }
 }
 

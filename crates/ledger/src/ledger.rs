@@ -6,7 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    AccountId, Budgets, Digest, Entry, Epoch, HashKey, Point, ReplicaId, Requests, Settings, ShardId, Slot,
+    AccountId, Branch, Budgets, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Requests, Settings,
+    ShardId, Slot,
 };
 
 use crate::idempotency::{Framed, IdempotencyTable};
@@ -48,8 +49,18 @@ pub struct Stats {
 struct Reached {
     point: Point,
     epoch: Epoch,
+    lineage: Lineage,
     bytes_since_checkpoint: u64,
     checkpoint_is_due: bool,
+}
+
+impl Reached {
+    fn lineage_with(mut self, next: &Entry) -> Lineage {
+        let continued = self.lineage.newest().filter(|_| next.epoch == self.epoch);
+        let first = continued.map_or(next.point, |branch| branch.first);
+        self.lineage.reach(Branch { first, through: next.point.slot });
+        self.lineage
+    }
 }
 
 /// How far the ledger has come within an entry.
@@ -112,6 +123,7 @@ impl Ledger {
             applied: Reached {
                 point: image.applied,
                 epoch: image.applied_epoch,
+                lineage: *image.lineage,
                 bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
                 checkpoint_is_due: false,
             },
@@ -233,6 +245,11 @@ impl Ledger {
     /// From now on it decides by these rules, so that a log from their time leads to the state that it led to then.
     pub fn follow(&mut self, rules: crate::Rules) {
         self.state.rules = rules;
+        self.state.idempotency_table.has_keyed_stand_ins = rules >= crate::Rules::Third;
+    }
+
+    pub(crate) fn set_origin(&mut self, origin: types::Origin) {
+        self.applied.lineage.origin = Some(origin);
     }
 
     /// From now on each entry leaves a [`Trail`].
@@ -279,6 +296,7 @@ impl Ledger {
     ) -> Option<Progress> {
         let slot = entry.point.slot;
         assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
+        self.state.lineage = self.newest().lineage_with(entry);
         self.state.begin_entry(entry.time.millis());
         let results = Vec::new();
         self.unfinished =
@@ -325,10 +343,11 @@ impl Ledger {
     }
 
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
-        let last = self.newest();
+        let (last, lineage) = (self.newest(), self.state.lineage);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let (shard, after, entry) = (self.state.shard, last.point, entry.clone());
-            let trail = Trail { shard, after, entry, results, notes };
+            let branch_first = lineage.newest().expect("it has this entry").first;
+            let trail = Trail { shard, after, branch_first, entry, results, notes };
             self.trail_bytes += trail.bytes();
             self.trails.push_back(trail);
         }
@@ -336,7 +355,7 @@ impl Ledger {
         let bytes = last.bytes_since_checkpoint + entry.body.len() as u64;
         let checkpoint_is_due = bytes >= self.checkpoint_interval();
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
-        Reached { point: entry.point, epoch: entry.epoch, bytes_since_checkpoint, checkpoint_is_due }
+        Reached { point: entry.point, epoch: entry.epoch, lineage, bytes_since_checkpoint, checkpoint_is_due }
     }
 
     /// How many bytes of commands lie between two checkpoints.
@@ -379,6 +398,11 @@ impl Ledger {
         self.applied.point
     }
 
+    /// The branches of the log up to that entry.
+    pub fn lineage(&self) -> Lineage {
+        self.applied.lineage
+    }
+
     /// That entry's epoch.
     pub fn applied_epoch(&self) -> Epoch {
         self.applied.epoch
@@ -418,7 +442,8 @@ impl Ledger {
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
-        self.snapshot = Some(Image { applied, applied_epoch, totals: self.totals(), ..Image::empty() });
+        let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
+        self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, ..Image::empty() });
     }
 
     /// Does some tens of microseconds of the running snapshot's work.

@@ -9,7 +9,7 @@
 //! The result depends on nothing but the old shards, their order and the arguments, so the replicas of a new shard
 //! can be built on separate machines and still have one digest.
 
-use types::{AccountId, Epoch, HashKey, Point, Reader, ReplicaId, Settings, ShardId, UnixTime};
+use types::{AccountId, Epoch, HashKey, Origin, Point, Reader, ReplicaId, Settings, ShardId, UnixTime};
 
 use crate::accounts::{Account, AccountKey};
 use crate::idempotency::{Detail, StoredResponse};
@@ -94,6 +94,13 @@ impl Resharder {
         old.profiles.try_drain(
             |account, profile| if wanted(account) { add_profile(new, account, profile) } else { Ok(()) },
         )
+    }
+
+    /// Has the new shard's lineage name the backup that it comes from.
+    #[must_use]
+    pub fn with_origin(mut self, origin: Origin) -> Self {
+        self.ledger.set_origin(origin);
+        self
     }
 
     /// The new shard. It has no snapshot yet.

@@ -9,7 +9,7 @@
 use types::planted::Bug;
 use types::{
     AccountId, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Currency, HashKey, Instruction,
-    Kind, Late, Outcome, Position, Posting, Request, RequestId, Settings, ShardId, Unwrapped,
+    Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Settings, ShardId, Unwrapped,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
@@ -129,6 +129,8 @@ pub struct State {
     pub notes: Option<Notes>,
     /// See [`Ledger::follow`](crate::Ledger::follow).
     pub rules: Rules,
+    /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
+    pub lineage: Lineage,
     /// Lent to the latest answer.
     payload: Vec<u8>,
 }
@@ -154,6 +156,7 @@ impl State {
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             notes: None,
             rules: Rules::LATEST,
+            lineage: Lineage::default(),
             payload: Vec::new(),
         };
         state.share_out_budgets();
@@ -196,6 +199,7 @@ impl State {
             first_budgets: _,
             notes: _,
             rules: _,
+            lineage: _,
             payload: _,
         } = self;
         accounts.undo_step(undo_step);
@@ -345,6 +349,10 @@ impl State {
 
     fn read(&mut self, command: &Command, position: Position, now_millis: u64) -> Answer<'_> {
         let kind = command.request.kind;
+        if kind == Kind::READ_LINEAGE {
+            self.lineage.encode(&mut self.payload);
+            return Answer { outcome: Outcome::OK, position, balance: 0, payload: &self.payload };
+        }
         if let Some((card, _)) = CardRequest::parse(&command.request) {
             let found = self.find_card(command, card).map(|(_, linked)| linked.encode(&mut self.payload));
             return Answer {
@@ -414,6 +422,10 @@ impl State {
     fn change_late(&mut self, valid: &Valid, late: Late) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, terms, now_millis, .. } = valid;
         let (table, Request { kind, id, .. }) = (&self.idempotency_table, command.request);
+        let is_of_this_history = late.branch.is_some_and(|branch| self.lineage.has(branch));
+        if !is_of_this_history && self.rules >= Rules::Third {
+            return Err(Outcome::ARCHIVE_BEHIND);
+        }
         let since = late.complete_before_millis;
         if let Some(first) =
             table.recall_late(&self.hash_key, &command.key, (kind, terms), since, now_millis)?
@@ -428,7 +440,8 @@ impl State {
             return Err(Outcome::ID_CONFLICT);
         }
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
-        let earlier = Earlier { is_reversed: late.is_reversed, approval: late.approval, day: Day::UNCOUNTED };
+        let earlier =
+            Earlier { is_reversed: late.is_reversed, approval: late.approval, day: Day(late.cap_day) };
         let stored_response = self.decide(valid, earlier);
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
         Ok(stored_response)
@@ -513,6 +526,10 @@ impl State {
         let (outcome, after) = (decided.err().unwrap_or(Outcome::OK), after.unwrap_or_default());
         if let Some(notes) = self.notes.as_mut().filter(|_| decided.is_ok() && kind != Kind::AUTHORIZE) {
             notes.effects.push(after.since(before));
+        }
+        let (position, day) = (self.position(framed), decided.unwrap_or_default().day);
+        if let Some(notes) = self.notes.as_mut().filter(|_| day != Day::UNCOUNTED) {
+            notes.cap_days.push((position, day));
         }
         let detail = decided.unwrap_or_default().if_needed(kind, outcome);
         StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail }

@@ -10,6 +10,7 @@ use types::{
 };
 
 use crate::accounts::Account;
+use crate::annex::Day;
 
 /// A hold or a pending refund that time has ended.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +52,8 @@ pub struct Notes {
     pub expiries: Vec<Expiry>,
     /// One for each request that was carried out, but for those of kind `authorize`.
     pub effects: Vec<Balances>,
+    /// For each request that counts against a daily cap, in order, the day.
+    pub cap_days: Vec<(Position, Day)>,
 }
 
 /// An entry, and what the ledger made of it.
@@ -58,6 +61,7 @@ pub struct Notes {
 pub struct Trail {
     pub(crate) shard: ShardId,
     pub(crate) after: Point,
+    pub(crate) branch_first: Point,
     pub(crate) entry: Entry,
     /// Every frame's, joined.
     pub(crate) results: Vec<u8>,
@@ -83,7 +87,8 @@ impl Trail {
     /// Appends the entry's block of the feed to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Entry { epoch, point, time, .. } = self.entry;
-        let mut block = BlockWriter::new(BlockHeader { after: self.after, point, epoch, time }, out);
+        let Self { after, branch_first, .. } = *self;
+        let mut block = BlockWriter::new(BlockHeader { after, point, epoch, time, branch_first }, out);
         // An account gives back its expired holds before it does anything else, and ledger time stands still
         // within an entry. So wherever in the entry an expiry was noticed, it may as well have come first.
         self.expiries().for_each(|change| block.push(&change));
@@ -105,6 +110,8 @@ impl Trail {
             arrears_change: expiry.effect.arrears,
             balance: expiry.balance,
             hold: Some(expiry.hold),
+            terms: 0,
+            cap_day: 0,
             annotations: EncodedAnnotations::default(),
         })
     }
@@ -147,8 +154,16 @@ impl Trail {
             arrears_change: 0,
             balance: answer.balance,
             hold: None,
+            terms: 0,
+            cap_day: self.cap_day_of(answer.position).0,
             annotations: EncodedAnnotations::default(),
         }
+    }
+
+    #[inline]
+    fn cap_day_of(&self, position: Position) -> Day {
+        let days = &self.notes.cap_days;
+        days.binary_search_by_key(&position, |&(it, _)| it).map_or(Day::UNCOUNTED, |index| days[index].1)
     }
 
     fn any_decision(
@@ -174,6 +189,7 @@ impl Trail {
             posted_change: effect.posted,
             arrears_change: effect.arrears,
             hold: request.hold(),
+            terms: request.terms(),
             ..usual
         }
     }

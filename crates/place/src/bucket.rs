@@ -19,6 +19,9 @@ use crate::{PlaceError, Tail, Version};
 /// The callers' threads do the hashing and the copying. These only drive the sockets.
 const THREADS: usize = 2;
 
+/// Status 409 means that the call met another, and did nothing. The client does not try that one again.
+const TRIES_AFTER_CONFLICT: u32 = 4;
+
 type AnyError = Box<dyn std::error::Error>;
 
 #[derive(Debug)]
@@ -57,14 +60,31 @@ impl Bucket {
         bytes: &Bytes,
     ) -> Result<Option<Version>> {
         let update = |Version(tag): &Version| UpdateVersion { e_tag: Some(tag.clone()), version: None };
-        let mode = expected.map(update).map_or(PutMode::Create, PutMode::Update);
-        let put = self.store.put_opts(&self.key(name), bytes.clone().into(), mode.into()).await;
-        Ok(if_as_expected(put)?.map(|put| Version(put.e_tag.unwrap_or_default())))
+        let (key, mode) = (self.key(name), expected.map(update).map_or(PutMode::Create, PutMode::Update));
+        let mut tries = 1;
+        loop {
+            let refusal = match self.store.put_opts(&key, bytes.clone().into(), mode.clone().into()).await {
+                Ok(put) => return Ok(Some(Version(put.e_tag.unwrap_or_default()))),
+                Err(
+                    error @ (Error::NotFound { .. }
+                    | Error::Precondition { .. }
+                    | Error::AlreadyExists { .. }),
+                ) => error,
+                Err(error) => return Err(error),
+            };
+            match self.read_tail(name, None).await? {
+                // The write was made and its reply was lost, so the client's own retry was refused.
+                Some(found) if found.bytes == *bytes => return Ok(Some(found.version)),
+                found if found.as_ref().map(|it| &it.version) != expected => return Ok(None),
+                _ if tries == TRIES_AFTER_CONFLICT => return Err(refusal),
+                _ => tries += 1,
+            }
+        }
     }
 
     pub async fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
         let options = GetOptions::new().with_range(length.map(GetRange::Suffix));
-        let Some(found) = if_as_expected(self.store.get_opts(&self.key(name), options).await)? else {
+        let Some(found) = if_found(self.store.get_opts(&self.key(name), options).await)? else {
             return Ok(None);
         };
         let version = Version(found.meta.e_tag.clone().unwrap_or_default());
@@ -82,7 +102,10 @@ impl Bucket {
             let options = GetOptions::new().with_range(Some(range.clone())).with_if_match(Some(&version.0));
             self.store.get_opts(key, options).await?.bytes().await
         };
-        if_as_expected(try_join_all(ranges.iter().map(read)).await)
+        match try_join_all(ranges.iter().map(read)).await {
+            Err(Error::Precondition { .. }) => Ok(None),
+            read => if_found(read),
+        }
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
@@ -92,20 +115,33 @@ impl Bucket {
     }
 
     pub async fn rename(&self, from: &str, to: &str) -> Result<()> {
-        if_as_expected(self.store.rename(&self.key(from), &self.key(to)).await).map(drop)
+        let (from, to) = (self.key(from), self.key(to));
+        despite_conflicts(|| self.store.rename(&from, &to)).await
     }
 
     pub async fn remove(&self, name: &str) -> Result<()> {
-        if_as_expected(self.store.delete(&self.key(name)).await).map(drop)
+        let key = self.key(name);
+        despite_conflicts(|| self.store.delete(&key)).await
     }
 }
 
-/// `None` if the object is missing, or is another than the call named.
-fn if_as_expected<T>(result: Result<T>) -> Result<Option<T>> {
+/// Makes a call that has nothing to do if its object is missing.
+async fn despite_conflicts<F: Future<Output = Result<()>>>(call: impl Fn() -> F) -> Result<()> {
+    for _ in 1..TRIES_AFTER_CONFLICT {
+        match call().await {
+            Err(Error::AlreadyExists { .. }) => {}
+            ended => return if_found(ended).map(drop),
+        }
+    }
+    if_found(call().await).map(drop)
+}
+
+/// `None` if the object is missing.
+fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         // S3 tells of a missing bucket with the same status as of a missing object.
         Err(error) if error.to_string().contains("NoSuchBucket") => Err(error),
-        Err(Error::NotFound { .. } | Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(None),
+        Err(Error::NotFound { .. }) => Ok(None),
         other => other.map(Some),
     }
 }

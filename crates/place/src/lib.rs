@@ -15,6 +15,8 @@ use bytes::Bytes;
 use bucket::Bucket;
 use folder::Folder;
 
+const CLAIM: &str = "claim";
+
 /// Why a place could not be used.
 #[derive(Debug, thiserror::Error)]
 pub enum PlaceError {
@@ -91,6 +93,16 @@ impl Place {
         lock.ok_or_else(|| PlaceError::Contended(self.name.clone()))
     }
 
+    /// Takes a place that was found empty for this one writer, for good. A folder has been [locked](Self::lock) instead. In a bucket
+    /// it leaves a small file, which only one of any number of writers can create.
+    pub fn claim(&self) -> Result<()> {
+        let token = format!("{:032x}\n", rand::random::<u128>());
+        match self.kind {
+            Kind::Folder(_) => Ok(()),
+            Kind::Bucket(_) => self.swap(CLAIM, None, &token.into()).map(drop),
+        }
+    }
+
     /// Makes or replaces a file, durably.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.either(
@@ -100,7 +112,7 @@ impl Place {
     }
 
     /// The same, but only if the file is still `expected`, or still absent. In a folder the [lock](Self::lock) sees to
-    /// that.
+    /// that. A file that already has these very `bytes` counts as written, so no two writers may have the same.
     pub fn swap(&self, name: &str, expected: Option<&Version>, bytes: &Bytes) -> Result<Version> {
         let swapped = self.either(
             |folder| folder.write(name, bytes).map(Some),

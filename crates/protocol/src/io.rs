@@ -134,6 +134,8 @@ pub enum BackupReadRequest {
     },
     /// The cluster's secret, without which the log cannot be replayed.
     HashKey,
+    /// The settings under which the log was decided.
+    Settings,
 }
 
 /// What a source sends back.
@@ -158,6 +160,8 @@ pub enum TransferReply {
     },
     /// The cluster's secret, for a backup.
     HashKey(HashKey),
+    /// The cluster's settings, for a backup.
+    Settings(Settings),
 }
 
 /// A range of a source's log, and where that log stood when it was read.

@@ -271,6 +271,9 @@ impl Driver {
                     self.barriers.answer(ticket, &Answer::undecided(Outcome::UNAVAILABLE));
                 }
             }
+            Input::Lineage(shard, responder) => {
+                responder.respond(self.replica_of(shard).and_then(|_| self.replica().lineage()).map(Box::new))
+            }
             Input::Order(order) => self.obey(now, order),
         }
         Ok(())

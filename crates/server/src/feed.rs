@@ -18,6 +18,10 @@ pub(crate) fn add_to(server: Server, inbox: Inbox) -> Server {
         let found = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(shard, needed, responder))?;
         let Some((store, frontier)) = found else { return Some(Reply::NoReplica) };
         let Some(store) = store.get() else { return Some(Reply::NotServing) };
+        if call == Call::Lineage && store.has_feed() {
+            let lineage = inbox.ask(Terms::FEED.timeout, |responder| Input::Lineage(shard, responder))?;
+            return Some(lineage.map_or(Reply::NotServing, Reply::Lineage));
+        }
         if call == Call::Barrier && frontier.is_some() && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, |responder| Input::Barrier(shard, responder))?;
             return Some(slot.map_or(Reply::NotServing, Reply::Barrier));

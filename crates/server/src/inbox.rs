@@ -53,6 +53,8 @@ pub(crate) enum Input {
     Frontier(ShardId, Slot, Responder<Option<(SharedStore, Option<Frontier>)>>),
     /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
     Barrier(ShardId, Responder<Option<Slot>>),
+    /// A reader of the feed asks which history the shard has.
+    Lineage(ShardId, Responder<Option<Box<types::Lineage>>>),
     Order(Order),
 }
 

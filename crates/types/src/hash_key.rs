@@ -25,6 +25,8 @@ pub enum HashUse {
     Table = 2,
     /// Stands for a request's amount and payload, which a retry must repeat.
     Terms = 3,
+    /// Makes the ID under which a decision about an old ID is filed.
+    StandIn = 4,
 }
 
 impl HashKey {

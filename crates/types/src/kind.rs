@@ -84,6 +84,8 @@ named_codes! {
     READ_FULL_SUMMARY = 44, "read_full_summary";
     /// Returns a [`LinkedCard`](crate::LinkedCard).
     READ_CARD = 45, "read_card";
+    /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
+    READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.
     RAISE_BUDGETS = 63, "raise_budgets";
 }
@@ -109,7 +111,8 @@ impl Kind {
     /// Whether it only reads, so that it has no stored response and its ID is ignored.
     #[inline]
     pub fn is_read(self) -> bool {
-        matches!(self, Self::READ | Self::READ_PROFILE | Self::READ_CARD) || self.reads_statement()
+        matches!(self, Self::READ | Self::READ_PROFILE | Self::READ_CARD | Self::READ_LINEAGE)
+            || self.reads_statement()
     }
 
     /// Whether its answer has a [`Statement`](crate::Statement).

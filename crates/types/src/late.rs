@@ -2,14 +2,18 @@
 //!
 //! The archive knows all that was decided before some time, and the ledger all that was decided since some time.
 //! The sender looks in the archive first. If the request is not there, it sends it wrapped in a [`Late`], which says what
-//! the archive has under that ID and how far it reaches. The ledger decides it only if the two spans meet.
+//! the archive has under that ID and how far it reaches. The ledger decides it only if the two spans meet, and belong
+//! to [one history](crate::Lineage).
 
 use crate::feed::Change;
-use crate::{Annotations, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime};
+use crate::{Annotations, Branch, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime};
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
 /// request that has [`Kind::LATE`] added to its kind:
-/// `complete before u64 | reversed u8 | approval's kind u8, or 0 | approval's amount u64 | approval's hold u128`.
+/// `complete before u64 | reversed u8 | approval's kind u8, or 0 | approval's amount u64 | approval's hold u128
+/// | approval's cap day u64 | branch`.
+///
+/// The first number has its top bit set. In the logs of earlier backups it has not, and the last two fields are missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Late {
     /// The archive has every change from before this Unix millisecond of ledger time.
@@ -18,6 +22,10 @@ pub struct Late {
     pub is_reversed: bool,
     /// The request that a reversal would undo, if that was approved.
     pub approval: Option<Approval>,
+    /// The branch of the account's shard that the archive has read, and how far. Without one the ledger refuses.
+    pub branch: Option<Branch>,
+    /// The approval's [`Change::cap_day`].
+    pub cap_day: u64,
 }
 
 /// A request that was carried out, as its reversal needs to know it.
@@ -31,9 +39,11 @@ pub struct Approval {
     pub hold: RequestId,
 }
 
+const NAMES_BRANCH: u64 = 1 << 63;
+
 impl Late {
     /// The length of its encoding.
-    pub const BYTES: usize = 34;
+    pub const BYTES: usize = 42 + Branch::BYTES;
 
     /// The same request, to be decided although its ID is too old. Its payload is kept in `buffer`.
     pub fn wrap<'a>(&self, request: Request<'_>, buffer: &'a mut Vec<u8>) -> Request<'a> {
@@ -42,21 +52,29 @@ impl Late {
         let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
         buffer.clear();
         buffer.extend(&request.payload[..request.payload.len() - inner.len()]);
-        buffer.extend(self.complete_before_millis.to_le_bytes());
+        buffer.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
         buffer.extend([self.is_reversed.into(), kind.0]);
         buffer.extend(amount.to_le_bytes());
         buffer.extend(hold.0.to_le_bytes());
+        buffer.extend(self.cap_day.to_le_bytes());
+        self.branch.unwrap_or_default().encode(buffer);
         buffer.extend(inner);
         let Request { id, account, amount, .. } = request;
         Request { kind: Kind(request.kind.0 | Kind::LATE), id, account, amount, payload: buffer }
     }
 
     fn decode(reader: &mut Reader) -> Option<Self> {
-        let (complete_before_millis, [reversed, kind]) = (reader.u64().ok()?, reader.array().ok()?);
+        let (first, [reversed, kind]) = (reader.u64().ok()?, reader.array().ok()?);
         let (amount, hold) = (reader.u64().ok()?, RequestId(reader.u128().ok()?));
         let approval = (kind != 0).then_some(Approval { kind: Kind(kind), amount, hold });
+        let (cap_day, branch) = match first & NAMES_BRANCH {
+            0 => (0, None),
+            _ => (reader.u64().ok()?, Some(Branch::decode(reader).ok()?)),
+        };
         (amount.cast_signed() >= 0).then_some(Self {
-            complete_before_millis,
+            complete_before_millis: first & !NAMES_BRANCH,
+            branch,
+            cap_day,
             is_reversed: reversed != 0,
             approval,
         })
@@ -108,8 +126,10 @@ pub enum LateStep<'a> {
 
 impl<'a> LateStep<'a> {
     /// `changes` are those that an archive has under the request's account and ID. They include all whose ledger time is
-    /// before `complete_before`.
-    pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime) -> Self {
+    /// before `complete_before`, and were read as far as `branch`.
+    ///
+    /// Believe no step but [`Send`](Self::Send) unless the shard's lineage [has](crate::Lineage::has) that branch.
+    pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime, branch: Branch) -> Self {
         let request = request.unwrapped().map_or(*request, |unwrapped| unwrapped.request);
         let mut originals = changes.iter().filter(|change| !change.is_expiry() && !change.kind.is_reversal());
         let original = originals.clone().max_by_key(|change| change.kind == Kind::FORCE_HOLD);
@@ -125,6 +145,8 @@ impl<'a> LateStep<'a> {
             Some(change) => Self::Answered { change, payload: payload_of(change, original) },
             None => Self::Send(Late {
                 complete_before_millis: complete_before.millis(),
+                branch: Some(branch),
+                cap_day: original.map_or(0, |it| it.cap_day),
                 is_reversed: reversal.is_some(),
                 approval: original.filter(|it| it.outcome == Outcome::OK).map(|it| approval(it, changes)),
             }),
@@ -132,10 +154,11 @@ impl<'a> LateStep<'a> {
     }
 }
 
-/// As far as the feed tells, which has neither lifetimes nor profiles.
+/// What an earlier release archived has no terms, and is compared without them.
 fn asks_the_same(change: &Change, request: &Request) -> bool {
     let has_same_amount = change.kind.names_no_amount() || change.amount == request.amount.cast_signed();
-    change.kind == request.kind && has_same_amount && change.hold == request.hold()
+    let has_same_terms = change.terms == 0 || change.terms == request.terms();
+    change.kind == request.kind && has_same_amount && has_same_terms && change.hold == request.hold()
 }
 
 fn approval(original: &Change, changes: &[Change]) -> Approval {

@@ -114,6 +114,7 @@ impl<'a> Request<'a> {
             Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
             Kind::READ_FULL_SUMMARY => Statement::SUMMARY_BYTES + Statement::TRAILER_BYTES,
             Kind::READ_CARD => LinkedCard::BYTES,
+            Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES,
             kind if kind.is_forced() => Posting::BYTES,
             kind if kind.returns_amount() => size_of::<u64>(),
             _ => 0,
@@ -129,6 +130,16 @@ impl<'a> Request<'a> {
     /// The hold or pending refund that a request without annotations places or names.
     pub fn hold(&self) -> Option<RequestId> {
         if self.kind.opens_hold() { Some(self.id) } else { Instruction::parse(self)?.hold() }
+    }
+
+    /// Stands for what the payload of a request without annotations says besides its [hold](Self::hold): a lifetime, a limit or
+    /// a profile, say. It is zero if there is nothing. With it the feed tells a retry from another request under the same ID.
+    pub fn terms(&self) -> u64 {
+        let says_nothing =
+            self.payload.is_empty() || self.hold().is_some_and(|hold| self.payload == hold.0.to_le_bytes());
+        // Any JSON parser keeps 53 bits exact.
+        let digest = crate::Digest(self.id.0 as u64).then(self.payload);
+        if says_nothing { 0 } else { (digest.0 >> 11).max(1) }
     }
 
     /// The most that requests may [cost](Self::cost) if they are to fit in `bytes`.

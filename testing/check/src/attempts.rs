@@ -46,23 +46,13 @@ pub(crate) struct Step<'a> {
     pub partner: Fate<'a>,
     /// Whether a reversal with its ID, in full or in part, has a later position.
     pub is_reversed_later: bool,
-    pub lateness: Lateness,
-}
-
-/// Whether a request was decided after the ledger had forgotten its ID.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lateness {
-    InTime,
-    Late,
-    /// A late attempt got no answer, and another attempt did.
-    Either,
 }
 
 impl<'a> Step<'a> {
     /// A request that was sent once, and whose ID no other has.
     pub fn alone(record: &'a Record) -> Self {
         let placed = Placed::new(record, [].into_iter());
-        Self { placed, partner: Fate::NeverSent, is_reversed_later: false, lateness: Lateness::InTime }
+        Self { placed, partner: Fate::NeverSent, is_reversed_later: false }
     }
 }
 
@@ -158,14 +148,8 @@ impl<'a> Account<'a> {
     fn add(&mut self, fate: Fate<'a>, partner: Fate<'a>, attempts: impl Iterator<Item = &'a Record> + Clone) {
         match fate {
             Fate::Decided(first) => {
-                let was_late = |class| attempts.clone().any(|it| it.has(Record::LATE) && it.class() == class);
-                let lateness = match (was_late(Class::Decided), was_late(Class::Unknown)) {
-                    (true, _) => Lateness::Late,
-                    (false, true) => Lateness::Either,
-                    (false, false) => Lateness::InTime,
-                };
                 let placed = Placed::new(first, attempts);
-                self.steps.push(Step { placed, partner, is_reversed_later: false, lateness });
+                self.steps.push(Step { placed, partner, is_reversed_later: false });
             }
             Fate::Refused(attempt) if matches!(attempt.kind, Kind::AUTHORIZE | Kind::CREDIT) => {
                 self.refused.push(attempt);

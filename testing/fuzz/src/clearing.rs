@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use types::{
-    AccountId, Annotations, Approval, Currency, Entry, Epoch, Kind, Late, LinkedCard, Point, Posting,
-    ReplicaId, Request, RequestId, Requests, Statement,
+    AccountId, Annotations, Approval, Branch, Currency, Entry, Epoch, Kind, Late, Lineage, LinkedCard, Point,
+    Posting, ReplicaId, Request, RequestId, Requests, Statement,
 };
 
 use crate::cluster::START;
@@ -45,10 +45,11 @@ struct ArchiveWord {
     lag_millis: i8,
     is_reversed: bool,
     approval: Option<(u8, Edge)>,
+    cap_day: u8,
 }
 
 impl Command {
-    fn encode(&self, now_millis: u64, ids: &mut Vec<RequestId>, out: &mut Vec<u8>) {
+    fn encode(&self, now_millis: u64, branch: Branch, ids: &mut Vec<RequestId>, out: &mut Vec<u8>) {
         let earlier = |which: Option<u8>| ids.get(usize::from(which?) % ids.len().max(1)).copied();
         let (kind, hold) = (Kind(self.kind % 46), earlier(self.hold));
         let id = earlier(self.id).unwrap_or(RequestId::new(now_millis, ids.len() as u128));
@@ -68,14 +69,16 @@ impl Command {
                 first,
             );
         }
-        if let Some(ArchiveWord { lag_millis, is_reversed, approval }) = self.late {
+        if let Some(ArchiveWord { lag_millis, is_reversed, approval, cap_day }) = self.late {
             let complete_before_millis = now_millis.wrapping_add_signed(-i64::from(lag_millis));
             let approval = approval.map(|(kind, amount)| Approval {
                 kind: Kind(kind),
                 amount: amount.value(),
                 hold: hold.unwrap_or_default(),
             });
-            request = Late { complete_before_millis, is_reversed, approval }.wrap(request, second);
+            let (branch, cap_day) = (Some(branch), cap_day.into());
+            request =
+                Late { complete_before_millis, is_reversed, approval, branch, cap_day }.wrap(request, second);
         }
         let payload = edited(request.payload, self.payload_edit.as_slice());
         Request { payload: &payload, ..request }.sent_by("bank", third).encode(out);
@@ -85,6 +88,7 @@ impl Command {
 /// Account 0 is opened first.
 fn log(commands: &[Command]) -> Vec<Entry> {
     let (mut end, mut time, mut ids) = (Point::default(), START, Vec::new());
+    let mut branch = Branch::default();
     let entry = |command: &Command| {
         time = time + Duration::from_millis(command.millis_later.into());
         let (mut frame, mut body) = (Vec::new(), Vec::new());
@@ -99,9 +103,12 @@ fn log(commands: &[Command]) -> Vec<Entry> {
         (0..count).for_each(|number| {
             Request { id: RequestId::new(time.millis(), 1 << 32 | number), ..open }.encode(&mut frame)
         });
-        command.encode(time.millis(), &mut ids, &mut frame);
+        command.encode(time.millis(), branch, &mut ids, &mut frame);
         Entry::push_frame(&mut body, ReplicaId(0), &frame);
         let entry = Entry::new(end.digest, Epoch(1), end.slot.next(), time, body.into());
+        if end == Point::default() {
+            branch.first = entry.point;
+        }
         end = entry.point;
         entry
     };
@@ -117,7 +124,7 @@ pub fn purchases(purchases: Purchases) {
 
 /// Any bytes, as the payload of an answer, and as requests to which a router adds their author.
 pub fn payloads(input: &[u8]) {
-    _ = (Statement::decode(input), Posting::decode(input), LinkedCard::decode(input));
+    _ = (Statement::decode(input), Posting::decode(input), LinkedCard::decode(input), Lineage::decode(input));
     let longest = "n".repeat(Annotations::MAX_NAME_BYTES);
     for request in Requests::new(input).filter(|request| request.is_valid()) {
         let buffer = &mut Vec::new();

@@ -24,6 +24,11 @@ pub enum BackupError {
     /// The certificate has another role.
     #[error("{0} may not copy the ledger; use a certificate with the role `backup`")]
     WrongRole(Identity),
+    /// The cluster file is not that of the running cluster, which has so many shards.
+    #[error(
+        "the cluster has {0} shards, and the cluster file says otherwise; use the file that the nodes have"
+    )]
+    OtherShards(u16),
     /// No node takes requests.
     #[error("a backup needs a cluster that is serving: {0}")]
     NotServing(#[from] client::Error),

@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use ledger::{Places, Rules};
+use ledger::{PartKey, Places, Rules};
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, PartId};
-use types::{ClusterId, Digest, Grid, HashKey, Point, Reader, Settings, Slot, UnixTime};
+use types::{ClusterId, Digest, Epoch, Grid, HashKey, Lineage, Point, Reader, Settings, Slot, UnixTime};
 
 use crate::backup::{BackupError, Place};
 
@@ -93,7 +93,7 @@ impl Manifest {
 
     /// Finishes the backup in `place`, whose other files have all been written.
     pub(crate) fn write_to(&self, place: &Place) -> Result<(), BackupError> {
-        Ok(place.write(FILE_NAME, &self.encode().into())?)
+        Ok(place.swap(FILE_NAME, None, &self.encode().into()).map(drop)?)
     }
 
     pub(crate) fn read_from(place: &Place) -> Result<Self, BackupError> {
@@ -114,13 +114,14 @@ impl Manifest {
         let is_intact =
             reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
         let format = reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)?;
-        let contents = match format {
-            FORMAT_NODE_FIRST..=FORMAT => reader.rest().to_vec(),
-            FORMAT_WITHOUT_KEY => {
-                postcard::to_extend(&HashKey::NONE, reader.rest().to_vec()).expect("a key can be encoded")
-            }
+        let mut contents = match format {
+            FORMAT_WITHOUT_KEY..=FORMAT_SECOND_RULES => with_lineages(reader.rest()).ok_or_else(garbled)?,
+            FORMAT => reader.rest().to_vec(),
             other => return Err(BackupError::OtherFormat(other)),
         };
+        if format == FORMAT_WITHOUT_KEY {
+            contents = postcard::to_extend(&HashKey::NONE, contents).expect("a key can be encoded");
+        }
         let manifest = postcard::from_bytes(&contents).ok().filter(Self::is_plausible).ok_or_else(garbled)?;
         Ok(Self { format: format.max(FORMAT_NODE_FIRST), ..manifest })
     }
@@ -133,6 +134,17 @@ impl Manifest {
             && self.slot.0 < Slot::NEVER.0 / 2
             && self.shards.iter().all(|shard| shard.checkpoint.is_consistent() && shard.end.slot <= self.slot)
     }
+}
+
+/// The contents of a manifest up to format 4, with an empty lineage added to each checkpoint's image.
+fn with_lineages(contents: &[u8]) -> Option<Vec<u8>> {
+    type Head = (ClusterId, Settings, Slot, UnixTime);
+    type Image = (Point, Epoch, Digest, Vec<PartKey>, [u64; 5]);
+    type RestOfShard = (Vec<PartId>, Vec<PartId>, Point, Option<Point>);
+    let ((head, shards), rest) =
+        postcard::take_from_bytes::<(Head, Vec<(Image, RestOfShard)>)>(contents).ok()?;
+    let shards: Vec<_> = shards.into_iter().map(|(image, rest)| (image, Lineage::default(), rest)).collect();
+    Some([&postcard::to_stdvec(&(head, shards)).ok()?, rest].concat())
 }
 
 #[cfg(test)]

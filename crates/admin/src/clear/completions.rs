@@ -109,6 +109,8 @@ mod tests {
 
     fn change(kind: Kind, id: u128, hold: Option<RequestId>, posted_change: i64) -> Change {
         Change {
+            terms: 0,
+            cap_day: 0,
             position: FeedPosition::start_of(Slot(1)),
             time: Default::default(),
             account: AccountId(1),

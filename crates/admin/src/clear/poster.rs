@@ -64,13 +64,19 @@ impl Poster {
         let Some(archive) = &self.archive else { return Ok(Reply::Refused(Outcome::TOO_OLD)) };
         let deadline = Instant::now() + ARCHIVE_TIMEOUT;
         loop {
-            let late = match archive.settle(&order.request()).context("cannot read the archive")? {
-                Settlement::Reply(reply) => return Ok(reply),
-                Settlement::Send(late) => late,
+            let read = |client: &Client, order: &Order| {
+                client.send(types::Lineage::request(order.request().account))
             };
-            let send =
-                |client: &Client, order: &Order| client.send(late.wrap(order.request(), &mut Vec::new()));
-            let reply = self.sender.settle_once([order], send)?.remove(0);
+            let lineage = self.sender.settle_once([order], read)?.remove(0);
+            let reply = match archive.settle(&order.request(), &lineage).context("cannot read the archive")? {
+                Settlement::Reply(reply) => reply,
+                Settlement::Send(late) => {
+                    let send = |client: &Client, order: &Order| {
+                        client.send(late.wrap(order.request(), &mut Vec::new()))
+                    };
+                    self.sender.settle_once([order], send)?.remove(0)
+                }
+            };
             if reply.outcome() != Outcome::ARCHIVE_BEHIND {
                 return Ok(reply);
             }

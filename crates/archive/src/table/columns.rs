@@ -13,6 +13,8 @@ pub struct Column {
 /// How to get a column's value from a change, and how to put it back.
 pub enum Field {
     Number(fn(&Change) -> i64, fn(&mut Change, i64)),
+    /// It is null where it is zero.
+    Rare(fn(&Change) -> u64, fn(&mut Change, u64)),
     /// A small number that a request need not have.
     Code(fn(&Change) -> Option<u16>, fn(&mut Change, u16)),
     /// One of a few words.
@@ -103,7 +105,19 @@ pub const COLUMNS: &[Column] = &[
     text!(merchant),
     text!(author),
     text!(on_behalf_of),
+    Column {
+        name: "terms",
+        declaration: "optional int64 _",
+        field: Field::Rare(|it| it.terms, |it, n| it.terms = n),
+    },
+    Column {
+        name: "cap_day",
+        declaration: "optional int64 _",
+        field: Field::Rare(|it| it.cap_day, |it, n| it.cap_day = n),
+    },
 ];
+/// The runs of format 2 have only so many of them.
+pub const EARLIER_COLUMNS: usize = 19;
 
 fn set_currency(change: &mut Change, code: u16) {
     let currency = Currency::new(code);
@@ -142,6 +156,8 @@ pub fn blank() -> Change {
         arrears_change: 0,
         balance: 0,
         hold: None,
+        terms: 0,
+        cap_day: 0,
         annotations: EncodedAnnotations::default(),
     }
 }

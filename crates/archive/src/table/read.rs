@@ -58,6 +58,14 @@ impl Filter {
         }
     }
 
+    /// The same, for a run from whose rows some must then be left out.
+    pub fn without_limit(&self) -> Self {
+        match self.clone() {
+            Self::Latest { before, times, .. } => Self::Latest { before, times, count: usize::MAX },
+            by_id => by_id,
+        }
+    }
+
     fn most(&self) -> usize {
         if let Self::Latest { count, .. } = self { *count } else { usize::MAX }
     }
@@ -72,7 +80,7 @@ pub fn decode(name: &str, file: Bytes) -> Result<Vec<Change>> {
     let mut changes = Vec::new();
     for group in parse_footer(&footer).map_err(damaged(name))?.row_groups() {
         let chunk = |column| Chunk { group, column, pages: None, rows: 0..group.num_rows() as usize };
-        let chunks: Vec<_> = (0..COLUMNS.len()).map(chunk).collect();
+        let chunks: Vec<_> = (0..group.num_columns()).map(chunk).collect();
         changes.extend(read_rows(&body, &chunks).map_err(damaged(name))?);
     }
     Ok(changes)
@@ -81,7 +89,8 @@ pub fn decode(name: &str, file: Bytes) -> Result<Vec<Change>> {
 fn parse_footer(footer: &Bytes) -> Parsed<ParquetMetaData> {
     let footer = ParquetMetaDataReader::new().parse_and_finish(footer)?;
     let names = footer.file_metadata().schema_descr().columns().iter().map(|column| column.name());
-    if names.eq(COLUMNS.iter().map(|column| column.name)) {
+    let are_first = |count| names.clone().eq(COLUMNS.iter().take(count).map(|column| column.name));
+    if are_first(COLUMNS.len()) || are_first(columns::EARLIER_COLUMNS) {
         Ok(footer)
     } else {
         Err(flaw("it has other columns"))
@@ -125,6 +134,11 @@ impl Table {
         Ok(None)
     }
 
+    /// How many changes it has.
+    pub fn records(&self) -> u64 {
+        self.footer.file_metadata().num_rows().cast_unsigned()
+    }
+
     /// The rows of `account` that `filter` takes, newest first.
     pub fn find(&self, account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
         let mut found = Vec::new();
@@ -137,7 +151,7 @@ impl Table {
             let wanted: Vec<_> = wanted.map(|(row, _)| row).take(filter.most() - found.len()).collect();
             for adjacent in wanted.chunk_by(|row, next| *row == next + 1) {
                 let rows = adjacent[adjacent.len() - 1]..adjacent[0] + 1;
-                found.extend(self.read(&index, 0..COLUMNS.len(), rows)?.into_iter().rev());
+                found.extend(self.read(&index, 0..group.num_columns(), rows)?.into_iter().rev());
             }
             if found.len() == filter.most() {
                 break;
@@ -261,6 +275,10 @@ impl Chunk<'_> {
         match COLUMNS[self.column].field {
             Field::Number(_, set) => self.set_each::<Int64Type>(changes, fetched, |change, value| {
                 set(change, value);
+                Some(())
+            }),
+            Field::Rare(_, set) => self.set_each::<Int64Type>(changes, fetched, |change, value| {
+                set(change, value.cast_unsigned());
                 Some(())
             }),
             Field::Code(_, set) => self.set_each::<Int32Type>(changes, fetched, |change, code| {

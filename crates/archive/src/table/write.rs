@@ -88,7 +88,9 @@ fn properties() -> WriterProperties {
     for column in COLUMNS {
         let name = column.name.into();
         builder = match column.field {
-            Field::Number(..) => builder.set_column_encoding(name, Encoding::DELTA_BINARY_PACKED),
+            Field::Number(..) | Field::Rare(..) => {
+                builder.set_column_encoding(name, Encoding::DELTA_BINARY_PACKED)
+            }
             Field::Code(..) | Field::Name(..) => builder.set_column_dictionary_enabled(name, true),
             Field::Text(..) | Field::Id(..) => builder.set_column_compression(name, Compression::SNAPPY),
         };
@@ -106,6 +108,10 @@ fn encode_field(target: Target, field: &Field, changes: &[Change]) -> Result<Chu
     let changes = changes.iter();
     match *field {
         Field::Number(get, _) => encode_column::<Int64Type>(target, changes.map(|change| Some(get(change)))),
+        Field::Rare(get, _) => encode_column::<Int64Type>(
+            target,
+            changes.map(|change| Some(get(change).cast_signed()).filter(|&it| it != 0)),
+        ),
         Field::Name(get, _) => {
             let name = |change| Some(Bytes::from_static(get(change).as_bytes()).into());
             encode_column::<ByteArrayType>(target, changes.map(name))

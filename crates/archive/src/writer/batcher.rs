@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::feed::{Change, Progress};
-use types::{SECONDS_IN_A_DAY, UnixTime};
+use types::{Lineage, SECONDS_IN_A_DAY, UnixTime};
 
 /// A recent run with fewer changes is written again with the next ones, which spares lookups a file.
 const SMALL_RECORDS: usize = 1 << 15;
@@ -34,6 +34,8 @@ pub struct Batch {
     pub(super) parts: Vec<Arc<Vec<Change>>>,
     pub(super) is_to_be_published: bool,
     pub(super) progress: Progress,
+    /// By shard, which history that is. `None` leaves it as it was.
+    pub(super) lineages: Option<Vec<Lineage>>,
 }
 
 /// What has come from the feed, and has yet to be published.
@@ -86,14 +88,19 @@ impl Batcher {
         if count(&parts) >= SMALL_RECORDS {
             self.small_run = self.flushed.len();
         }
-        Batch { parts, is_to_be_published: false, progress: self.progress }
+        Batch { parts, is_to_be_published: false, progress: self.progress, lineages: None }
     }
 
     /// Makes all that has come visible to queries too.
     pub fn publish(&mut self) -> Batch {
         self.close_part();
         (self.small_run, self.began) = (0, None);
-        Batch { parts: std::mem::take(&mut self.flushed), is_to_be_published: true, progress: self.progress }
+        Batch {
+            parts: std::mem::take(&mut self.flushed),
+            is_to_be_published: true,
+            progress: self.progress,
+            lineages: None,
+        }
     }
 
     /// Returns whether anything was unflushed.

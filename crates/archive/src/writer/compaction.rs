@@ -8,8 +8,8 @@ use std::ops::Range;
 use place::Place;
 
 use super::{Writer, join, read_run, spawn, write_run};
-use crate::Result;
 use crate::manifest::{Entry, Role};
+use crate::{ArchiveError, Result};
 
 /// Small runs are merged once there are this many of about one size.
 const FEWEST_TO_MERGE: usize = 8;
@@ -35,6 +35,9 @@ impl Writer {
             {
                 let (place, runs) = (self.place.clone(), entries[start..][chosen].to_vec());
                 self.compaction = Some(spawn(move || {
+                    if let Some(run) = runs.iter().find(|run| !run.losses.is_empty()) {
+                        return Err(ArchiveError::Missing(run.name.clone()));
+                    }
                     let parts: Vec<_> =
                         runs.iter().map(|run| read_run(&place, run)).collect::<Result<_>>()?;
                     Ok(write_run(&place, role, parts.iter().flatten())?.expect("no run is empty"))

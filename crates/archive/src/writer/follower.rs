@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use client::feed::{FeedError, FeedPosition, FeedReader, Sources};
 use crossbeam_channel::bounded;
-use types::{ClusterId, Slot, UnixTime};
+use place::Place;
+use types::{ClusterId, Origin, ShardId};
 
 use super::batcher::Batch;
-use super::{Batcher, Staged, Writer, join, spawn, stage};
-use crate::manifest::Loss;
+use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
 use crate::{ArchiveError, Result};
 
 /// How often lookups are given the newest changes. A late request waits for about this long.
@@ -28,8 +28,6 @@ pub struct Options {
     pub until_now: bool,
     /// Go on if the feed no longer reaches back to where the archive ends.
     pub accept_gap: bool,
-    /// Go on if the archive is of another cluster, from a backup of which this one was restored.
-    pub after_restore: bool,
 }
 
 /// Follows the feed of `cluster` until `is_stopped`. Whatever has come by then is published.
@@ -40,37 +38,58 @@ pub fn follow(
     options: Options,
     is_stopped: impl Fn() -> bool,
 ) -> Result<()> {
-    if writer.manifest.cluster != cluster && !options.after_restore {
-        return Err(ArchiveError::OtherCluster(writer.manifest.cluster));
-    }
     loop {
-        let error = match writer.follow_once(cluster, sources, options, &is_stopped) {
-            Err(ArchiveError::Feed(error)) => error,
-            ended => return ended.and_then(|()| writer.close()),
+        let mended = match writer.follow_once(cluster, sources, options, &is_stopped) {
+            Ok(()) => return writer.close(),
+            Err(ArchiveError::Feed(error)) => writer.mend(error, sources, options.accept_gap),
+            Err(error) => return Err(error),
         };
-        match error {
-            FeedError::LostInRecovery { shard, kept } => {
-                tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
-                writer.give_up(Loss { shard: Some(shard), kept })?;
-            }
-            FeedError::Behind { oldest, .. } if options.accept_gap => writer.skip_to(oldest)?,
-            FeedError::Behind { oldest, .. } => {
-                return Err(ArchiveError::Behind { complete: writer.manifest.complete_slot, oldest });
-            }
-            // A shard that has lost changes refuses to go on from them, and the next reader finds out why.
-            FeedError::NoReplicaServes { .. } | FeedError::ClocksApart { .. } if !options.until_now => {
+        match mended {
+            Ok(()) => {}
+            Err(ArchiveError::Feed(
+                error @ (FeedError::NoReplicaServes { .. } | FeedError::ClocksApart { .. }),
+            )) if !options.until_now => {
                 if is_stopped() {
                     writer.write(writer.batcher()?.publish())?;
                     return writer.close();
                 }
                 tracing::warn!("still trying: {error}");
             }
-            _ => return Err(error.into()),
+            Err(error) => return Err(error),
         }
     }
 }
 
 impl Writer {
+    /// As [`open`](Self::open), but the archive may be that of the cluster from whose backup `cluster` was restored.
+    pub fn open_after_restore(
+        place: Place,
+        cluster: ClusterId,
+        limits: Limits,
+        sources: &Sources,
+    ) -> Result<Self> {
+        Self::open_if(place, cluster, limits, |manifest| {
+            let descends = manifest.is_blank() || manifest.reach_in(origin_of(sources)?.cluster).is_some();
+            if descends { Ok(()) } else { Err(ArchiveError::NotRestored) }
+        })
+    }
+
+    /// Does what lets a new reader get past `error`, if anything does.
+    fn mend(&mut self, error: FeedError, sources: &Sources, accept_gap: bool) -> Result<()> {
+        match error {
+            FeedError::LostInRecovery { .. } | FeedError::OtherHistory(_) => self.rejoin(sources, accept_gap),
+            FeedError::Behind { oldest, .. } if accept_gap => {
+                // A loss may have been accepted meanwhile, and beyond the gap nothing would show it.
+                self.rejoin(sources, accept_gap)?;
+                self.skip_to(oldest)
+            }
+            FeedError::Behind { oldest, .. } => {
+                Err(ArchiveError::Behind { complete: self.manifest.complete_slot, oldest })
+            }
+            _ => Err(error.into()),
+        }
+    }
+
     /// Follows with one reader, until that fails.
     fn follow_once(
         &mut self,
@@ -79,24 +98,26 @@ impl Writer {
         options: Options,
         is_stopped: &impl Fn() -> bool,
     ) -> Result<()> {
-        if self.manifest.complete_time == UnixTime(0) && self.manifest.entries.is_empty() {
+        if self.manifest.is_blank() {
             self.manifest.cluster = cluster;
             self.skip_to(sources.oldest()?.slot)?;
         } else if self.manifest.cluster != cluster {
-            self.cross_restore(cluster, sources)?;
+            self.cross_restore(cluster, origin_of(sources)?)?;
         }
         let end = options.until_now.then(|| sources.answered()).transpose()?;
         let from = FeedPosition::start_of(self.manifest.complete_slot.next());
-        let reader = FeedReader::resume(sources, from, &self.manifest.last_changes)?;
+        let reader = FeedReader::resume(sources, from, &self.manifest.lineages)?;
         tracing::info!("archiving the feed from slot {from} to {}", self.place);
         let (mut batcher, place) = (self.batcher()?, self.place.clone());
+        let (followed, rewinds) = (reader.followed(), self.manifest.rewinds);
         let (queue, queued) = bounded::<JoinHandle<Result<Staged>>>(QUEUED_BATCHES);
         thread::scope(|scope| {
             let committer = scope.spawn(|| queued.into_iter().try_for_each(|staged| self.add(join(staged)?)));
             // It fails only if the committer has, and that tells why.
-            let submit = move |batch| {
+            let submit = move |mut batch: Batch| {
+                batch.lineages = Some(followed.through(batch.progress.slot));
                 let place = place.clone();
-                queue.send(spawn(move || stage(&place, batch))).map_err(|_| ArchiveError::Stopped)
+                queue.send(spawn(move || stage(&place, rewinds, batch))).map_err(|_| ArchiveError::Stopped)
             };
             let is_done = |reader: &FeedReader| match end {
                 Some(end) if reader.has_passed(end) => Ok(true),
@@ -110,40 +131,10 @@ impl Writer {
             committer.join().expect("the committer does not panic").and(read).and(submitted)
         })
     }
+}
 
-    /// Goes on from `first`, without the changes that the archive lacks before it.
-    fn skip_to(&mut self, first: Slot) -> Result<()> {
-        let before = Slot(first.0.saturating_sub(1));
-        if before > Slot(0) {
-            tracing::warn!(
-                "the archive lacks any changes after slot {} and before {first}",
-                self.manifest.complete_slot
-            );
-        }
-        // The next run must have only changes from after the gap, since its first one tells when that ended.
-        self.write(self.batcher()?.publish())?;
-        self.manifest.complete_slot = before.max(self.manifest.complete_slot);
-        self.manifest.complete_time = UnixTime(0);
-        self.manifest.gapless_since = (before == Slot(0)).then_some(UnixTime(0));
-        self.commit()
-    }
-
-    /// Makes this the archive of `cluster`, whose feed begins right after the slot of the backup.
-    fn cross_restore(&mut self, cluster: ClusterId, sources: &Sources) -> Result<()> {
-        let backup = Slot(sources.oldest()?.slot.0.saturating_sub(1));
-        if sources.answered()? < backup.first_after_restore(cluster) {
-            return Err(ArchiveError::NotRestored);
-        }
-        tracing::info!("cluster {cluster} was restored from a backup at slot {backup}");
-        if self.manifest.complete_slot < backup {
-            self.skip_to(backup.next())?;
-        }
-        // The new cluster may have other shards, and its first entry tells the time.
-        self.manifest.last_changes.clear();
-        (self.manifest.cluster, self.manifest.complete_slot, self.manifest.complete_time) =
-            (cluster, backup, UnixTime(0));
-        self.give_up(Loss { shard: None, kept: backup })
-    }
+fn origin_of(sources: &Sources) -> Result<Origin> {
+    sources.lineage(ShardId(0))?.origin.ok_or(ArchiveError::NotRestored)
 }
 
 fn read_feed(

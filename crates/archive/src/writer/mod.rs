@@ -7,6 +7,7 @@
 mod batcher;
 mod compaction;
 mod follower;
+mod history;
 mod repair;
 #[cfg(test)]
 mod tests;
@@ -44,19 +45,37 @@ pub struct Writer {
 struct Staged {
     entry: Option<Entry>,
     stragglers: Option<Entry>,
-    last_changes: Vec<Slot>,
     batch: Batch,
 }
 
 impl Writer {
     /// Resumes the archive at `place`, or else begins one for `cluster`.
     pub fn open(place: Place, cluster: ClusterId, limits: Limits) -> Result<Self> {
+        Self::open_if(place, cluster, limits, |other| Err(ArchiveError::OtherCluster(other.cluster)))
+    }
+
+    /// The same, but `may_cross` says whether another cluster's archive will do. Every check comes before the first write,
+    /// which in a bucket ends the writer that is running.
+    fn open_if(
+        place: Place,
+        cluster: ClusterId,
+        limits: Limits,
+        may_cross: impl FnOnce(&Manifest) -> Result<()>,
+    ) -> Result<Self> {
         let _lock = place.lock()?;
+        // In this order, whatever a running writer publishes meanwhile is in the manifest.
+        let published = place.list(PUBLISHED)?;
         let (manifest, version) = Manifest::read(&place)?.unzip();
-        if manifest.is_none() && !place.list(PUBLISHED)?.is_empty() {
+        if manifest.is_none() && !published.is_empty() {
             return Err(ArchiveError::NoManifest(place.to_string()));
         }
         let mut manifest = manifest.unwrap_or_else(|| Manifest::new(cluster));
+        if manifest.cluster != cluster {
+            may_cross(&manifest)?;
+        }
+        if let Some(name) = manifest.first_unknown(&published) {
+            return Err(ArchiveError::OldManifest(name.clone()));
+        }
         manifest.writer = rand::random();
         let (superseded, compaction, unmergeable) = Default::default();
         let mut writer =
@@ -76,16 +95,17 @@ impl Writer {
 
     /// Adds one batch on the caller's thread.
     pub fn write(&mut self, batch: Batch) -> Result<()> {
-        self.add(stage(&self.place, batch)?)
+        self.add(stage(&self.place, self.manifest.rewinds, batch)?)
     }
 
-    fn add(&mut self, Staged { entry, stragglers, last_changes, batch }: Staged) -> Result<()> {
+    fn add(&mut self, Staged { entry, stragglers, batch }: Staged) -> Result<()> {
         let manifest = &mut self.manifest;
         (manifest.complete_slot, manifest.complete_time) = (batch.progress.slot, batch.progress.time);
         let first_time = entry.as_ref().map_or(batch.progress.time, |entry| entry.extent.times.0);
         manifest.gapless_since = manifest.gapless_since.or(Some(first_time).filter(|&it| it > UnixTime(0)));
-        manifest.last_changes.resize(manifest.last_changes.len().max(last_changes.len()), Slot(0));
-        manifest.last_changes.iter_mut().zip(last_changes).for_each(|(last, new)| *last = new.max(*last));
+        if let Some(lineages) = batch.lineages {
+            manifest.lineages = lineages;
+        }
         let mut superseded: Vec<_> =
             entry.into_iter().chain(stragglers).flat_map(|entry| self.insert(entry)).collect();
         superseded.extend(self.compact()?);
@@ -112,9 +132,10 @@ impl Writer {
     fn commit(&mut self) -> Result<()> {
         self.version = Some(self.manifest.swap(&self.place, self.version.as_ref())?);
         for entry in &mut self.manifest.entries {
-            if let Some(staged_as) = entry.staged_as.take() {
-                self.place.rename(&staged_as, &entry.name)?;
+            if let Some(staged_as) = &entry.staged_as {
+                self.place.rename(staged_as, &entry.name)?;
             }
+            entry.staged_as = None;
         }
         Ok(())
     }
@@ -148,17 +169,12 @@ impl Writer {
 }
 
 /// Sorts, encodes and writes a batch's run. This is most of the work, and several batches can be at it at once.
-fn stage(place: &Place, mut batch: Batch) -> Result<Staged> {
-    let (parts, mut last_changes) = (std::mem::take(&mut batch.parts), Vec::new());
+fn stage(place: &Place, rewinds: u32, mut batch: Batch) -> Result<Staged> {
+    let parts = std::mem::take(&mut batch.parts);
     let changes = || parts.iter().flat_map(|part| part.iter());
-    for change in changes() {
-        let shard = change.position.shard().index();
-        last_changes.resize(last_changes.len().max(shard + 1), Slot(0));
-        last_changes[shard] = change.position.slot.max(last_changes[shard]);
-    }
     let (entry, stragglers) = if batch.is_to_be_published {
         let entry = write_run(place, Role::Published, changes())?.map(|entry| Entry {
-            name: entry.extent.published_name(),
+            name: entry.extent.published_name(rewinds),
             staged_as: Some(entry.name),
             ..entry
         });
@@ -167,7 +183,7 @@ fn stage(place: &Place, mut batch: Batch) -> Result<Staged> {
     } else {
         (write_run(place, Role::Recent, changes())?, None)
     };
-    Ok(Staged { entry, stragglers, last_changes, batch })
+    Ok(Staged { entry, stragglers, batch })
 }
 
 /// Writes a run under a new private name, unless it would be empty.
@@ -179,11 +195,12 @@ fn write_run<'a>(
     let Some(extent) = Extent::of(role, changes.clone()) else { return Ok(None) };
     let name = manifest::private_name("run");
     place.write(&name, &table::encode(changes))?;
-    Ok(Some(Entry { name, role, staged_as: None, extent }))
+    Ok(Some(Entry { name, role, staged_as: None, extent, losses: Vec::new() }))
 }
 
 fn read_run(place: &Place, entry: &Entry) -> Result<Vec<Change>> {
-    table::decode(&entry.name, entry.read(place)?)
+    let changes = table::decode(&entry.name, entry.read(place)?)?;
+    entry.expect_records(changes.len() as u64).map(|()| changes)
 }
 
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {

@@ -6,9 +6,9 @@
 use client::feed::Change;
 use types::Slot;
 
-use super::{Writer, write_run};
+use super::{Writer, read_run, write_run};
 use crate::manifest::{self, Entry, Extent, Loss, PUBLISHED, Role};
-use crate::{Result, table};
+use crate::{ArchiveError, Result, table};
 
 impl Writer {
     /// Takes `loss` out. Whatever else has been changed in the manifest is committed together with the first step.
@@ -23,14 +23,13 @@ impl Writer {
 
     pub(super) fn repair(&mut self) -> Result<()> {
         let Some(loss) = self.manifest.loss else { return Ok(()) };
-        self.repair_published(loss)?;
+        let published = self.published_after(loss.kept)?;
         self.manifest.entries = self.repair_list(self.manifest.entries.clone(), loss)?;
         self.manifest.stragglers = self.repair_list(self.manifest.stragglers.clone(), loss)?;
-        for (shard, last) in self.manifest.last_changes.iter_mut().enumerate() {
-            if loss.shard.is_none_or(|lost| lost.index() == shard) {
-                *last = loss.kept.min(*last);
-            }
-        }
+        // It fails if a later writer has taken over, and may have published some of those files. It also comes before any is
+        // removed, so a file that is listed and missing is always one that somebody else has taken away.
+        self.commit()?;
+        published.iter().try_for_each(|name| self.repair_published(name, loss))?;
         self.manifest.loss = None;
         self.commit()
     }
@@ -40,58 +39,92 @@ impl Writer {
         while let Some(entry) = entries.pop_if(|entry| entry.extent.slots.1 > loss.kept) {
             if entry.level() > 0 {
                 entries.extend(entry.read_page(&self.place)?);
+            } else if entry.role == Role::Published {
+                repaired.extend(self.repair_published_entry(entry, loss)?);
             } else {
-                repaired.extend(self.repair_entry(entry, loss)?);
+                repaired.extend(self.repair_private(&entry, loss)?);
             }
         }
         entries.extend(repaired.into_iter().rev());
         Ok(entries)
     }
 
-    /// Replaces each file under its own name, so that no query finds a change twice.
-    fn repair_published(&self, loss: Loss) -> Result<()> {
+    /// The published files that may have changes after `slot`.
+    fn published_after(&self, slot: Slot) -> Result<Vec<String>> {
         let names = self.place.list(PUBLISHED)?.into_iter();
         let mut files: Vec<(Slot, String)> =
             names.filter_map(|it| Some((manifest::first_slot_of(&it)?, it))).collect();
         files.sort();
-        let first = files.partition_point(|(slot, _)| *slot <= loss.kept).saturating_sub(1);
-        for (_, name) in &files[first..] {
-            let (lost, kept) = self.divide(name, loss)?;
-            if self.set_aside(&lost)? {
-                if kept.is_empty() {
-                    self.place.remove(name)?
-                } else {
-                    self.place.write(name, &table::encode(&kept))?
-                }
-            }
+        let first = files.partition_point(|(first, _)| *first <= slot).saturating_sub(1);
+        Ok(files.drain(first..).map(|(_, name)| name).collect())
+    }
+
+    /// Replaces the file under its own name, so that no query finds a change twice.
+    fn repair_published(&self, name: &str, loss: Loss) -> Result<()> {
+        let Some((lost, kept)) = self.divide(name, loss)? else { return Ok(()) };
+        self.set_aside(&lost, loss)?;
+        if kept.is_empty() {
+            self.place.remove(name)?;
+        } else if !lost.is_empty() {
+            self.place.write(name, &table::encode(&kept))?;
         }
         Ok(())
     }
 
-    /// What takes the place of a run's entry, unless nothing is left of it.
-    fn repair_entry(&self, entry: Entry, loss: Loss) -> Result<Option<Entry>> {
-        let (lost, kept) = self.divide(&entry.name, loss)?;
-        if entry.role == Role::Published {
-            return Ok(Extent::of(entry.role, &kept).map(|extent| Entry { extent, ..entry }));
+    /// What takes the place of a published run's entry, unless nothing is left of it.
+    fn repair_published_entry(&self, entry: Entry, loss: Loss) -> Result<Option<Entry>> {
+        let Some((lost, kept)) = self.divide(&entry.name, loss)?.filter(|_| entry.losses.is_empty()) else {
+            return Ok(with_loss(entry, loss));
+        };
+        // An interrupted repair may have seen to the entry already.
+        if ![kept.len() + lost.len(), kept.len()].contains(&(entry.extent.records as usize)) {
+            return Err(ArchiveError::Replaced(entry.name));
         }
+        Ok(Extent::of(entry.role, &kept).map(|extent| Entry { extent, ..entry }))
+    }
+
+    /// The same for a private one.
+    fn repair_private(&self, entry: &Entry, loss: Loss) -> Result<Option<Entry>> {
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            read_run(&self.place, entry)?.into_iter().partition(|it| loss.covers(it));
         if entry.role == Role::Recent {
-            self.set_aside(&lost)?;
+            self.set_aside(&lost, loss)?;
         }
         write_run(&self.place, entry.role, kept.iter())
     }
 
-    /// A file's changes that are lost, and the others. A file that has been removed has neither.
-    fn divide(&self, name: &str, loss: Loss) -> Result<(Vec<Change>, Vec<Change>)> {
+    /// A file's changes that are lost, and the others. `None` if it has been taken away.
+    fn divide(&self, name: &str, loss: Loss) -> Result<Option<(Vec<Change>, Vec<Change>)>> {
         let changes = self.place.read(name)?.map(|file| table::decode(name, file)).transpose()?;
-        Ok(changes.into_iter().flatten().partition(|change| loss.covers(change)))
+        Ok(changes.map(|changes| changes.into_iter().partition(|change| loss.covers(change))))
     }
 
-    /// Returns whether there were any.
-    fn set_aside(&self, lost: &[Change]) -> Result<bool> {
-        let Some(first) = lost.iter().map(|change| change.position).min() else { return Ok(false) };
-        let name = format!("lost/from-{:020}-s{}.lost", first.slot.0, first.shard().0);
+    fn set_aside(&self, lost: &[Change], loss: Loss) -> Result<()> {
+        let Some(first) = lost.iter().map(|change| change.position).min() else { return Ok(()) };
+        let (folder, why) = match loss.is_read_again {
+            true => ("reread", "the archive will read again"),
+            false => ("lost", "the cluster has lost"),
+        };
+        let name = format!("{folder}/from-{:020}-s{}.{folder}", first.slot.0, first.shard().0);
         self.place.write(&name, &table::encode(lost))?;
-        tracing::warn!("the cluster has lost {} changes, which are moved to {name}", lost.len());
-        Ok(true)
+        tracing::warn!("{why} {} changes, which are moved to {name}", lost.len());
+        Ok(())
     }
+}
+
+/// The entry of a file that has been taken away. It stays as long as anything in it may have survived, so that lookups that
+/// need it are refused. Should the file be put back, they leave the loss out.
+fn with_loss(mut entry: Entry, loss: Loss) -> Option<Entry> {
+    if loss.shard.is_none() {
+        entry.extent.slots.1 = loss.kept;
+    }
+    if !entry.losses.contains(&loss) {
+        tracing::warn!(
+            "{} was taken away, and may have changes after slot {} that do not count",
+            entry.name,
+            loss.kept
+        );
+        entry.losses.push(loss);
+    }
+    (entry.extent.slots.0 <= entry.extent.slots.1).then_some(entry)
 }

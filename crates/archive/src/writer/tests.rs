@@ -9,8 +9,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Kind, Outcome, Position, ReplicaId, RequestId,
-    ShardId,
+    AccountId, Annotations, Currency, EncodedAnnotations, Kind, Origin, Outcome, Position, ReplicaId,
+    RequestId, ShardId,
 };
 
 use super::*;
@@ -104,6 +104,8 @@ impl Rig {
             arrears_change: random.random_range(-1..2),
             balance: random.random(),
             annotations: EncodedAnnotations::new(&ANNOTATIONS[random.random_range(0..ANNOTATIONS.len())]()),
+            terms: random.random(),
+            cap_day: random.random_range(0..2),
             hold: random.random_bool(0.3).then(|| RequestId(random.random())),
         };
         if !self.expected.is_empty() && random.random_bool(0.1) {
@@ -234,7 +236,8 @@ fn stragglers_are_found_once_through_merges_pages_restarts_and_a_loss() {
         }
         assert!((1..most_entries).contains(&rig.writer().manifest.stragglers.len()));
         rig.check_lookups(&Archive::at(rig.place()), 50);
-        let loss = Loss { shard: Some(ShardId(1)), kept: rig.expected[100].position.slot };
+        let loss =
+            Loss { shard: Some(ShardId(1)), kept: rig.expected[100].position.slot, is_read_again: false };
         rig.writer().give_up(loss).unwrap();
         rig.restart();
         let (archive, lost): (_, Vec<_>) =
@@ -278,7 +281,7 @@ fn a_run_that_was_written_and_never_committed_is_removed() {
     let mut rig = Rig::new(10, 60_000);
     rig.feed(3).unwrap();
     let batch = rig.writer.as_mut().unwrap().1.publish();
-    let orphan = stage(&rig.place(), batch).unwrap().entry.unwrap().staged_as.unwrap();
+    let orphan = stage(&rig.place(), 0, batch).unwrap().entry.unwrap().staged_as.unwrap();
     rig.restart();
     assert!(!rig.path().join(orphan).exists());
     rig.check_closed();
@@ -293,7 +296,7 @@ fn lost_changes_are_set_aside_from_every_kind_of_run_even_if_the_repair_is_inter
         let archive = Archive::at(rig.place());
         (0..160).for_each(|_| rig.feed(3).unwrap());
         rig.check_lookups(&archive, 50);
-        let loss = Loss { shard, kept: rig.expected[100].position.slot };
+        let loss = Loss { shard, kept: rig.expected[100].position.slot, is_read_again: false };
         if is_interrupted {
             fs::write(rig.path().join("lost"), "in the way").unwrap();
             assert!(rig.writer().give_up(loss).is_err());
@@ -345,4 +348,92 @@ fn a_second_writer_and_files_without_a_manifest_are_refused() {
     rig.writer = None;
     fs::remove_file(rig.path().join("_manifest.jsonl")).unwrap();
     assert!(open(&rig).contains("no manifest"));
+}
+
+#[test]
+fn a_file_that_is_away_while_a_loss_is_taken_out_is_still_missed_and_brings_nothing_lost_back() {
+    for shard in [None, Some(ShardId(1))] {
+        let mut rig = Rig::new(30, 60_000);
+        (0..6).for_each(|_| rig.feed(10).unwrap());
+        let (published, away) = (rig.path().join(PUBLISHED), rig.path().join("away"));
+        fs::rename(&published, &away).unwrap();
+        let loss = Loss { shard, kept: rig.expected[10].position.slot, is_read_again: false };
+        rig.writer().give_up(loss).unwrap();
+        let (archive, kept) = (Archive::at(rig.place()), &rig.expected[0]);
+        assert!(matches!(archive.history(kept.account, kept.id), Err(ArchiveError::Missing(_))));
+
+        fs::rename(&away, &published).unwrap();
+        rig.expected.retain(|change| !loss.covers(change));
+        rig.check_lookups(&archive, 2);
+    }
+}
+
+#[test]
+fn a_copy_of_a_file_from_before_its_repair_is_refused() {
+    let mut rig = Rig::new(30, 60_000);
+    (0..3).for_each(|_| rig.feed(10).unwrap());
+    let file = rig.path().join(&rig.place().list(PUBLISHED).unwrap()[0]);
+    let (copy, kept) = (fs::read(&file).unwrap(), rig.expected[0].clone());
+    rig.writer().give_up(Loss { shard: None, kept: kept.position.slot, is_read_again: false }).unwrap();
+    fs::write(file, copy).unwrap();
+    assert!(matches!(
+        Archive::at(rig.place()).history(kept.account, kept.id),
+        Err(ArchiveError::Replaced(_))
+    ));
+}
+
+#[test]
+fn a_lookup_does_not_go_by_its_memory_of_a_file_that_has_been_written_anew() {
+    let mut rig = Rig::new(1, 0);
+    rig.feed(1).unwrap();
+    let archive = Archive::at(rig.place());
+    rig.check_lookups(&archive, 5);
+    let names = rig.place().list(PUBLISHED).unwrap();
+
+    let progress = Progress { slot: Slot(rig.slot), time: rig.expected[0].time };
+    let another = Change { account: AccountId(rig.expected[0].account.0 ^ 1), ..rig.change(progress, 1) };
+    let both = [rig.expected[0].clone(), another];
+    rig.writer = None;
+    fs::remove_dir_all(rig.path()).unwrap();
+    rig.restart();
+    let (writer, batcher) = rig.writer.as_mut().unwrap();
+    batcher.add(&both, progress).into_iter().for_each(|batch| writer.write(batch).unwrap());
+    assert_eq!(rig.place().list(PUBLISHED).unwrap(), names);
+    assert_eq!(archive.history(both[1].account, both[1].id).unwrap().changes, both[1..]);
+}
+
+#[test]
+fn an_older_manifest_and_another_clusters_writer_are_refused_before_anything_is_written() {
+    let mut rig = Rig::new(2, 60_000);
+    rig.feed(3).unwrap();
+    rig.feed(1).unwrap();
+    let manifest = rig.path().join("_manifest.jsonl");
+    let older = fs::read(&manifest).unwrap();
+    rig.feed(1).unwrap();
+    rig.writer = None;
+    fs::write(&manifest, &older).unwrap();
+    let open = |cluster| Writer::open(rig.place(), ClusterId(cluster), rig.limits).unwrap_err();
+    assert!(matches!(open(1), ArchiveError::OldManifest(_)));
+    assert!(matches!(open(2), ArchiveError::OtherCluster(_)));
+    assert_eq!(fs::read(&manifest).unwrap(), older);
+}
+
+#[test]
+fn a_backup_with_changes_that_the_archive_has_given_up_leaves_a_gap() {
+    for (second_backup, has_gap) in [(5, false), (10, false), (20, true)] {
+        let mut rig = Rig::new(10, 60_000);
+        (0..30).for_each(|_| rig.feed(1).unwrap());
+        let slots: Vec<_> = rig.expected.iter().map(|change| change.position.slot).collect();
+        let writer = rig.writer();
+        writer.manifest.gapless_since = Some(UnixTime(0));
+        writer.cross_restore(ClusterId(2), Origin { cluster: ClusterId(1), slot: slots[10] }).unwrap();
+        writer.manifest.complete_slot = slots[10].first_after_restore(ClusterId(2));
+        let stranger = Origin { cluster: ClusterId(9), slot: slots[5] };
+        assert!(matches!(writer.cross_restore(ClusterId(3), stranger), Err(ArchiveError::NotRestored)));
+        writer
+            .cross_restore(ClusterId(3), Origin { cluster: ClusterId(1), slot: slots[second_backup] })
+            .unwrap();
+        assert_eq!(writer.manifest.gapless_since.is_none(), has_gap);
+        assert_eq!(rig.files_of(PUBLISHED).len(), second_backup.min(10) + 1);
+    }
 }

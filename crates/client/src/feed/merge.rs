@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use types::feed::{Block, BlockHeader, Change, FeedPosition, Page};
 use types::planted::Bug;
-use types::{ClusterId, Malformed, Point, ShardId, Slot, UnixTime};
+use types::{Branch, ClusterId, Malformed, Point, ShardId, Slot, UnixTime};
 
 /// How far a reader has got: it has every change up to the end of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +34,8 @@ pub struct FeedRange {
     first: Option<BlockHeader>,
     /// Only those that have changes.
     blocks: Vec<Block>,
+    /// Those of all its entries.
+    branches: Vec<Branch>,
     /// The shard has nothing else up to here.
     complete: Progress,
 }
@@ -47,9 +49,9 @@ impl FeedRange {
         self.blocks.last().map(|block| block.head.point.slot)
     }
 
-    /// The slot of the shard's entry before this range, unless the range has no entries.
-    pub(super) fn follows(&self) -> Option<Slot> {
-        self.first.map(|head| head.after.slot)
+    /// The branches that its entries belong to, each as far as they go in it.
+    pub fn branches(&self) -> &[Branch] {
+        &self.branches
     }
 
     /// The backup's slot, if this range leaps the slots that the restore of `cluster` skipped, and `position` is
@@ -76,6 +78,7 @@ impl Cursor {
     /// Moves past `page`, unless it is damaged or leaves something out.
     pub fn accept(&mut self, Page { blocks: mut bytes }: Page) -> Result<FeedRange, Malformed> {
         let (mut moved, mut first, mut blocks) = (*self, None, Vec::new());
+        let mut branches: Vec<Branch> = Vec::new();
         while !bytes.is_empty() {
             let block = Block::take(&mut bytes)?;
             let head = block.head;
@@ -86,10 +89,12 @@ impl Cursor {
             moved =
                 Self { after: Progress { slot: head.point.slot, time: head.time }, last: Some(head.point) };
             first.get_or_insert(head);
+            branches.pop_if(|branch| branch.first == head.branch_first);
+            branches.push(head.branch());
             blocks.extend(block.has_changes().then_some(block));
         }
         *self = moved;
-        Ok(FeedRange { first, blocks, complete: self.after })
+        Ok(FeedRange { first, blocks, branches, complete: self.after })
     }
 }
 
@@ -116,7 +121,7 @@ impl Merge {
     }
 
     /// Takes the next range of `shard`.
-    pub fn handle(&mut self, shard: ShardId, FeedRange { first, blocks, mut complete }: FeedRange) {
+    pub fn handle(&mut self, shard: ShardId, FeedRange { first, blocks, mut complete, .. }: FeedRange) {
         if Bug::IdleShardIsLevel.is_planted() && first.is_none() {
             complete = self.intakes.iter().map(|intake| intake.complete).fold(complete, Progress::max);
         }
@@ -194,7 +199,7 @@ pub(super) mod tests {
         let (point, time, mut bytes) =
             (Point { slot: Slot(slot), ..Point::default() }, UnixTime(0), Vec::new());
         let mut block = BlockWriter::new(
-            BlockHeader { after: Point::default(), point, epoch: Epoch(1), time },
+            BlockHeader { after: Point::default(), point, epoch: Epoch(1), time, branch_first: point },
             &mut bytes,
         );
         for &position in positions {
@@ -211,6 +216,8 @@ pub(super) mod tests {
                 balance: 0,
                 hold: None,
                 arrears_change: 0,
+                terms: 0,
+                cap_day: 0,
                 annotations: Default::default(),
             });
         }

@@ -24,6 +24,7 @@
 //! # }
 //! ```
 
+mod history;
 mod merge;
 mod reader;
 mod replicas;
@@ -39,6 +40,7 @@ use types::feed::{Call, Reply};
 pub use types::feed::{Change, FeedPosition, Reach};
 use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
+pub use self::history::Followed;
 pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;
@@ -82,6 +84,26 @@ pub enum FeedError {
         /// The first shard of which this was found.
         shard: ShardId,
         /// Its last entry before the loss.
+        kept: Slot,
+    },
+    /// The same, but too many epochs have passed to tell how far back the loss goes.
+    #[error(
+        "shard {} no longer has what was read from it, as after `recover accept-loss`, and cannot tell since when; \
+         read again from the oldest position, and compare",
+        .0.0
+    )]
+    OtherHistory(ShardId),
+    /// The reader's last change is none of this cluster's.
+    #[error(
+        "this cluster has no change at {position}, where shard {}'s last entry before it is at slot {kept}; either the position \
+         is another cluster's, or `recover accept-loss` gave it up: then undo what you took from that shard after slot {kept}, \
+         and go on from the next slot",
+        position.shard().0
+    )]
+    NoSuchChange {
+        /// Of that change.
+        position: FeedPosition,
+        /// The shard's last entry before it.
         kept: Slot,
     },
     /// The position lies beyond the end of this cluster's log, which is at this slot.

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded, select_biased};
 use types::feed::{Call, Change, FeedPosition, Reply};
-use types::{ClusterId, ShardId, Slot};
+use types::{Lineage, Point, ShardId, Slot};
 
 use super::replicas::Replicas;
-use super::{Cursor, FeedError, FeedRange, Merge, Progress, Sources, UNFITTING};
+use super::{Cursor, FeedError, FeedRange, Followed, Merge, Progress, Sources, UNFITTING};
 
 /// Pages of each shard that are fetched before they are wanted.
 const PAGES_AHEAD: usize = 4;
@@ -31,6 +31,7 @@ pub struct FeedReader {
     /// They come apart from the pages, because the merge may wait for an idle shard for ever and look at no other.
     failures: Receiver<FeedError>,
     demand: Arc<Demand>,
+    followed: Followed,
     batch: Vec<Change>,
     has_failed: bool,
 }
@@ -50,25 +51,34 @@ impl FeedReader {
         Self::resume(sources, from, &[])
     }
 
-    /// The same for one that takes over from an earlier reader. `last_changes` has, by shard, the slot of the last change
-    /// that the earlier one got. If a shard no longer has that, reading fails with [`FeedError::LostInRecovery`] before
-    /// it returns anything.
-    pub fn resume(sources: &Sources, from: FeedPosition, last_changes: &[Slot]) -> Result<Self, FeedError> {
+    /// The same for one that goes on behind the change at `last`. It fails if the cluster has no such change.
+    pub fn start_after(sources: &Sources, last: FeedPosition) -> Result<Self, FeedError> {
+        sources.expect_reached(last.next())?;
+        sources.expect_entry_at(last)?;
+        Self::start(sources, last.next())
+    }
+
+    /// The same for one that takes over from an earlier reader. `read` is what that one had [followed](Followed::through) up to
+    /// the slot before `from`. If any shard has another history by now, reading fails with [`FeedError::LostInRecovery`] or
+    /// [`FeedError::OtherHistory`] before it returns anything.
+    pub fn resume(sources: &Sources, from: FeedPosition, read: &[Lineage]) -> Result<Self, FeedError> {
         sources.expect_reached(from)?;
         let (shards, demand) = (sources.grid.shards, Arc::<Demand>::default());
         let ((failed, failures), mut fetched) = (bounded(shards.into()), Vec::new());
+        let followed = Followed::new(shards, read);
         for shard in sources.grid.shard_ids() {
             let ((sender, receiver), failed) = (bounded(PAGES_AHEAD), failed.clone());
-            let last_change = last_changes.get(shard.index()).copied().unwrap_or_default();
+            let expected = read.get(shard.index()).and_then(Lineage::newest).map(|branch| branch.first);
             let mut fetcher = Fetcher {
                 replicas: Replicas::new(sources, shard),
-                cluster: sources.credentials.identity().cluster(),
+                sources: sources.clone(),
+                followed: followed.clone(),
                 pause: BETWEEN_SHORT_PAGES.max(Duration::from_secs(shards.into()) / MOST_SHORT_PAGES_PER_S),
                 demand: demand.clone(),
                 sender,
             };
             thread::Builder::new().name("feed".into()).spawn(move || {
-                if let Err(error) = fetcher.run(shard, from, last_change) {
+                if let Err(error) = fetcher.run(shard, from, expected) {
                     _ = failed.send(error);
                 }
             })?;
@@ -79,6 +89,7 @@ impl FeedReader {
             fetched,
             failures,
             demand,
+            followed,
             batch: Vec::new(),
             has_failed: false,
         })
@@ -133,6 +144,11 @@ impl FeedReader {
         Slot(next)
     }
 
+    /// Which history it reads.
+    pub fn followed(&self) -> Followed {
+        self.followed.clone()
+    }
+
     /// Whether it has returned every change up to `slot`, which is one that [`Sources::answered`] gave.
     pub fn has_passed(&self, slot: Slot) -> bool {
         !self.has_failed && self.merge.passed() >= slot
@@ -142,30 +158,43 @@ impl FeedReader {
 /// One shard's thread.
 struct Fetcher {
     replicas: Replicas,
-    cluster: ClusterId,
+    sources: Sources,
+    followed: Followed,
     pause: Duration,
     demand: Arc<Demand>,
     sender: Sender<FeedRange>,
 }
 
 impl Fetcher {
-    /// Fetches until that fails or the reader is dropped.
-    fn run(&mut self, shard: ShardId, from: FeedPosition, last_change: Slot) -> Result<(), FeedError> {
-        let mut cursor = Cursor::new(from);
+    /// Fetches until that fails or the reader is dropped. `expected` begins the branch in which an earlier reader stopped.
+    fn run(
+        &mut self,
+        shard: ShardId,
+        from: FeedPosition,
+        mut expected: Option<Point>,
+    ) -> Result<(), FeedError> {
+        // The first entry from the earlier reader's last slot on is the one that vouches for all that it has.
+        let first = Slot(from.slot.0.saturating_sub(expected.is_some().into()));
+        let mut cursor = Cursor::new(FeedPosition::start_of(first));
         loop {
             let (needed, mut bytes) = (Slot(self.demand.needed.load(Ordering::Relaxed)), 0);
             let range = self.replicas.ask(Call::Read { after: cursor.after(), needed }, |reply| {
                 let Reply::Page(page) = reply else { return Err(UNFITTING) };
                 bytes = page.blocks.len();
                 cursor.accept(page)
-            })?;
-            if let Some(backup) = range.restore_around(from, self.cluster) {
+            });
+            let range = range.map_err(|error| self.explain(shard, error))?;
+            if let Some(backup) = range.restore_around(from, self.sources.credentials.identity().cluster()) {
                 return Err(FeedError::LostInRestore(backup));
             }
-            // Time keeps a shard's new entries apart from those that it has lost, so slots are enough to tell.
-            if let Some(kept) = range.follows().filter(|&kept| kept < last_change) {
-                return Err(FeedError::LostInRecovery { shard, kept });
+            if range
+                .branches()
+                .first()
+                .is_some_and(|it| expected.take().is_some_and(|first| first != it.first))
+            {
+                return Err(self.sources.explain_parting(shard, &self.followed.all_of(shard))?);
             }
+            self.followed.extend(shard, range.branches());
             self.demand.newest.fetch_max(cursor.after().0, Ordering::Relaxed);
             if !self.hand_over(range) {
                 return Ok(());
@@ -173,6 +202,24 @@ impl Fetcher {
             if bytes < SHORT_PAGE_BYTES {
                 thread::sleep(self.pause);
             }
+        }
+    }
+
+    /// After an accepted loss no replica goes on from what was read, which looks as if none served.
+    fn explain(&self, shard: ShardId, error: FeedError) -> FeedError {
+        let (read, sources) =
+            (self.followed.all_of(shard), self.sources.clone().with_patience(Duration::ZERO));
+        let Some(newest) = read.newest().filter(|_| matches!(error, FeedError::NoReplicaServes { .. }))
+        else {
+            return error;
+        };
+        match sources.lineage(shard) {
+            Ok(theirs)
+                if theirs.newest().is_some_and(|it| it.through > newest.through) && !theirs.has(newest) =>
+            {
+                sources.explain_parting(shard, &read).unwrap_or(error)
+            }
+            _ => error,
         }
     }
 
@@ -203,6 +250,7 @@ mod tests {
                 fetched,
                 failures,
                 demand: Arc::default(),
+                followed: Followed::new(2, &[]),
                 batch: Vec::new(),
                 has_failed: false,
             },

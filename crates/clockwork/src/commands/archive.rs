@@ -60,7 +60,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let sources = Sources::follow(credentials, cluster.follow_feed())?.with_patience(patience);
     let (place, stop) = (Place::at(&args.to)?, Stop::on_signals()?);
     let limits = Limits { records: args.file_records, age: Duration::from_secs(args.file_seconds) };
-    let writer = Writer::open(place.clone(), cluster.id, limits)?;
+    let writer = if args.after_restore {
+        Writer::open_after_restore(place.clone(), cluster.id, limits, &sources)?
+    } else {
+        Writer::open(place.clone(), cluster.id, limits)?
+    };
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
@@ -69,8 +73,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             .name("monitor".into())
             .spawn(move || http::serve(listener, move |path| page(&archive, path)))?;
     }
-    let &Args { until_now, accept_gap, after_restore, .. } = args;
-    let options = Options { until_now, accept_gap, after_restore };
+    let &Args { until_now, accept_gap, .. } = args;
+    let options = Options { until_now, accept_gap };
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,11 +1,12 @@
 //! An archive whose cluster gives up changes. `testing/end_to_end` has the tests of everything else about it.
 
 use std::path::Path;
+use std::process::Command;
 
 use harness::Layout;
 use harness::rig::Harness;
 use rustix::process::Signal;
-use types::NodeSet;
+use types::{Grid, NodeSet};
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually, status_when};
 
@@ -82,4 +83,36 @@ fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
     clockwork(new, "archive --to ../out --until-now").exits(0);
     wait_for_amounts(old.path(), &[4, 3, 1, 1000]);
     old.run("archive --to out --until-now").fails_with("is the archive of cluster");
+}
+
+/// Stops the cluster, keeps its disks under the name `save`, and starts it from those that were kept as `load`.
+fn switch_disks(harness: &mut Harness, save: &str, load: &str) {
+    harness.kill_everything();
+    let script = format!("mkdir {save} && mv arbiter r?s? {save} && cp -a {load}/* .");
+    assert!(Command::new("sh").args(["-c", &script]).current_dir(harness.path()).status().unwrap().success());
+    harness.start_all().unwrap();
+    harness.wait_until_in_service(harness.cluster().grid.nodes()).unwrap();
+}
+
+/// Two histories part from one set of disks, and use the same epochs. The one that counts in the end has its payment in an earlier
+/// slot than the other, as a replica has that logged it and died.
+#[test]
+fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_read_after_all() {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    switch_disks(&mut harness, "common", "common");
+    harness.decide("authorize --account 1 --amount 5").exits(0);
+    switch_disks(&mut harness, "kept", "common");
+    let lost = harness.decide("authorize --account 1 --amount 2").exits(0).json();
+    harness.run("archive --to out --until-now").exits(0);
+    wait_for_amounts(harness.path(), &[2, 1000]);
+
+    switch_disks(&mut harness, "given-up", "kept");
+    harness.decide("authorize --account 1 --amount 3").exits(0);
+    harness
+        .run(&format!("feed --after {}.{} --until-now", lost["slot"], lost["place"]))
+        .fails_with("has no change at");
+    harness.run("archive --to out --until-now").exits(0);
+    wait_for_amounts(harness.path(), &[3, 5, 1000]);
+    assert_eq!(count_lost_files(harness.path()), 1);
 }

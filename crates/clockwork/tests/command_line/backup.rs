@@ -348,3 +348,27 @@ fn a_backup_says_which_shard_it_waits_for_and_waits_only_so_long() {
     harness.heal().unwrap();
     backup.wait_for("The backup has cluster");
 }
+
+#[test]
+fn a_backup_has_the_clusters_settings_whatever_its_own_file_says() {
+    let harness = Harness::serving();
+    let file = fs::read_to_string(harness.path().join("cluster.toml")).unwrap();
+    let edit =
+        |line| if str::starts_with(line, "account_memory") { "account_memory = \"3MiB\"" } else { line };
+    let edited = file.lines().map(edit).collect::<Vec<_>>().join("\n");
+    assert!(edited.contains("3MiB"));
+    fs::write(harness.path().join("edited.toml"), edited).unwrap();
+    harness.run("backup --cluster edited.toml --to saved").exits(0);
+    let manifest = admin::backup::Manifest::decode(&fs::read(harness.path().join("saved/manifest")).unwrap());
+    assert_eq!(manifest.unwrap().settings.account_memory, harness.cluster().settings.account_memory);
+}
+
+#[test]
+fn a_backup_gives_up_on_a_shard_whose_clock_is_behind_although_its_log_moves() {
+    let harness = Harness::with_clocks_apart(Layout::small(Grid::new(2, 2)));
+    // On a busy machine the backup itself may be slower than the clock is behind, or meet a failover.
+    eventually("the backup to give up", || {
+        let ran = harness.run(&format!("backup --to {} --wait-seconds 0", crate::support::new_id()));
+        (ran.code != Some(0) && ran.stderr.contains("its clock is behind")).then_some(())
+    });
+}

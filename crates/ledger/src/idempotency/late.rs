@@ -5,12 +5,12 @@
 //! then find it in neither place, and give the money back twice.
 //!
 //! So whatever is decided under an old ID is also filed under a *stand-in* ID, made of the current period of ledger time and
-//! a hash of the real one. Those are forgotten in the order of their decisions, like any others, and need no memory or
+//! a keyed hash of the real one. Those are forgotten in the order of their decisions, like any others, and need no memory or
 //! checkpoint of their own. A late request searches the periods from the archive's end until now. An ID is *old* after
 //! the retry window, so a decision that left no stand-in was made by then, and the archive must reach past that too.
 
 use types::planted::Bug;
-use types::{AccountId, HashKey, Kind, Outcome, RequestId};
+use types::{AccountId, HashKey, HashUse, Kind, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Detail, Framed, IdempotencyTable, RequestKey, Reservation, StoredResponse};
@@ -38,7 +38,13 @@ impl IdempotencyTable {
 
     fn stand_in(&self, hash_key: &HashKey, account: AccountId, id: RequestId, millis: u64) -> RequestKey {
         let start = millis - millis % self.period_millis();
-        RequestKey::new(hash_key, account, RequestId::new(start, xxh3_128(&id.0.to_le_bytes())))
+        // The real ID is not kept, so whoever could make two stand-ins collide would get another request's answer.
+        let half = |which| {
+            u128::from(hash_key.hash_words(HashUse::StandIn, [id.0 as u64, (id.0 >> 64) as u64, which]))
+        };
+        let unique =
+            if self.has_keyed_stand_ins { half(1) << 64 | half(0) } else { xxh3_128(&id.0.to_le_bytes()) };
+        RequestKey::new(hash_key, account, RequestId::new(start, unique))
     }
 
     /// Notes that something is about to be decided under the old ID of `key`, or returns the refusal.

@@ -64,6 +64,8 @@ pub struct IdempotencyTable {
     retry_window_millis: u64,
     /// How often it was full of IDs that it may not forget. This is no part of the state, and is never undone.
     pub refusals: u64,
+    /// False only for the logs of earlier backups.
+    pub has_keyed_stand_ins: bool,
 }
 
 /// What the pages and the buckets get of `budget`.
@@ -79,7 +81,14 @@ impl IdempotencyTable {
         let retry_window_millis = settings.retry_window_millis;
         let pages = Pages::new(for_pages, memory)?;
         let buckets = Buckets::new(for_buckets, pages.capacity(), retry_window_millis as usize, memory)?;
-        Ok(Self { pages, buckets, horizon_millis: Value::new(0), retry_window_millis, refusals: 0 })
+        Ok(Self {
+            pages,
+            buckets,
+            horizon_millis: Value::new(0),
+            retry_window_millis,
+            refusals: 0,
+            has_keyed_stand_ins: true,
+        })
     }
 
     /// The sizes of pages, segments and buckets stay those that suited the first budget.
@@ -90,7 +99,14 @@ impl IdempotencyTable {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { pages, buckets, horizon_millis, retry_window_millis: _, refusals: _ } = self;
+        let Self {
+            pages,
+            buckets,
+            horizon_millis,
+            retry_window_millis: _,
+            refusals: _,
+            has_keyed_stand_ins: _,
+        } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
         horizon_millis.undo_step(undo_step);

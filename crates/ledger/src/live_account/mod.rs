@@ -231,7 +231,8 @@ impl<'a> LiveAccount<'a> {
     fn uncount(&mut self, day: Day, amount: u64) {
         let controls = self.controls();
         if day == controls.today {
-            let spent_today = controls.spent_today.strict_sub(amount);
+            // A late reversal's day and amount are an archive's word, which must not be able to stop a replica.
+            let spent_today = controls.spent_today.saturating_sub(amount);
             self.annexes.set_controls(self.account, Controls { spent_today, ..controls });
         }
     }

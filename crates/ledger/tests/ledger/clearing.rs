@@ -1,7 +1,7 @@
 //! A purchase after its authorization: postings and arrears, refunds, and reversals that come late.
 
 use types::feed::Change;
-use types::{Instruction, Kind, LateStep, Outcome, Posting, RequestId, Settings, UnixTime};
+use types::{Branch, Epoch, Instruction, Kind, LateStep, Outcome, Posting, RequestId, Settings, UnixTime};
 
 use crate::support::{Ask, Reply, Shard, tiny};
 
@@ -90,7 +90,8 @@ fn late_reversal(shard: &mut Shard, archive: &mut Vec<Change>, id: RequestId) ->
     archive.extend(shard.take_changes().into_iter().filter(|change| change.id == id));
     shard.now_millis += 1;
     let reversal = Ask::new(Kind::REVERSE, 1, id, 0);
-    match LateStep::of(&reversal.request(), archive, UnixTime(shard.now_millis * 1_000_000)) {
+    let branch = shard.ledger.lineage().newest().unwrap();
+    match LateStep::of(&reversal.request(), archive, UnixTime(shard.now_millis * 1_000_000), branch) {
         LateStep::Send(late) => reversal.late(late),
         other => panic!("the archive has no reversal, but says {other:?}"),
     }
@@ -135,4 +136,82 @@ fn a_late_reversal_waits_for_the_archive_to_see_one_that_came_just_in_time() {
         assert_eq!(shard.ask(&late).outcome, outcome);
         assert_eq!(shard.send_new(Kind::READ, 1, 0), (Outcome::OK, 100));
     }
+}
+
+#[test]
+fn a_late_reversal_lowers_the_count_against_the_daily_cap_only_on_the_payments_own_day() {
+    for (counts_anew, outcome) in [(false, Outcome::OK), (true, Outcome::OVER_DAILY_CAP)] {
+        let shard = &mut shard(tiny());
+        let set_cap =
+            |shard: &mut Shard, cap| instruct(shard, Instruction::SetDailyCap { cap, day_starts: 0 });
+        set_cap(shard, Some(30));
+        let id = shard.new_id();
+        shard.send(Kind::AUTHORIZE, 1, id, 30);
+        if counts_anew {
+            set_cap(shard, None);
+            set_cap(shard, Some(30));
+            shard.send_new(Kind::AUTHORIZE, 1, 30);
+        }
+        forget(shard, id);
+        let late = late_reversal(shard, &mut Vec::new(), id);
+        assert_eq!(shard.ask(&late).outcome, Outcome::OK);
+        assert_eq!(shard.send_new(Kind::AUTHORIZE, 1, 30).0, outcome);
+    }
+}
+
+#[test]
+fn a_late_retry_with_another_lifetime_or_profile_is_a_conflict() {
+    let shard = &mut shard(tiny());
+    let (hold, opening) = (shard.new_id(), shard.new_id());
+    let hold = |lifetime: u32| Ask::new(Kind::PLACE_HOLD, 1, hold, 5).with(&lifetime.to_le_bytes());
+    let open = |limit, profile: &[u8]| Ask::open(9, opening, 10, limit, profile);
+    for (first, others) in
+        [(hold(9_000), vec![hold(9_001)]), (open(0, b"a"), vec![open(0, b"b"), open(-1, b"a")])]
+    {
+        assert_eq!(shard.ask(&first).outcome, Outcome::OK);
+        let changes: Vec<_> = shard.take_changes().into_iter().filter(|it| it.id == first.id).collect();
+        let step = |ask: &Ask| LateStep::of(&ask.request(), &changes, UnixTime(0), Branch::default());
+        assert!(matches!(step(&first), LateStep::Answered { .. }));
+        assert!(others.iter().all(|other| step(other) == LateStep::Conflict));
+    }
+}
+
+/// Both ledgers use the same epoch and the same slots, as they do after a configuration has been rebuilt.
+#[test]
+fn a_ledger_gives_nothing_back_on_the_word_of_an_archive_of_another_history() {
+    let [lost, kept] = &mut [shard(tiny()), shard(tiny())];
+    let id = lost.new_id();
+    for (shard, amount) in [(&mut *lost, 30), (&mut *kept, 0)] {
+        shard.epoch = Epoch(2);
+        shard.send(Kind::AUTHORIZE, 1, id, amount);
+        forget(shard, id);
+    }
+    kept.now_millis = kept.now_millis.max(lost.now_millis);
+    lost.now_millis = kept.now_millis;
+    let late = late_reversal(lost, &mut Vec::new(), id);
+    kept.now_millis += 1;
+    assert_eq!(kept.ask(&late).outcome, Outcome::ARCHIVE_BEHIND);
+    assert_eq!(kept.send_new(Kind::READ, 1, 0), (Outcome::OK, 100));
+
+    // An ordinary change of epoch, and a restart, leave the archive's word good.
+    lost.epoch = Epoch(3);
+    lost.send_new(Kind::READ, 1, 0);
+    lost.snapshot(4_096);
+    lost.ledger = lost.load().unwrap();
+    assert_eq!(lost.ask(&late).outcome, Outcome::OK);
+}
+
+#[test]
+fn a_late_request_never_gets_the_answer_of_one_whose_id_has_the_same_unkeyed_hash() {
+    // The low 80 bits of their XXH3-128 are the same.
+    let [payment, twin] =
+        [0x00744869f9f7deb461e213b817a1ad49, 0x00df9fbf7720645c1ad70fd7301e3516].map(RequestId);
+    let shard = &mut shard(tiny());
+    assert_eq!(shard.send(Kind::AUTHORIZE, 1, payment, 30), (Outcome::OK, 70));
+    forget(shard, payment.max(twin));
+    let archive = &mut Vec::new();
+    let reversals = [late_reversal(shard, archive, payment), late_reversal(shard, &mut Vec::new(), twin)];
+    assert_eq!(shard.ask(&reversals[1]).outcome, Outcome::NOTHING_TO_REVERSE);
+    let reversed = shard.ask(&reversals[0]);
+    assert_eq!((reversed.outcome, reversed.balance), (Outcome::OK, 100));
 }

@@ -100,7 +100,7 @@ impl Model {
         self.accounts.entry(ask.account).and_modify(|account| account.is_card_blocked = is_card_blocked);
         let before = self.accounts.get(&ask.account).cloned();
         let decided =
-            self.decide(ask, unwrapped.annotations.currency, is_late, shard.settings.account_memory as usize);
+            self.decide(ask, unwrapped.annotations.currency, shard.settings.account_memory as usize);
         let account =
             self.accounts.get(&ask.account).filter(|_| CardRequest::parse(&ask.request()).is_none());
         let reply = Reply {
@@ -177,9 +177,9 @@ impl Model {
         self.profiles.values().next().map_or(0, Vec::len)
     }
 
-    fn decide(&mut self, ask: &Ask, currency: Option<Currency>, is_late: bool, budget: usize) -> Decided {
+    fn decide(&mut self, ask: &Ask, currency: Option<Currency>, budget: usize) -> Decided {
         let before = (self.accounts.clone(), self.profiles.clone(), self.cards.clone());
-        let decided = self.decide_with_space(ask, currency, is_late)?;
+        let decided = self.decide_with_space(ask, currency)?;
         let holds: usize =
             self.accounts.values().map(|account| account.holds.len() + account.refunds.len()).sum();
         let controls = self.accounts.values().filter(|account| account.has_had_controls).count();
@@ -193,7 +193,7 @@ impl Model {
         Ok(decided)
     }
 
-    fn decide_with_space(&mut self, ask: &Ask, currency: Option<Currency>, is_late: bool) -> Decided {
+    fn decide_with_space(&mut self, ask: &Ask, currency: Option<Currency>) -> Decided {
         if let Some((card, asked)) = CardRequest::parse(&ask.request()) {
             return self.decide_card(card, asked).map(|()| None);
         }
@@ -207,11 +207,11 @@ impl Model {
             }
             (_, None) => Err(Outcome::UNKNOWN_ACCOUNT),
             (Kind(1 | 5..=9 | 40..=43), _) if is_reversed => Err(Outcome::ALREADY_REVERSED),
-            (Kind::REVERSE, _) => self.reverse(ask, is_late),
+            (Kind::REVERSE, _) => self.reverse(ask),
             (_, Some(account)) if currency.zip(account.currency).is_some_and(|(named, own)| named != own) => {
                 Err(Outcome::WRONG_CURRENCY)
             }
-            (Kind::REVERSE_PART, _) => self.reverse(ask, is_late),
+            (Kind::REVERSE_PART, _) => self.reverse(ask),
             (Kind::WRITE_PROFILE, _) => self.store(ask, &ask.payload),
             (Kind::AUTHORIZE, Some(account)) => account.authorize(ask.id, ask.amount, false),
             (Kind::CREDIT, Some(account)) => account.credit(ask.amount),
@@ -219,7 +219,7 @@ impl Model {
         }
     }
 
-    fn reverse(&mut self, ask: &Ask, is_late: bool) -> Decided {
+    fn reverse(&mut self, ask: &Ask) -> Decided {
         let approved =
             self.answered.get(&(ask.account, ask.id, None)).filter(|(_, reply)| reply.outcome == Outcome::OK);
         let (first, reply) = approved.ok_or(Outcome::NOTHING_TO_REVERSE)?;
@@ -230,9 +230,9 @@ impl Model {
         match (first.kind, first.instruction()) {
             (Kind(1 | 5 | 9 | 40 | 41), _) if standing > leaving => {
                 let is_plain = (first.kind, ask.kind) == (Kind::AUTHORIZE, Kind::REVERSE);
-                account.refund(ask.id, standing - leaving, is_late).map(|amount| amount.filter(|_| !is_plain))
+                account.refund(ask.id, standing - leaving).map(|amount| amount.filter(|_| !is_plain))
             }
-            (_, Some(instruction)) if leaving == 0 => account.reverse(ask.id, instruction, amount, is_late),
+            (_, Some(instruction)) if leaving == 0 => account.reverse(ask.id, instruction, amount),
             _ => Err(Outcome::NOTHING_TO_REVERSE),
         }
     }
@@ -555,7 +555,8 @@ impl World {
         let is_found =
             |it: &&Change| (it.account, it.id) == (AccountId(ask.account), ask.id) && it.time < end;
         let found: Vec<_> = self.feed.iter().filter(is_found).cloned().collect();
-        match LateStep::of(&ask.request(), &found, end) {
+        let branch = self.steady.ledger.lineage().newest().unwrap_or_default();
+        match LateStep::of(&ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {
                 let plain = Ask::from(ask.request().unwrapped().unwrap().request);
                 let first = self.model.first_answer(&plain, true).unwrap();

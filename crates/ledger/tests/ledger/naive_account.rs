@@ -240,27 +240,21 @@ impl NaiveAccount {
         Ok(Some(remaining))
     }
 
-    /// Gives back `amount` of a debit. A late reversal does not lower the day's count.
-    pub fn refund(&mut self, id: RequestId, amount: u64, is_late: bool) -> Decided {
+    /// Gives back `amount` of a debit.
+    pub fn refund(&mut self, id: RequestId, amount: u64) -> Decided {
         self.credit(amount)?;
-        self.spent.get_mut(&id).filter(|_| !is_late).into_iter().for_each(|spent| *spent -= amount);
+        self.spent.get_mut(&id).into_iter().for_each(|spent| *spent -= amount);
         Ok(Some(amount))
     }
 
     /// Reverses an instruction that is no debit, and moved `amount`.
-    pub fn reverse(
-        &mut self,
-        id: RequestId,
-        instruction: Instruction,
-        amount: u64,
-        is_late: bool,
-    ) -> Decided {
+    pub fn reverse(&mut self, id: RequestId, instruction: Instruction, amount: u64) -> Decided {
         let (hold, most, frees_cap) = match instruction {
             Instruction::AuthorizeRefund { .. } => {
                 return self.cancel_refund(id).map(Some).ok_or(Outcome::NOTHING_TO_REVERSE);
             }
             Instruction::PlaceHold { .. } | Instruction::ForceHold { .. } => (id, u64::MAX, true),
-            Instruction::IncreaseHold(hold, _) => (hold, amount, self.today.contains(&id) && !is_late),
+            Instruction::IncreaseHold(hold, _) => (hold, amount, self.today.contains(&id)),
             _ => return Err(Outcome::NOTHING_TO_REVERSE),
         };
         let remaining = self.holds.get(&hold).ok_or(Outcome::NOTHING_TO_REVERSE)?.remaining;

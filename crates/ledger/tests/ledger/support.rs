@@ -88,6 +88,7 @@ pub struct Shard {
     pub ledger: Ledger,
     pub settings: Settings,
     pub now_millis: u64,
+    pub epoch: Epoch,
     /// The last finished snapshot, and exactly the parts that it lists.
     pub image: Image,
     pub parts: BTreeMap<PartKey, Vec<u8>>,
@@ -103,6 +104,7 @@ impl Shard {
             ledger: Ledger::new(SHARD, &settings, HASH_KEY, &Memory::default()).unwrap(),
             settings,
             now_millis: START_MILLIS,
+            epoch: Epoch(1),
             image: Image::empty(),
             parts: BTreeMap::new(),
             emitted: BTreeMap::new(),
@@ -134,7 +136,7 @@ impl Shard {
         }
         Entry::new(
             last.digest,
-            Epoch(1),
+            self.epoch,
             last.slot.next(),
             UnixTime(self.now_millis * 1_000_000),
             body.into(),

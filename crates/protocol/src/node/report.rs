@@ -165,6 +165,12 @@ impl Node {
         (!self.is_stalled() && !self.has_diverged).then_some(frontier)
     }
 
+    /// Which history its committed log has, if it may serve a reader.
+    pub fn lineage(&self) -> Option<types::Lineage> {
+        let ShardState::Loaded(LocalCopy::Replica(replica), _) = &self.shard_state else { return None };
+        self.frontier().map(|_| replica.ledger.lineage())
+    }
+
     /// Says that a reader of the feed, or a backup, waits to learn that the shard has got as far as `slot`.
     ///
     /// Only a committed entry can say so (Rule 15), so an idle shard makes an empty one, at most ten times a second.

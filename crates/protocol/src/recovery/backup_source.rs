@@ -45,6 +45,7 @@ impl BackupSource {
                 TransferReply::Checkpoint(self.served.insert(replica.checkpoints.published().clone()).clone())
             }
             BackupReadRequest::HashKey => TransferReply::HashKey(replica.ledger.hash_key()),
+            BackupReadRequest::Settings => TransferReply::Settings(cx.config.settings),
             BackupReadRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
             BackupReadRequest::Committed { after, .. } => {
                 match replica.log.file.plan_read(after, cx.log_range_bytes()) {

@@ -26,7 +26,7 @@ impl<D: Disk> Feed<D> {
             },
             Call::Scrub(slot) => Reply::Scrubbed(self.scrub(folder, slot)?),
             // Only the log can answer this. The node asks the files when the log has not.
-            Call::Barrier => Reply::NotServing,
+            Call::Barrier | Call::Lineage => Reply::NotServing,
         })
     }
 

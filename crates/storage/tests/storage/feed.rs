@@ -10,7 +10,8 @@ use types::{Slot, Tuning};
 
 use crate::rig::{IDENTITY, Rig, configuration, intact, recovery, settings};
 
-const FEED_BYTES: u64 = 16 << 10;
+/// A file is a sixteenth of it, and holds about a dozen small blocks.
+const FEED_BYTES: u64 = 19 << 10;
 
 fn start(disk: &MemoryDisk, job: Job) -> Rig {
     let tuning = Tuning { log_bytes: 1 << 20, feed_bytes: FEED_BYTES, ..Tuning::default() };
@@ -141,7 +142,7 @@ fn a_scrub_finds_a_flipped_bit_anywhere_and_a_peer_repairs_it() {
 #[test]
 fn replicas_with_different_damage_in_the_same_file_repair_each_other_even_after_a_restart() {
     for (file, restarts) in (0..3).flat_map(|file| [(file, false), (file, true)]) {
-        let replicas = [100, 300].map(|offset| {
+        let replicas = [116, 348].map(|offset| {
             let (disk, rig) = copy_with_feed(0);
             flip(&disk, file, offset);
             let rig = if restarts { start(&disk, Job::Recover) } else { rig };
@@ -158,7 +159,7 @@ fn replicas_with_different_damage_in_the_same_file_repair_each_other_even_after_
 #[test]
 fn a_reader_that_meets_damage_is_not_told_that_the_sound_blocks_behind_it_are_gone() {
     let (disk, rig) = copy_with_feed(0);
-    flip(&disk, 0, 100);
+    flip(&disk, 0, 116);
     assert_eq!(ask(&rig, Call::Read { after: Slot(10), needed: Slot(0) }), Reply::NotServing);
     assert!(reach(&rig).has_gap);
     repair(&rig, Slot::NEVER, Bytes::new()).unwrap();

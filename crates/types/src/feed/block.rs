@@ -1,7 +1,8 @@
 //! The changes of one entry, in the one form that they have on a node's disk and on the way to a reader.
 //!
 //! ```text
-//! length u32 | XXH3-64 of the rest u64 | last slot, digest | slot, digest | epoch | time | changes
+//! length u32 | XXH3-64 of the rest u64 | last slot, digest | slot, digest | epoch | time
+//!         | slot, digest of the epoch's first entry | changes
 //! change:  header u16 | ID's low 80 bits | ID's age, account, amount, balance | what the header's flags add
 //! ```
 //!
@@ -14,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Change, FeedPosition};
 use crate::packed::{pack, unpack, unzigzag, zigzag};
 use crate::{
-    AccountId, Digest, EncodedAnnotations, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId, Slot,
-    UnixTime,
+    AccountId, Branch, Digest, EncodedAnnotations, Epoch, Kind, Malformed, Outcome, Point, Reader, RequestId,
+    Slot, UnixTime,
 };
 
 const PREFIX_BYTES: usize = 12;
@@ -32,8 +33,11 @@ const HAS_CHANGES: u16 = 1 << 14;
 const HAS_ARREARS: u8 = 1 << 6;
 /// The annotations follow that.
 const HAS_ANNOTATIONS: u8 = 1 << 7;
-/// `hold u128` follows.
-const HAS_HOLD: u16 = 1 << 15;
+/// `present u8 | [hold u128] | [terms u64] | [cap day u64]` follow.
+const HAS_RARITIES: u16 = 1 << 15;
+const HAS_HOLD: u8 = 1;
+const HAS_TERMS: u8 = 1 << 1;
+const HAS_CAP_DAY: u8 = 1 << 2;
 
 /// An approved authorization takes its amount from both balances, and a decline takes nothing.
 #[inline]
@@ -52,6 +56,15 @@ pub struct BlockHeader {
     pub epoch: Epoch,
     /// Its ledger time.
     pub time: UnixTime,
+    /// The first entry of its epoch, which says [which history](crate::Lineage) it belongs to.
+    pub branch_first: Point,
+}
+
+impl BlockHeader {
+    /// Its branch, as far as this entry.
+    pub fn branch(&self) -> Branch {
+        Branch { first: self.branch_first, through: self.point.slot }
+    }
 }
 
 /// Appends one block to a buffer.
@@ -64,11 +77,15 @@ pub struct BlockWriter<'a> {
 
 impl<'a> BlockWriter<'a> {
     /// Begins the block.
-    pub fn new(BlockHeader { after, point, epoch, time }: BlockHeader, out: &'a mut Vec<u8>) -> Self {
+    pub fn new(
+        BlockHeader { after, point, epoch, time, branch_first }: BlockHeader,
+        out: &'a mut Vec<u8>,
+    ) -> Self {
         let start = out.len();
         out.extend([0; PREFIX_BYTES]);
         let words = [after.slot.0, after.digest.0, point.slot.0, point.digest.0, epoch.0, time.0];
         out.extend(words.map(u64::to_le_bytes).as_flattened());
+        out.extend([branch_first.slot.0, branch_first.digest.0].map(u64::to_le_bytes).as_flattened());
         Self { out, start, next_place: 0 }
     }
 
@@ -86,11 +103,14 @@ impl<'a> BlockWriter<'a> {
             | (HAS_ANNOTATIONS * u8::from(!change.annotations.as_bytes().is_empty()));
         let is_usual =
             extras == 0 && [available_change, posted_change] == [usual_change(kind, outcome, amount); 2];
+        let rarities = (HAS_HOLD * u8::from(change.hold.is_some()))
+            | (HAS_TERMS * u8::from(change.terms != 0))
+            | (HAS_CAP_DAY * u8::from(change.cap_day != 0));
         let head = widths as u16
             | flag(HAS_PLACE, position.place != self.next_place)
             | flag(HAS_KIND, (kind, outcome) != (Kind::AUTHORIZE, Outcome::OK))
             | flag(HAS_CHANGES, !is_usual)
-            | flag(HAS_HOLD, change.hold.is_some());
+            | flag(HAS_RARITIES, rarities != 0);
         fixed[..2].copy_from_slice(&head.to_le_bytes());
         fixed[2..FIELDS].copy_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
         self.out.extend_from_slice(&fixed[..FIELDS + length]);
@@ -111,8 +131,11 @@ impl<'a> BlockWriter<'a> {
             }
             self.out.extend_from_slice(change.annotations.as_bytes());
         }
-        if let Some(hold) = change.hold {
-            self.out.extend(hold.0.to_le_bytes());
+        if rarities != 0 {
+            self.out.push(rarities);
+            self.out.extend(change.hold.iter().flat_map(|hold| hold.0.to_le_bytes()));
+            let numbers = [change.terms, change.cap_day].into_iter().filter(|&number| number != 0);
+            self.out.extend(numbers.flat_map(u64::to_le_bytes));
         }
     }
 
@@ -158,7 +181,9 @@ impl Block {
         if after.slot >= point.slot || point.slot >= Slot::NEVER {
             return Err(Malformed("a block of the feed has an impossible slot"));
         }
-        let head = BlockHeader { after, point, epoch: Epoch(reader.u64()?), time: UnixTime(reader.u64()?) };
+        let (epoch, time) = (Epoch(reader.u64()?), UnixTime(reader.u64()?));
+        let branch_first = Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) };
+        let head = BlockHeader { after, point, epoch, time, branch_first };
         let (end, changes) = (bytes.len() - outer.rest().len(), reader.rest().len());
         Ok(Self { head, changes: bytes.split_to(end).split_off(end - changes) })
     }
@@ -201,6 +226,7 @@ impl Block {
             0 => EncodedAnnotations::default(),
             _ => EncodedAnnotations::decode(reader)?,
         };
+        let rarities = if head & HAS_RARITIES == 0 { 0 } else { reader.u8()? };
         Ok(Change {
             position: FeedPosition { place, ..usual },
             time,
@@ -214,7 +240,9 @@ impl Block {
             arrears_change,
             annotations,
             balance: unzigzag(balance),
-            hold: if head & HAS_HOLD == 0 { None } else { Some(RequestId(reader.u128()?)) },
+            hold: if rarities & HAS_HOLD == 0 { None } else { Some(RequestId(reader.u128()?)) },
+            terms: if rarities & HAS_TERMS == 0 { 0 } else { reader.u64()? },
+            cap_day: if rarities & HAS_CAP_DAY == 0 { 0 } else { reader.u64()? },
         })
     }
 }

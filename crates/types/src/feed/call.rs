@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Slot, UnixTime};
+use crate::{Lineage, Slot, UnixTime};
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub enum Call {
     Barrier,
     /// Read the newest file that has entries up to this slot from the disk. [`Slot::NEVER`] begins a round.
     Scrub(Slot),
+    /// Which history does your log have?
+    Lineage,
 }
 
 /// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
@@ -87,4 +89,6 @@ pub enum Reply {
     Scrubbed(Scrubbed),
     /// This process has no replica of the shard.
     NoReplica,
+    /// To [`Call::Lineage`].
+    Lineage(Box<Lineage>),
 }

@@ -99,6 +99,10 @@ pub struct Change {
     pub hold: Option<RequestId>,
     /// The request's currency, reference and author.
     pub annotations: EncodedAnnotations,
+    /// The request's [terms](crate::Request::terms), or zero.
+    pub terms: u64,
+    /// The account's own number for the day against whose cap it counts, or zero. A late reversal needs it.
+    pub cap_day: u64,
 }
 
 impl Change {

@@ -64,7 +64,7 @@ impl Book {
     }
 
     /// Carries out a request.
-    pub fn answer(&mut self, step: &Step, is_late: bool) -> Expected {
+    pub fn answer(&mut self, step: &Step) -> Expected {
         let (contents, record) = (&mut self.contents, step.placed.record);
         let earlier = match step.partner {
             Fate::Decided(partner) if partner.position() < record.position() => Some(partner),
@@ -75,8 +75,8 @@ impl Book {
             (kind, _) if kind != Kind::REVERSE && contents.has_other_currency(record.currency()) => {
                 Err(Outcome::WRONG_CURRENCY)
             }
-            (Kind::REVERSE, Some(original)) => contents.reverse(original, 0, is_late),
-            (Kind::REVERSE_PART, Some(original)) => contents.reverse(original, record.amount.into(), is_late),
+            (Kind::REVERSE, Some(original)) => contents.reverse(original, 0),
+            (Kind::REVERSE_PART, Some(original)) => contents.reverse(original, record.amount.into()),
             (kind, None) if kind.is_reversal() => Err(Outcome::NOTHING_TO_REVERSE),
             _ => contents.decide(record, self.now_millis),
         };

@@ -315,11 +315,11 @@ impl Contents {
         self.reversible.remove(&id);
     }
 
-    /// Gives back all but `leaving`. The late reversal of a debit or an increase does not lower the day's count.
-    pub fn reverse(&mut self, original: &Record, leaving: i128, is_late: bool) -> Decided {
+    /// Gives back all but `leaving`.
+    pub fn reverse(&mut self, original: &Record, leaving: i128) -> Decided {
         let (id, nothing) = (original.id(), Outcome::NOTHING_TO_REVERSE);
         let approval = *self.reversible.get(&id).ok_or(nothing)?;
-        let (excess, frees_cap) = (approval.amount - leaving, approval.counts_today && !is_late);
+        let (excess, frees_cap) = (approval.amount - leaving, approval.counts_today);
         match original.kind {
             kind if kind.is_debit() && excess > 0 => {
                 self.add(excess)?;

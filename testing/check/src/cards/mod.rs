@@ -13,7 +13,7 @@ mod book;
 mod contents;
 
 use self::book::{Book, Expected};
-use crate::attempts::{Account, Lateness, Step};
+use crate::attempts::{Account, Step};
 use crate::{Kind, Outcome, Promise, Record, Report, Terms};
 
 pub(crate) struct Cards<'a> {
@@ -75,26 +75,19 @@ impl<'a> Cards<'a> {
         let behind = error + self.terms.ledger_time_lag;
         let earliest = (step.placed.sent_ns / 1_000_000).saturating_sub(behind.as_millis() as u64 + 1);
         let latest = step.placed.answered_ns / 1_000_000 + error.as_millis() as u64 + 1;
-        let may_be_late: &[bool] = match step.lateness {
-            Lateness::InTime => &[false],
-            Lateness::Late => &[true],
-            Lateness::Either => &[false, true],
-        };
         let got = Expected { outcome: record.outcome, balance: record.balance.into(), moved: record.moved };
         let mut misses = Vec::new();
         for mut book in std::mem::take(&mut self.books) {
             for moment in book.moments(record, earliest, latest) {
                 book.pass_time(moment);
-                for &is_late in may_be_late {
-                    let mut after = book.clone();
-                    let expected = after.answer(step, is_late);
-                    if expected == got {
-                        self.keep(after);
-                    } else if expected.outcome == Outcome::OK && book.may_lack_memory(record) {
-                        self.keep(book.clone());
-                    } else {
-                        misses.push(expected);
-                    }
+                let mut after = book.clone();
+                let expected = after.answer(step);
+                if expected == got {
+                    self.keep(after);
+                } else if expected.outcome == Outcome::OK && book.may_lack_memory(record) {
+                    self.keep(book.clone());
+                } else {
+                    misses.push(expected);
                 }
                 if book.has_too_much_for(record) {
                     break;

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use types::{Answer, LateStep, Outcome, Position};
+use types::{Answer, LateStep, Outcome, Position, ShardMap};
 
-use super::World;
 use super::gateways::Purpose;
+use super::{HASH_KEY, World};
 use crate::failure::Step;
 use crate::probe::Probe;
 use crate::workload::Ask;
@@ -35,13 +35,17 @@ impl World {
     fn ask_archive(&mut self, ask: Ask, purpose: Purpose) -> Step {
         let lag = if self.rng.one_in(2) { 0 } else { self.rng.spread(1..=1_000) as usize };
         let archive = &self.reader.changes[..self.reader.changes.len().saturating_sub(lag)];
-        let Some(end) = archive.last().map(|change| change.time) else { return Ok(()) };
+        let Some((slot, end)) = archive.last().map(|change| (change.position.slot, change.time)) else {
+            return Ok(());
+        };
+        let shard = ShardMap::new(HASH_KEY, self.grid().shards).shard_for(ask.account);
+        let lineage = self.reader.lineages[shard.index()];
+        let Some(branch) = lineage.at(slot) else { return Ok(()) };
         let found: Vec<_> =
             archive.iter().filter(|it| (it.account, it.id) == (ask.account, ask.id)).cloned().collect();
-        match LateStep::of(&ask.request(), &found, end) {
+        match LateStep::of(&ask.request(), &found, end, branch) {
             LateStep::Answered { change, payload } => {
                 self.tally.reach(Probe::AnsweredFromArchive);
-                let Some(ask) = self.as_the_archive_takes_it(ask) else { return Ok(()) };
                 let position =
                     Position { slot: change.position.slot, place: change.position.place.cast_unsigned() };
                 self.answer_at_gateway(
@@ -55,17 +59,6 @@ impl World {
                 self.submit(delay, Ask { late: Some(Rc::new(late)), ..ask }, purpose);
                 Ok(())
             }
-        }
-    }
-
-    /// The feed has no lifetimes, so the archive takes two holds that differ only in those for one request, as docs/archive.md
-    /// says. Its answer must then be that of the one that was decided. `None` if no gateway has learned which that was.
-    fn as_the_archive_takes_it(&self, ask: Ask) -> Option<Ask> {
-        let attempts = self.checker.at_gateways.attempts().iter();
-        let mut alike = attempts.filter(|it| ask.kind.opens_hold() && it.ask.identity() == ask.identity());
-        match alike.clone().find(|it| it.is_decided()) {
-            Some(first) => Some(Ask { payload: Rc::clone(&first.ask.payload), ..ask }),
-            None => alike.all(|it| it.ask.payload == ask.payload).then_some(ask),
         }
     }
 

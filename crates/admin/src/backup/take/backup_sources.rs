@@ -12,7 +12,7 @@ use protocol::{BackupReadRequest, TransferReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
 use tls::Credentials;
-use types::{Entry, HashKey, ShardId, Slot};
+use types::{Entry, HashKey, Settings, ShardId, Slot};
 
 use super::Limits;
 use super::outage::Outage;
@@ -67,6 +67,13 @@ impl BackupSources {
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
         self.ask(BackupReadRequest::HashKey, |reply| match reply {
             TransferReply::HashKey(key) => Some(key),
+            _ => None,
+        })
+    }
+
+    pub fn settings(&mut self) -> Result<Settings, BackupError> {
+        self.ask(BackupReadRequest::Settings, |reply| match reply {
+            TransferReply::Settings(settings) => Some(settings),
             _ => None,
         })
     }

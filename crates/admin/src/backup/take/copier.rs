@@ -133,7 +133,9 @@ impl Copier {
     pub fn end_at(&mut self, slot: Slot) -> Result<bool, BackupError> {
         let Some(mut draft) = self.draft.take_if(|draft| draft.missing.is_empty()) else { return Ok(false) };
         let mut outage = self.backup_sources.outage_from_now();
-        while let Some(LogRange { mut entries, .. }) =
+        // Asking makes entries, so a log that moves is no sign that it will get there.
+        let mut behind_since = None;
+        while let Some(LogRange { mut entries, is_level }) =
             self.backup_sources.entries_after(draft.files.end.slot, slot)?
         {
             let Some(last) = entries.last().map(|last| last.point.slot) else {
@@ -148,6 +150,10 @@ impl Copier {
             if last >= slot {
                 self.draft = Some(draft);
                 return Ok(true);
+            }
+            if is_level {
+                let behind = behind_since.get_or_insert_with(|| self.backup_sources.outage_from_now());
+                behind.wait("its clock is behind another shard's")?;
             }
         }
         Ok(false)

@@ -60,7 +60,13 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
             Writer::new(place.clone(), shard),
         )
     };
-    let hash_key = BackupSources::of(cluster, ShardId(0), &credentials, limits).hash_key()?;
+    // The log must be replayed as it was decided, whatever the cluster file on this machine says.
+    let mut first_shard = BackupSources::of(cluster, ShardId(0), &credentials, limits);
+    let (hash_key, settings) = (first_shard.hash_key()?, first_shard.settings()?);
+    if settings.shards != cluster.grid.shards {
+        return Err(BackupError::OtherShards(settings.shards));
+    }
+    place.claim()?;
     let mut copiers: Vec<Copier> = cluster.grid.shard_ids().map(copier).collect();
 
     let slot = loop {
@@ -72,7 +78,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     };
     let time = copiers.iter().filter_map(Copier::time).max().expect("some shard has an entry in that slot");
     let shards = copiers.into_iter().map(Copier::finish).collect::<Result<_, _>>()?;
-    let (settings, format) = (cluster.settings, Manifest::FORMAT);
+    let format = Manifest::FORMAT;
     let manifest = Manifest { cluster: cluster.id, settings, slot, time, shards, hash_key, format };
     manifest.write_to(place)?;
     Ok(manifest)

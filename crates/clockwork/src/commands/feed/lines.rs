@@ -36,6 +36,10 @@ struct Line<'a> {
     author: &'a str,
     #[serde(skip_serializing_if = "str::is_empty")]
     on_behalf_of: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    terms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cap_day: Option<u64>,
 }
 
 pub fn write(change: &Change, out: &mut impl Write) -> io::Result<()> {
@@ -63,6 +67,8 @@ pub fn write(change: &Change, out: &mut impl Write) -> io::Result<()> {
         category,
         author,
         on_behalf_of,
+        terms: Some(change.terms).filter(|&it| it != 0),
+        cap_day: Some(change.cap_day).filter(|&it| it != 0),
     };
     serde_json::to_writer(&mut *out, &line)?;
     out.write_all(b"\n")

@@ -123,7 +123,11 @@ impl Args {
         mut write: impl FnMut(&[Change]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let end = self.until_now.then(|| sources.answered()).transpose()?;
-        let (stop, mut reader) = (Stop::on_signals()?, FeedReader::start(sources, from)?);
+        let stop = Stop::on_signals()?;
+        let mut reader = match self.after {
+            Some(last) => FeedReader::start_after(sources, last)?,
+            None => FeedReader::start(sources, from)?,
+        };
         tracing::info!("reading the feed from {from}");
         while !end.is_some_and(|end| reader.has_passed(end)) {
             if stop.is_asked() {

@@ -1,0 +1,156 @@
+//! Keeping the archive to the one history that the cluster has, through `recover accept-loss` and restores.
+//!
+//! A shard that accepts a loss goes back to some entry, and then on in another way. The archive takes out what it has after that
+//! entry. Usually the new entries come after all that it has. But the shard may have gone on from a replica whose log has entries that
+//! were never committed, in slots that the archive has passed. Files have all shards' changes, so it then reads them all again.
+
+use client::feed::{FeedError, Sources};
+use types::feed::BlockHeader;
+use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
+
+use super::Writer;
+use crate::manifest::{Loss, Span};
+use crate::{ArchiveError, Result};
+
+/// A shard that no longer has what the archive has read of it.
+struct Parting {
+    shard: ShardId,
+    /// The last slot that both have.
+    kept: Slot,
+    /// The shard's own.
+    lineage: Lineage,
+}
+
+impl Writer {
+    /// Goes on from `first`, without the changes that the archive lacks before it.
+    pub(super) fn skip_to(&mut self, first: Slot) -> Result<()> {
+        let before = Slot(first.0.saturating_sub(1));
+        if before > Slot(0) {
+            let complete = self.manifest.complete_slot;
+            tracing::warn!("the archive lacks any changes after slot {complete} and before {first}");
+        }
+        // The next run must have only changes from after the gap, since its first one tells when that ended.
+        self.write(self.batcher()?.publish())?;
+        self.manifest.complete_slot = before.max(self.manifest.complete_slot);
+        self.manifest.complete_time = UnixTime(0);
+        self.manifest.gapless_since = (before == Slot(0)).then_some(UnixTime(0));
+        self.manifest.lineages.clear();
+        self.commit()
+    }
+
+    /// Takes out whatever the shards have given up, and sees to it that the archive gets what they have instead.
+    ///
+    /// The lineages are replaced last, so a writer that is killed here finds the same partings again.
+    pub(super) fn rejoin(&mut self, sources: &Sources, accept_gap: bool) -> Result<()> {
+        let (complete, (partings, unknown)) = (self.manifest.complete_slot, self.find_partings(sources)?);
+        let mut resume_after = complete;
+        for &Parting { shard, kept, .. } in &partings {
+            let first_from =
+                |slot| head_from(sources, shard, slot).map(|head| head.map(|head| head.point.slot));
+            if first_from(kept.next())?.is_none_or(|slot| slot <= complete) {
+                resume_after = resume_after.min(kept);
+            }
+            let resumed = first_from(complete.next())?.map_or_else(|| sources.answered(), Ok)?;
+            self.manifest.given_up.push(Span(kept.next(), resumed));
+            self.give_up(Loss { shard: Some(shard), kept, is_read_again: false })?;
+            tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
+        }
+        let oldest = sources.oldest()?.slot;
+        match unknown {
+            None if oldest <= resume_after.next() || partings.is_empty() => {
+                self.resume_after(resume_after, &partings, sources)
+            }
+            Some(shard) if !accept_gap => Err(ArchiveError::OtherHistory(shard)),
+            _ if !accept_gap => Err(ArchiveError::Behind { complete, oldest }),
+            _ => {
+                if unknown.is_some() {
+                    tracing::warn!("late requests will not be settled with anything up to slot {complete}");
+                    self.manifest.unconfirmed_through = complete;
+                }
+                self.skip_to(oldest.max(complete.next()))
+            }
+        }
+    }
+
+    /// Also returns a shard of which nobody can tell, if there is one.
+    fn find_partings(&self, sources: &Sources) -> Result<(Vec<Parting>, Option<ShardId>)> {
+        let (complete, mut partings, mut unknown) = (self.manifest.complete_slot, Vec::new(), None);
+        for (read, shard) in self.manifest.lineages.iter().zip((0..).map(ShardId)) {
+            let Some(newest) = read.newest() else { continue };
+            if head_from(sources, shard, complete)?.is_some_and(|head| head.branch_first == newest.first) {
+                continue;
+            }
+            let lineage = sources.lineage(shard)?;
+            // Two logs that are both known from their start, and have no branch in common, part at that start.
+            let is_whole = |it: &Lineage| it.branches().count() < Lineage::BRANCHES;
+            let are_whole =
+                is_whole(read) && is_whole(&lineage) && self.manifest.gapless_since == Some(UnixTime(0));
+            let start = lineage.origin.map_or(Slot(0), |origin| origin.slot);
+            match read.last_common_slot(&lineage).or(are_whole.then_some(start)) {
+                Some(kept) if kept >= complete => {}
+                Some(kept) => partings.push(Parting { shard, kept, lineage }),
+                None => unknown = Some(shard),
+            }
+        }
+        Ok((partings, unknown))
+    }
+
+    fn resume_after(&mut self, slot: Slot, partings: &[Parting], sources: &Sources) -> Result<()> {
+        let (goes_back, mut lineages) = (slot < self.manifest.complete_slot, self.manifest.lineages.clone());
+        for (lineage, shard) in lineages.iter_mut().zip((0..).map(ShardId)) {
+            let parting = partings.iter().find(|parting| parting.shard == shard);
+            if goes_back || parting.is_some() {
+                let next = head_from(sources, shard, slot)?.map(|head| head.branch());
+                let earlier = parting.map_or(*lineage, |parting| parting.lineage).branches();
+                *lineage = earlier
+                    .filter(|it| next.is_some_and(|next| it.first.slot < next.first.slot))
+                    .chain(next)
+                    .collect();
+            }
+        }
+        self.manifest.lineages = lineages;
+        if !goes_back {
+            return self.commit();
+        }
+        tracing::warn!(
+            "the feed has other changes after slot {slot} than it had, and is read again from there"
+        );
+        (self.manifest.complete_slot, self.manifest.complete_time) = (slot, UnixTime(0));
+        self.manifest.rewinds += 1;
+        self.give_up(Loss { shard: None, kept: slot, is_read_again: true })
+    }
+
+    /// Makes this the archive of `cluster`, which was restored from `origin`.
+    pub(super) fn cross_restore(&mut self, cluster: ClusterId, origin: Origin) -> Result<()> {
+        let manifest = &self.manifest;
+        let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
+        tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
+        // A backup from just before an accepted loss has changes that the archive has given up.
+        let has_gap =
+            reached < origin.slot || manifest.given_up.iter().any(|slots| slots.contains(origin.slot));
+        let kept = reached.min(origin.slot);
+        if has_gap {
+            tracing::warn!("the archive lacks changes that the backup has, up to slot {}", origin.slot);
+            self.write(self.batcher()?.publish())?;
+            self.manifest.gapless_since = None;
+        }
+        let manifest = &mut self.manifest;
+        let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
+        manifest.origins = forebears.copied().chain([origin]).collect();
+        manifest.given_up.retain(|slots| slots.0 <= origin.slot);
+        manifest.unconfirmed_through = manifest.unconfirmed_through.min(kept);
+        // The new cluster may have other shards, and its first entry tells the time.
+        manifest.lineages.clear();
+        (manifest.cluster, manifest.complete_slot, manifest.complete_time) =
+            (cluster, origin.slot, UnixTime(0));
+        self.give_up(Loss { shard: None, kept, is_read_again: false })
+    }
+}
+
+/// The shard's first entry from `slot` on. `None` if the feed no longer reaches back to `slot`.
+fn head_from(sources: &Sources, shard: ShardId, slot: Slot) -> Result<Option<BlockHeader>> {
+    match sources.entry_from(shard, slot) {
+        Err(FeedError::Behind { .. }) => Ok(None),
+        head => Ok(Some(head?)),
+    }
+}

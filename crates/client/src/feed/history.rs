@@ -1,0 +1,128 @@
+//! Which [history](Lineage) a reader has read, and whether a shard still has it.
+
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Instant;
+
+use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
+use types::{Branch, Lineage, ShardId, Slot};
+
+use super::replicas::Replicas;
+use super::{BETWEEN_BARRIERS, FeedError, Sources, UNFITTING};
+
+/// A reader fetches ahead of what it has returned, so it keeps many more branches than a lineage has.
+const MOST_BRANCHES: usize = 1 << 14;
+
+/// The branches that a reader has fetched, by shard. Its clones share them.
+#[derive(Clone, Debug)]
+pub struct Followed(Arc<[Mutex<Vec<Branch>>]>);
+
+impl Followed {
+    pub(super) fn new(shards: u16, earlier: &[Lineage]) -> Self {
+        let of_shard = |shard| earlier.get(shard).into_iter().flat_map(Lineage::branches).collect();
+        Self((0..shards.into()).map(|shard: usize| Mutex::new(of_shard(shard))).collect())
+    }
+
+    pub(super) fn extend(&self, shard: ShardId, fetched: &[Branch]) {
+        let mut branches = self.0[shard.index()].lock().unwrap();
+        for &branch in fetched {
+            branches.pop_if(|newest| newest.first == branch.first);
+            branches.push(branch);
+        }
+        let excess = branches.len().saturating_sub(MOST_BRANCHES);
+        branches.drain(..excess);
+    }
+
+    pub(super) fn all_of(&self, shard: ShardId) -> Lineage {
+        self.0[shard.index()].lock().unwrap().iter().copied().collect()
+    }
+
+    /// By shard, what a later reader needs in order to [resume](super::FeedReader::resume) after `slot`, which this one has passed.
+    pub fn through(&self, slot: Slot) -> Vec<Lineage> {
+        let of_shard = |branches: &Mutex<Vec<Branch>>| {
+            let branches = branches.lock().unwrap();
+            let needed = branches.partition_point(|branch| branch.through < slot) + 1;
+            branches.iter().copied().take(needed).skip(needed.saturating_sub(Lineage::BRANCHES + 1)).collect()
+        };
+        self.0.iter().map(of_shard).collect()
+    }
+}
+
+impl Sources {
+    /// The latest branches of a shard's log.
+    pub fn lineage(&self, shard: ShardId) -> Result<Lineage, FeedError> {
+        let open = |reply| if let Reply::Lineage(lineage) = reply { Ok(*lineage) } else { Err(UNFITTING) };
+        Replicas::new(self, shard).ask(Call::Lineage, open)
+    }
+
+    /// The shard's first entry in `slot` or a later one. An idle shard commits one.
+    pub fn entry_from(&self, shard: ShardId, slot: Slot) -> Result<BlockHeader, FeedError> {
+        self.block_from(shard, slot).map(|block| block.head)
+    }
+
+    fn block_from(&self, shard: ShardId, slot: Slot) -> Result<Block, FeedError> {
+        let open = |reply| match reply {
+            Reply::Page(page) if page.blocks.is_empty() => Ok(None),
+            Reply::Page(mut page) => Block::take(&mut page.blocks).map(Some),
+            _ => Err(UNFITTING),
+        };
+        let (mut replicas, began) = (Replicas::new(self, shard), Instant::now());
+        let call = Call::Read { after: Slot(slot.0.saturating_sub(1)), needed: slot };
+        loop {
+            if let Some(block) = replicas.ask(call, open)? {
+                return Ok(block);
+            }
+            if began.elapsed() > self.patience.max(BETWEEN_BARRIERS) {
+                return Err(FeedError::ClocksApart { shard: shard.0, slot });
+            }
+            thread::sleep(BETWEEN_BARRIERS);
+        }
+    }
+
+    /// Refuses `last` as the position of a reader's last change, if the shard that it names has no entry there.
+    pub(super) fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
+        let shard = last.shard();
+        if last == FeedPosition::start_of(last.slot) || shard.0 >= self.grid.shards {
+            return Ok(());
+        }
+        let head = match self.entry_from(shard, last.slot) {
+            // It may be the very last that the feed has dropped, or the last of the backup. If not, the reading fails.
+            Err(FeedError::Behind { .. }) => return Ok(()),
+            head => head?,
+        };
+        let (kept, cluster) = (head.after.slot, self.credentials.identity().cluster());
+        if head.point.slot == last.slot {
+            Ok(())
+        } else if head.point.slot >= kept.first_after_restore(cluster) {
+            Err(FeedError::LostInRestore(kept))
+        } else {
+            Err(FeedError::NoSuchChange { position: last, kept })
+        }
+    }
+
+    /// The error for a reader that has `read` what the shard does not go on from.
+    pub(super) fn explain_parting(&self, shard: ShardId, read: &Lineage) -> Result<FeedError, FeedError> {
+        let kept = read.last_common_slot(&self.lineage(shard)?);
+        Ok(kept.map_or(FeedError::OtherHistory(shard), |kept| FeedError::LostInRecovery { shard, kept }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Digest, Point};
+
+    use super::*;
+
+    #[test]
+    fn what_is_saved_ends_with_the_branch_that_vouches_for_the_slot_however_far_ahead_the_fetching_is() {
+        let branch =
+            |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
+        let followed = Followed::new(1, &[[branch(10, Slot(11))].into_iter().collect()]);
+        let fetched: Vec<_> = (1..100).map(|number| branch(10 * number, Slot(10 * number + 5))).collect();
+        followed.extend(ShardId(0), &fetched);
+        for (slot, newest) in [(15, 0), (16, 1), (402, 39)] {
+            assert_eq!(followed.through(Slot(slot))[0].newest(), Some(fetched[newest]));
+        }
+        assert_eq!(followed.through(Slot(402))[0].branches().count(), Lineage::BRANCHES);
+    }
+}
