@@ -123,3 +123,11 @@ def test_no_card_number_reaches_the_most_talkative_log(cluster, card):
     eventually("a later line", lambda: "has taken up changed certificate files" in edge.output.read_text())
     for log in [edge.output, *cluster.folder.glob("*.log")]:
         assert card not in log.read_text(), log
+
+
+def test_a_revoked_caller_that_stays_silent_loses_its_connections(cluster):
+    edge, kept = secure_edge(cluster, "watchful", "issuer", through=["prlimit", "--nofile=120"]), []
+    cluster.run("certificate issue squatter")
+    assert connections_won(cluster, edge, "squatter", kept) == 30
+    cluster.run("certificate revoke squatter")
+    eventually("their end", lambda: metric(edge, 'connections{listener="iso8583"}') == 0)

@@ -9,8 +9,10 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
+use crate::share::Share;
+
 /// Lookups that run at once. Others wait their turn.
-const MAX_LOOKUPS: usize = 32;
+pub(crate) const MAX_LOOKUPS: usize = 32;
 /// A bucket that does not answer is retried for minutes, which no caller would wait for.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(10);
@@ -48,10 +50,13 @@ impl Archived {
     /// Runs `lookup` on a thread that may block.
     pub async fn look<T: Send + 'static>(
         self: &Arc<Self>,
+        share: &Share,
         lookup: impl FnOnce(&Archive) -> Result<T, ArchiveError> + Send + 'static,
     ) -> Result<T, Unanswered> {
         let run = async {
-            let permit = Arc::clone(&self.lookups).acquire_owned().await.expect("it is never closed");
+            let acquire =
+                async |it: &Arc<Semaphore>| Arc::clone(it).acquire_owned().await.expect("it is never closed");
+            let permit = (acquire(&share.lookups).await, acquire(&self.lookups).await);
             let this = Arc::clone(self);
             // The permit stays with the thread, which goes on if its caller gives up.
             spawn_blocking(move || (lookup(&this.archive), permit).0).await

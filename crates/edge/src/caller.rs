@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::archived::Archived;
 use crate::metrics::Metrics;
+use crate::share::Share;
 use crate::{ListenerKind, Order};
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
@@ -16,6 +17,7 @@ use crate::{ListenerKind, Order};
 pub struct Caller {
     client: Client,
     role: Role,
+    share: Arc<Share>,
     listener_kind: ListenerKind,
     metrics: Arc<Metrics>,
     /// The name in the caller's certificate. Without TLS there is none.
@@ -25,8 +27,14 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(client: Client, role: Role, listener_kind: ListenerKind, metrics: Arc<Metrics>) -> Self {
-        Self { client, role, listener_kind, metrics, name: None, card_key: None, archive: None }
+    pub fn new(
+        client: Client,
+        role: Role,
+        share: Arc<Share>,
+        listener_kind: ListenerKind,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self { client, role, share, listener_kind, metrics, name: None, card_key: None, archive: None }
     }
 
     pub fn with_name(self, name: Option<&str>) -> Self {
@@ -49,6 +57,10 @@ impl Caller {
         self.archive.as_ref()
     }
 
+    pub(crate) fn share(&self) -> &Arc<Share> {
+        &self.share
+    }
+
     pub fn may_request(&self, kind: Kind) -> bool {
         self.role.may_request(kind)
     }
@@ -64,12 +76,18 @@ impl Caller {
         let request = self.attribute(request, &mut buffer);
         let (listener_kind, metrics, began) = (self.listener_kind, Arc::clone(&self.metrics), Instant::now());
         metrics.request_began(listener_kind);
+        let charge = self.share.admit(request.cost());
+        // Without TLS there is nobody else to leave space for.
+        let is_beyond_share = charge.is_none() && self.name.is_some();
         let done = move |reply: Reply| {
-            metrics.request_ended(listener_kind, reply.outcome(), began.elapsed());
+            let (outcome, latency) = (reply.outcome(), began.elapsed());
+            charge.inspect(|charge| charge.note_end(outcome, latency));
+            metrics.request_ended(listener_kind, outcome, latency);
             done(reply);
         };
         match &self.archive {
             _ if !self.role.may_request(request.kind) => done(Reply::Refused(Outcome::FORBIDDEN)),
+            _ if is_beyond_share => done(Reply::Refused(Outcome::OVERLOADED)),
             None => self.client.submit(request, done),
             Some(archive) => {
                 let (caller, archive, order) = (self.clone(), Arc::clone(archive), Order::copy_of(request));
@@ -89,7 +107,7 @@ impl Caller {
         let (deliver, lineage) = oneshot::channel();
         self.client.submit(types::Lineage::request(order.request().account), |reply| _ = deliver.send(reply));
         let lineage = lineage.await.expect("the client ends every request");
-        match archive.look(move |archive| archive.settle(&asked.request(), &lineage)).await {
+        match archive.look(&self.share, move |archive| archive.settle(&asked.request(), &lineage)).await {
             Ok(Settlement::Reply(reply)) => done(reply),
             Ok(Settlement::Send(late)) => {
                 self.client.submit(

@@ -20,6 +20,7 @@ mod metrics;
 mod monitor;
 mod order;
 mod port;
+mod share;
 mod stream;
 
 use std::io;
@@ -35,6 +36,7 @@ use closing::Closing;
 use metrics::Metrics;
 pub use order::Order;
 pub use port::{ListenerKind, Port, PortError};
+use share::Shares;
 pub use stream::Stream;
 
 /// Enough for a call that has just begun: ten seconds for its body, and two for the ledger.
@@ -50,6 +52,7 @@ pub struct Edge {
     closing: Closing,
     readiness: Arc<monitor::Readiness>,
     archive: Option<Arc<Archived>>,
+    shares: Arc<Shares>,
     ports: Vec<port::OpenPort>,
 }
 
@@ -66,6 +69,7 @@ impl Edge {
             metrics,
             closing,
             readiness,
+            shares: Shares::new(),
             ports: Vec::new(),
         })
     }

@@ -8,7 +8,7 @@ use std::{fmt, io, thread};
 use client::{CardKey, Client, Credentials};
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas};
 use socket2::{SockRef, TcpKeepalive};
-use tls::Session;
+use tls::{Dismissal, Peer, Session};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -16,6 +16,7 @@ use crate::archived::Archived;
 use crate::caller::Caller;
 use crate::closing::Closing;
 use crate::metrics::Metrics;
+use crate::share::Shares;
 use crate::{Edge, Stream, http, iso8583};
 
 const MAX_CONNECTIONS: usize = 4_096;
@@ -23,6 +24,8 @@ const MAX_HANDSHAKES: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller that has vanished, or takes nothing of what is sent to it, loses its connection after about this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a connection looks whether its caller is still trusted.
+const CHECK_STANDING_EVERY: Duration = Duration::from_millis(250);
 /// Accepting fails at once for as long as descriptors are short.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -93,6 +96,7 @@ impl Port {
             connection_permits,
             share: capacity - capacity / 4,
             quotas: RoleQuotas::new(capacity),
+            shares: Arc::clone(&edge.shares),
             server: http::Server::new(),
             runtime: edge.runtime.handle().clone(),
             metrics: Arc::clone(&edge.metrics),
@@ -148,9 +152,10 @@ struct Acceptor {
     credentials: Credentials,
     card_key: Option<Arc<CardKey>>,
     connection_permits: Arc<Semaphore>,
-    /// The most connections for one certificate, so that one caller gone wrong cannot lock out the rest.
+    /// The most connections for one holder, so that one caller gone wrong cannot lock out the rest.
     share: usize,
     quotas: RoleQuotas,
+    shares: Arc<Shares>,
     server: http::Server,
     runtime: Handle,
     metrics: Arc<Metrics>,
@@ -187,11 +192,17 @@ impl Acceptor {
             return Ok(());
         };
         let holder = session.as_ref().map_or(self.credentials.identity(), |it| it.peer().identity());
-        let caller =
-            Caller::new(self.client.clone(), holder.role(), self.listener_kind, Arc::clone(&self.metrics))
-                .with_name(peer.map(|peer| peer.identity().name()))
-                .with_card_key(self.card_key.clone())
-                .with_archive(self.archive.clone());
+        let caller = Caller::new(
+            self.client.clone(),
+            holder.role(),
+            self.shares.of(holder),
+            self.listener_kind,
+            Arc::clone(&self.metrics),
+        )
+        .with_name(peer.map(|peer| peer.identity().name()))
+        .with_card_key(self.card_key.clone())
+        .with_archive(self.archive.clone());
+        let dismissal = peer.map(Peer::dismissal);
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
         options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
@@ -202,13 +213,27 @@ impl Acceptor {
         let (metrics, closing) = (Arc::clone(&self.metrics), self.closing.clone());
         tokio::spawn(async move {
             metrics.of(listener_kind).connections.increment();
-            match listener_kind {
-                ListenerKind::Http => server.converse(stream, caller, &closing).await,
-                ListenerKind::Iso8583 => iso8583::converse(stream, caller, &closing).await,
+            let conversation = async {
+                match listener_kind {
+                    ListenerKind::Http => server.converse(stream, caller, &closing).await,
+                    ListenerKind::Iso8583 => iso8583::converse(stream, caller, &closing).await,
+                }
+            };
+            tokio::select! {
+                () = conversation => {}
+                () = until_dismissed(dismissal) => {}
             }
             metrics.of(listener_kind).connections.decrement();
             drop((connection_permit, permit));
         });
         Ok(())
+    }
+}
+
+/// A session notices a revocation only when bytes move, and a silent caller would keep its connection for ever.
+async fn until_dismissed(dismissal: Option<Dismissal>) {
+    let Some(dismissal) = dismissal else { return std::future::pending().await };
+    while !dismissal.has_come() {
+        tokio::time::sleep(CHECK_STANDING_EVERY).await;
     }
 }

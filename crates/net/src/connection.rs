@@ -2,7 +2,7 @@
 
 use std::io::Read;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,6 +12,10 @@ use crate::{NetError, Terms, TimedStream, greeting};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 << 10;
+/// How often an idle connection looks whether its caller is still trusted.
+const CHECK_STANDING_EVERY: Duration = Duration::from_millis(250);
+/// What a reader's connection keeps of its buffer between replies.
+const KEPT_BYTES: usize = 256 << 10;
 
 /// A stream whose certificates and greeting have been checked. Drop it after any error.
 #[derive(Debug)]
@@ -50,10 +54,15 @@ impl Connection {
         self.write_message(message)
     }
 
+    pub(crate) fn release_memory(&mut self) {
+        self.outgoing.clear();
+        self.outgoing.shrink_to(KEPT_BYTES);
+    }
+
     /// Waits for as long as it takes a request to begin, and then gives it one timeout to arrive.
     pub(crate) fn receive_request<M: DeserializeOwned>(&mut self) -> Result<M, NetError> {
-        if self.arrived.is_empty() {
-            self.stream.wait()?;
+        while self.arrived.is_empty() && !self.stream.wait(CHECK_STANDING_EVERY)? {
+            self.session.check_standing()?;
         }
         self.stream.deadline = Instant::now() + self.terms.timeout;
         self.read_message(self.terms.request_bytes())

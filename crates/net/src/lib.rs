@@ -8,6 +8,7 @@
 mod connection;
 mod error;
 pub mod greeting;
+mod guests;
 mod handshake_queue;
 pub mod host;
 #[cfg(feature = "http")]

@@ -1,13 +1,11 @@
 //! Answering calls, with a thread for each stream and a bound on the streams.
 //!
-//! Only a caller whose certificate has the right role is served. At the limit of connections, the newcomer is let
-//! in and the oldest is hung up on. That is most likely a stream of some process's former self, and a caller
-//! that is hung up on just dials again. Each role has a limit of its own, so no backup can push a node out.
+//! Only a caller whose certificate has the right role is served. Each role has limits of its own, so no backup can
+//! push a node out.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tls::{Credentials, Role, Session};
 
+use crate::guests::Guests;
 use crate::{
     Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Terms, TimedStream, descriptor_limit,
     greeting,
@@ -84,21 +83,14 @@ impl Server {
     }
 }
 
-/// Answers the calls on one stream, until either end hangs up.
-type Conversation = Box<dyn Fn(Connection) -> Result<(), NetError> + Send + Sync>;
+/// Answers the calls on one stream, until either end hangs up. The number is that of its arrival among the guests.
+type Conversation = Box<dyn Fn(Connection, &Guests, u64) -> Result<(), NetError> + Send + Sync>;
 
 /// One service, and those who are using it.
 struct ServicePool {
     terms: Terms,
-    max_connections: usize,
     conversation: Conversation,
-    /// In order of arrival.
-    guests: Mutex<BTreeMap<u64, AcceptedConnection>>,
-}
-
-struct AcceptedConnection {
-    role: Role,
-    socket: TcpStream,
+    guests: Guests,
 }
 
 impl ServicePool {
@@ -107,53 +99,43 @@ impl ServicePool {
         max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let conversation = Box::new(move |mut connection: Connection| {
+        let conversation = Box::new(move |mut connection: Connection, guests: &Guests, arrival| {
+            let role = connection.session().peer().identity().role();
+            let is_reader = matches!(role, Role::Backup | Role::Settlement);
             loop {
                 let request = connection.receive_request()?;
+                if is_reader && !guests.begin_read(arrival) {
+                    return Ok(());
+                }
                 let Some(reply) = handler(connection.session(), request) else { return Ok(()) };
                 connection.send(&reply)?;
+                if is_reader {
+                    connection.release_memory();
+                    guests.end_read(arrival);
+                }
             }
         });
-        Arc::new(Self { terms, max_connections, conversation, guests: Mutex::default() })
+        Arc::new(Self { terms, conversation, guests: Guests::new(max_connections) })
     }
 
     fn welcome(self: &Arc<Self>, arrival: u64, socket: TcpStream, session: Session) -> io::Result<()> {
-        self.enter(
-            arrival,
-            AcceptedConnection { role: session.peer().identity().role(), socket: socket.try_clone()? },
-        );
+        let holder = session.peer().identity();
+        if !self.guests.enter(arrival, holder, socket.try_clone()?) {
+            tracing::debug!("{holder} has too many calls under way at the {} service", self.terms.service);
+            return Ok(());
+        }
         let pool = Arc::clone(self);
         let started = thread::Builder::new().name(self.terms.service.to_string()).spawn(move || {
-            if let Err(error) = pool.converse(socket, session) {
+            if let Err(error) = pool.converse(arrival, socket, session) {
                 tracing::debug!("a connection to the {} service ended: {error}", pool.terms.service);
             }
-            pool.leave(arrival);
+            pool.guests.leave(arrival);
         });
-        started.map(drop).inspect_err(|_| self.leave(arrival))
+        started.map(drop).inspect_err(|_| self.guests.leave(arrival))
     }
 
-    fn converse(&self, socket: TcpStream, session: Session) -> Result<(), NetError> {
+    fn converse(&self, arrival: u64, socket: TcpStream, session: Session) -> Result<(), NetError> {
         let stream = TimedStream::new(socket, Instant::now() + self.terms.timeout)?;
-        (self.conversation)(Connection::greet(stream, session, self.terms)?)
-    }
-
-    fn enter(&self, arrival: u64, newcomer: AcceptedConnection) {
-        let mut guests = self.guests();
-        let is_rival = |guest: &AcceptedConnection| guest.role == newcomer.role;
-        if guests.values().filter(|guest| is_rival(guest)).count() >= self.max_connections
-            && let Some((_, oldest)) = guests.extract_if(.., |_, guest| is_rival(guest)).next()
-        {
-            // This wakes the connection's thread, which ends. It fails only if the stream is already shut.
-            _ = oldest.socket.shutdown(Shutdown::Both);
-        }
-        guests.insert(arrival, newcomer);
-    }
-
-    fn leave(&self, arrival: u64) {
-        self.guests().remove(&arrival);
-    }
-
-    fn guests(&self) -> MutexGuard<'_, BTreeMap<u64, AcceptedConnection>> {
-        self.guests.lock().expect("nothing panics while it holds the guests")
+        (self.conversation)(Connection::greet(stream, session, self.terms)?, &self.guests, arrival)
     }
 }

@@ -31,10 +31,13 @@ impl TimedStream {
         Ok(Self { socket, deadline })
     }
 
-    /// Waits, with no deadline, until there is something to read.
-    pub(crate) fn wait(&self) -> io::Result<()> {
-        self.socket.set_read_timeout(None)?;
-        uninterrupted(|| self.socket.peek(&mut [0])).map(drop)
+    /// Waits up to `timeout`, whatever the deadline, and returns whether there is something to read.
+    pub(crate) fn wait(&self, timeout: Duration) -> io::Result<bool> {
+        self.socket.set_read_timeout(Some(timeout))?;
+        match uninterrupted(|| self.socket.peek(&mut [0])) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
     }
 }
 

@@ -1,13 +1,14 @@
 //! Calls over real loopback sockets.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv6Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use clockwork_net::{Connection, Link, NetError, Server, Service, Terms};
-use tls::fixture::{CLUSTER, Fixture};
-use tls::{Identity, Role};
+use clockwork_net::{Connection, Link, NetError, Server, Service, Terms, greeting};
+use tls::fixture::{CLUSTER, Fixture, secure_client};
+use tls::{Credentials, Identity, Role};
 
 const TERMS: Terms =
     Terms { service: Service::Arbiter, message_bytes: 1024, timeout: Duration::from_secs(30) };
@@ -149,4 +150,69 @@ fn a_drip_of_bytes_does_not_stretch_the_deadline() {
     let terms = Terms { timeout: Duration::from_millis(250), ..TERMS };
     let dialled = Connection::dial(address, &arbiter(), terms, &Fixture::default().credentials("r0s0"));
     assert!(matches!(dialled, Err(NetError::TimedOut)));
+}
+
+#[test]
+fn a_holder_who_dials_again_and_again_loses_only_its_own_connections() {
+    let server = Echo::start(3);
+    let mut modest = server.connection();
+    let _greedy = [(); 6].map(|()| server.dial("r1s0", TERMS));
+    echo(&mut modest).unwrap();
+}
+
+#[test]
+fn an_idle_caller_is_hung_up_on_once_it_is_revoked() {
+    let ((listener, address), fixture) = (listen(), Fixture::default());
+    let server = Server::new(listener, TERMS, fixture.credentials("arbiter").watch().unwrap(), 4).unwrap();
+    thread::spawn(|| server.run(|_, text: String| Some(text)));
+    let mut idle =
+        call_without_waiting(address, &arbiter(), &fixture.credentials("r0s0"), TERMS.service, &[]).unwrap();
+    fixture.authority().revoke(|issued| issued.certificate.identity.name() == "r0s0").unwrap();
+    assert_eq!(idle.read(&mut [0]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+}
+
+/// Greets and sends `bytes`. It fails if the server does not greet in return.
+fn call_without_waiting(
+    address: SocketAddr,
+    server: &Identity,
+    caller: &Credentials,
+    service: Service,
+    bytes: &[u8],
+) -> std::io::Result<impl Read + use<>> {
+    let socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(TERMS.timeout))?;
+    let mut stream = secure_client(socket, caller, server);
+    stream.write_all(&[&greeting::encode(service, true), bytes].concat())?;
+    stream.read_exact(&mut [0; 8])?;
+    Ok(stream)
+}
+
+/// How many of `times` calls of one holder begin, if none ever ends.
+fn endless_calls(holder: &str, service: Service, times: usize) -> usize {
+    let ((listener, address), fixture) = (listen(), Fixture::default());
+    let (node, caller) = (fixture.credentials("r0s0"), fixture.credentials(holder));
+    let server = Server::new(listener, Terms { service, ..TERMS }, node.clone(), 4).unwrap();
+    let (begin, begun) = mpsc::channel();
+    thread::spawn(|| {
+        server.run(move |_, (): ()| -> Option<()> {
+            _ = begin.send(());
+            loop {
+                thread::park();
+            }
+        })
+    });
+    let call = |_| call_without_waiting(address, node.identity(), &caller, service, &[0; 4]).ok();
+    let _open = Vec::from_iter((0..times).map(call));
+    begun.try_iter().count()
+}
+
+#[test]
+fn calls_that_outlive_their_connections_still_count() {
+    assert!(endless_calls("operator", Service::Admin, 100) <= 20);
+}
+
+#[test]
+fn only_a_few_calls_of_a_reader_are_under_way_at_once() {
+    assert!(endless_calls("settlement", Service::Feed, 100) <= 8);
+    assert!(endless_calls("backup", Service::Transfer, 100) <= 8);
 }

@@ -28,16 +28,23 @@ pub struct RouterConfig {
 /// What gateways' connections may cost the router.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {
-    /// The most connections at one time. One certificate may have three quarters of them.
+    /// The most connections at one time. One holder may have three quarters of them.
     pub connections: usize,
     /// How long a new connection has to say hello.
     pub hello: Duration,
     /// How long a connection may go without reading any of the answers that wait for it.
     pub reading: Duration,
+    /// The memory for all connections' unread answers and unfinished messages.
+    pub buffer_bytes: usize,
 }
 
 impl Default for ConnectionLimits {
     fn default() -> Self {
-        Self { connections: 16_384, hello: Duration::from_secs(5), reading: Duration::from_secs(10) }
+        Self {
+            connections: 16_384,
+            hello: Duration::from_secs(5),
+            reading: Duration::from_secs(10),
+            buffer_bytes: 256 << 20,
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use datagram::{Streamed, Way};
@@ -10,6 +11,8 @@ use types::gateway::{Batch, Inbox, Outbox, Reason, STREAM_ONLY_VERSION, ToGatewa
 use types::{Answer, ClusterId, Grid, Malformed, Moment, Outcome, Request};
 
 use crate::connection_limits::{Admitted, Permissions};
+use crate::holder::Holder;
+use crate::in_flight_limit::Rivalry;
 use crate::io::{Cipher, CoreQueues, DatagramSocket};
 use crate::path::Path;
 use crate::response_batch::{Progress, ResponseBatch};
@@ -61,8 +64,7 @@ pub struct Connection<C> {
     io_thread: u8,
     connection_index: usize,
     permissions: Permissions,
-    /// The name in the gateway's certificate.
-    name: Box<str>,
+    holder: Arc<Holder>,
     phase: Phase,
     opened: Moment,
     is_greeted: bool,
@@ -85,7 +87,7 @@ impl<C: Cipher> Connection<C> {
     pub fn new(
         io_thread: u8,
         connection_index: usize,
-        Admitted { permissions, name, phase, .. }: Admitted,
+        Admitted { permissions, holder, phase, .. }: Admitted,
         grid: Grid,
         path: Option<Path<C>>,
         now: Moment,
@@ -94,7 +96,7 @@ impl<C: Cipher> Connection<C> {
             io_thread,
             connection_index,
             permissions,
-            name,
+            holder,
             phase,
             opened: now,
             is_greeted: false,
@@ -108,6 +110,23 @@ impl<C: Cipher> Connection<C> {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
         }
+    }
+
+    #[inline]
+    pub fn holder(&self) -> &Arc<Holder> {
+        &self.holder
+    }
+
+    /// The memory that its buffers take, whether or not it is in use.
+    pub fn buffer_bytes(&self) -> usize {
+        self.inbox.capacity() + self.response_batch.capacity() + self.outbox.capacity()
+    }
+
+    /// Gives back what is not in use.
+    pub fn shrink_buffers(&mut self) {
+        self.inbox.shrink();
+        self.response_batch.shrink();
+        self.outbox.shrink();
     }
 
     pub fn in_flight(&self) -> usize {
@@ -158,6 +177,7 @@ impl<C: Cipher> Connection<C> {
         answer: &Answer<'_>,
     ) -> Result<Progress, Goodbye> {
         self.in_flight[origin.shard.index()] -= origin.cost;
+        self.holder.count_answer(self.io_thread, origin.shard, origin.cost);
         let progress = self.response_batch.add(now, batching_timeout, origin.group, origin.tag, answer);
         if self.unsent_bytes() > MAX_UNSENT_BYTES {
             return Err(too_slow("too many answers wait to be read; keep fewer requests in flight"));
@@ -286,7 +306,7 @@ impl<C: Cipher> Connection<C> {
         let (group, mut refused, mut invalid) = (self.response_batch.group(now), 0, 0);
         let mut with_author = Vec::new();
         for (tag, request) in requests {
-            let request = request.sent_by(&self.name, &mut with_author);
+            let request = request.sent_by(&self.holder.name, &mut with_author);
             let (shard, cost) = (shared.shard_for(request.account), request.cost() as u32);
             let outcome = if !self.permissions.allow(request.kind) {
                 counters.forbidden.add(1);
@@ -299,6 +319,7 @@ impl<C: Cipher> Connection<C> {
                 refusal
             } else {
                 self.in_flight[shard.index()] += cost;
+                self.holder.count_request(self.io_thread, shard, cost);
                 self.response_batch.expect(group);
                 let origin = Origin {
                     io_thread: self.io_thread,
@@ -330,17 +351,22 @@ impl<C: Cipher> Connection<C> {
         let (mut dearest, mut with_author) = (0, Vec::new());
         for (_, request) in requests {
             if self.permissions.allow(request.kind) && request.is_valid() {
-                let cost = request.sent_by(&self.name, &mut with_author).cost();
+                let cost = request.sent_by(&self.holder.name, &mut with_author).cost();
                 granted.add(shared.shard_for(request.account), cost as u32);
                 dearest = dearest.max(cost);
             }
         }
+        let holders = shared.holders.count();
+        let has_few_connections =
+            (self.holder.connections() * holders) as u64 * 2 < shared.counters.connections.get();
         granted.replace_each(|shard, wanted| {
-            shared.in_flight_limits[shard.index()].take(
-                self.in_flight[shard.index()] as usize,
-                wanted,
-                dearest,
-            )
+            let rivalry = (holders > 1).then(|| Rivalry {
+                in_flight: self.holder.in_flight(shard),
+                holders,
+                has_few_connections,
+            });
+            let in_flight = self.in_flight[shard.index()] as usize;
+            shared.in_flight_limits[shard.index()].take_among(rivalry, in_flight, wanted, dearest)
         });
     }
 }
@@ -361,6 +387,6 @@ fn check_hello(version: u16, cluster: ClusterId, shared: &Shared) -> Result<(), 
     }
 }
 
-fn too_slow(text: &str) -> Goodbye {
+pub fn too_slow(text: &str) -> Goodbye {
     Goodbye { reason: Reason::TOO_SLOW, text: text.to_owned() }
 }

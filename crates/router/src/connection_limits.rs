@@ -1,10 +1,12 @@
 //! Whether a caller that has proven its identity may have a connection.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
 use types::Kind;
 use types::gateway::Reason;
 
+use crate::holder::Holder;
 use crate::send_window::Phase;
 use crate::{Goodbye, Shared};
 
@@ -36,7 +38,7 @@ pub struct Caller<'a> {
     pub name: &'a str,
     /// What the certificate's role may request.
     pub permissions: Permissions,
-    /// How many sessions the certificate has open, this one included.
+    /// How many sessions the holder has open, this one included.
     pub sessions: usize,
     /// Whether its role is within the share of connections that one role may have.
     pub is_within_role_quota: bool,
@@ -49,7 +51,7 @@ pub struct Admitted {
     /// The I/O thread that is to serve it.
     pub io_thread: usize,
     pub(crate) permissions: Permissions,
-    pub(crate) name: Box<str>,
+    pub(crate) holder: Arc<Holder>,
     pub(crate) phase: Phase,
 }
 
@@ -66,7 +68,7 @@ impl Shared {
         Ok(Admitted {
             io_thread: ordinal as usize % self.config.threads,
             permissions: caller.permissions,
-            name: caller.name.into(),
+            holder: self.holders.enter(caller.holder.to_string(), caller.name, &self.config),
             phase: Phase::of_connection(ordinal),
         })
     }

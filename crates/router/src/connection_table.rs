@@ -3,7 +3,8 @@
 //! An index is not given to another connection until every ticket of the last one is back. So a late answer
 //! finds its own connection or an empty entry, and never another gateway.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +13,8 @@ use std::time::Duration;
 use types::planted::Bug;
 use types::{Answer, Moment};
 
-use crate::connection::{Connection, Intake};
+use crate::connection::{Connection, Intake, too_slow};
+use crate::holder::Holder;
 use crate::io::{CoreQueues, End, Stream};
 use crate::path;
 use crate::response_batch::Progress;
@@ -40,6 +42,8 @@ struct ConnectionEntry<S: Stream> {
     open: Option<Open<S>>,
     /// The cost of the requests that the core has yet to answer for a connection that has ended.
     orphans: usize,
+    /// Whose those are.
+    orphaned_by: Option<Arc<Holder>>,
     is_ready: bool,
 }
 
@@ -61,7 +65,7 @@ impl<S: Stream> ConnectionTable<S> {
     /// Adds a new connection, which `connect` makes from its index.
     pub fn add(&mut self, connect: impl FnOnce(usize) -> Option<Open<S>>) {
         let index = self.free.pop().unwrap_or_else(|| {
-            self.all.push(ConnectionEntry { open: None, orphans: 0, is_ready: false });
+            self.all.push(ConnectionEntry { open: None, orphans: 0, orphaned_by: None, is_ready: false });
             self.all.len() - 1
         });
         self.all[index].open = if index < MAX_CONNECTIONS_PER_THREAD { connect(index) } else { None };
@@ -141,6 +145,9 @@ impl<S: Stream> ConnectionTable<S> {
                 Err(goodbye) => self.end(index, End::TurnedAway(goodbye)),
             }
         } else {
+            if let Some(holder) = &self.all[index].orphaned_by {
+                holder.count_answer(origin.io_thread, origin.shard, origin.cost);
+            }
             let orphans = self.all[index].orphans.checked_sub(origin.cost as usize);
             self.leave_orphans(index, orphans.expect("a ticket is answered once"));
         }
@@ -170,6 +177,63 @@ impl<S: Stream> ConnectionTable<S> {
         self.ready = ready;
     }
 
+    /// Has the ready connection at this place in the last visit come first in the next.
+    pub fn begin_next_visit_at(&mut self, place: usize) {
+        self.ready.rotate_left(place);
+    }
+
+    /// Keeps the buffers of all I/O threads within their budget, as far as this one has more than its part.
+    pub fn bound_memory(&mut self, io_thread: u8) {
+        let (budget, counted) = (self.shared.limits.buffer_bytes, &self.shared.buffer_bytes);
+        let elsewhere = counted.iter().enumerate().filter(|&(other, _)| other != usize::from(io_thread));
+        let elsewhere = elsewhere.map(|(_, bytes)| bytes.get() as usize).sum();
+        let allowed = budget.saturating_sub(elsewhere).max(budget / counted.len());
+        let mut bytes = self.buffer_bytes();
+        if bytes > allowed {
+            let open = self.all.iter_mut().filter_map(|entry| entry.open.as_mut());
+            open.for_each(|(_, connection)| connection.shrink_buffers());
+            bytes = self.end_largest(allowed);
+        }
+        self.shared.buffer_bytes[usize::from(io_thread)].set(bytes as u64);
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        self.open().map(|(_, connection)| connection.buffer_bytes()).sum()
+    }
+
+    /// Ends the largest connection of the holder who has most, again and again, and returns the bytes that are left.
+    fn end_largest(&mut self, allowed: usize) -> usize {
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        for (index, connection) in self.open() {
+            by_holder.entry(&connection.holder().name).or_default().push((connection.buffer_bytes(), index));
+        }
+        // Each connection is ranked by what its holder will have left when its turn comes.
+        let mut ranked = Vec::new();
+        for mut connections in by_holder.into_values() {
+            connections.sort_unstable();
+            let mut of_holder = 0;
+            for (bytes, index) in connections {
+                of_holder += bytes;
+                ranked.push((Reverse(of_holder), bytes, index));
+            }
+        }
+        ranked.sort_unstable();
+        let mut left = self.buffer_bytes();
+        for (_, bytes, index) in ranked {
+            if left > allowed {
+                left -= bytes;
+                let text =
+                    "the node has too many answers that wait to be read; keep fewer requests in flight";
+                self.end(index, End::TurnedAway(too_slow(text)));
+            }
+        }
+        left
+    }
+
+    fn open(&self) -> impl Iterator<Item = (usize, &Connection<S::Cipher>)> {
+        self.all.iter().enumerate().filter_map(|(index, entry)| Some((index, &entry.open.as_ref()?.1)))
+    }
+
     /// Ends each connection that has passed a time limit, or whose certificate is no longer trusted.
     pub fn sweep(&mut self, now: Moment) {
         for index in 0..self.all.len() {
@@ -192,12 +256,14 @@ impl<S: Stream> ConnectionTable<S> {
             // A gateway that does not read gets no more than this one try.
             let _ = stream.write(connection.say_goodbye(&goodbye));
         }
+        self.all[index].orphaned_by = Some(Arc::clone(connection.holder()));
         self.leave_orphans(index, connection.in_flight());
     }
 
     fn leave_orphans(&mut self, index: usize, orphans: usize) {
         self.all[index].orphans = orphans;
         if orphans == 0 || Bug::ReuseConnectionIndex.is_planted() {
+            self.all[index].orphaned_by = None;
             self.free.push(index);
         }
     }

@@ -13,10 +13,26 @@
 //! give back, and then whoever comes next gets it. So under overload there is also a *quota*: the most that any
 //! connection may have in flight. All who want more get the same, and all who want less are never refused, which is a
 //! max-min fair share. The `quota_controller` sets it.
+//!
+//! One holder of a certificate may have thousands of connections, and must not get a share for each at the others' cost.
+//! So among several holders, each may have at most seven times what is free. And no quota keeps a holder with few
+//! connections from half of an equal part of what is in flight.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const TIMES_FREE: usize = 3;
+const TIMES_FREE_FOR_A_HOLDER: usize = 7;
+
+/// Where a connection's holder stands, at a router that has others too.
+#[derive(Clone, Copy, Debug)]
+pub struct Rivalry {
+    /// What it has in flight over all its connections.
+    pub in_flight: usize,
+    /// How many holders there are.
+    pub holders: usize,
+    /// Whether it has under half of an equal part of the connections.
+    pub has_few_connections: bool,
+}
 
 /// Adds up the cost of the requests that wait for one shard's answers. It shares no cache line with the next.
 #[derive(Debug)]
@@ -41,22 +57,44 @@ impl InFlightLimit {
         Self { size, taken, answered, answers, quota: AtomicUsize::new(usize::MAX), peak_in_flight, refused }
     }
 
+    /// As [`take_among`](Self::take_among), where all connections have one holder.
+    #[cfg(test)]
+    pub fn take(&self, in_flight: usize, wanted: usize, dearest: usize) -> usize {
+        self.take_among(None, in_flight, wanted, dearest)
+    }
+
     /// Takes as much of `wanted` as is fair to a connection that has `in_flight` already.
     ///
     /// A connection that is below its quota may pass it by one request, which costs at most `dearest`. Otherwise a
     /// small quota would shut out costly requests altogether.
-    pub fn take(&self, in_flight: usize, wanted: usize, dearest: usize) -> usize {
-        let rest = self.quota.load(Relaxed).saturating_sub(in_flight);
+    pub fn take_among(
+        &self,
+        rivalry: Option<Rivalry>,
+        in_flight: usize,
+        wanted: usize,
+        dearest: usize,
+    ) -> usize {
+        let quota = self.quota.load(Relaxed);
+        let assured = rivalry
+            .filter(|it| it.has_few_connections)
+            .map_or(0, |it| (self.taken() / (2 * it.holders)).saturating_sub(it.in_flight));
+        let rest = quota.saturating_sub(in_flight).max(assured);
         let (allowed, mut granted) = (if rest == 0 { 0 } else { rest.max(dearest).min(wanted) }, 0);
         self.taken.update(Relaxed, Relaxed, |taken| {
-            // The most that keeps `in_flight + granted <= TIMES_FREE * (free - granted)`, rounded up so that the
-            // last place can be used too.
-            let limit = (self.size - taken).saturating_mul(TIMES_FREE);
-            granted = limit.saturating_sub(in_flight).div_ceil(TIMES_FREE + 1).min(allowed);
+            let free = self.size - taken;
+            let of_holder =
+                rivalry.map_or(free, |it| most_within(TIMES_FREE_FOR_A_HOLDER, free, it.in_flight));
+            granted = most_within(TIMES_FREE, free, in_flight).min(of_holder).min(allowed);
             taken + granted
         });
-        if in_flight + granted > self.peak_in_flight.load(Relaxed) {
-            self.peak_in_flight.fetch_max(in_flight + granted, Relaxed);
+        // The next quota is made from the peak, so it must not show what no quota limits.
+        let peak = (in_flight + granted).min(if rivalry.is_some_and(|it| it.has_few_connections) {
+            quota
+        } else {
+            usize::MAX
+        });
+        if peak > self.peak_in_flight.load(Relaxed) {
+            self.peak_in_flight.fetch_max(peak, Relaxed);
         }
         if granted < wanted {
             self.refused.fetch_add(wanted - granted, Relaxed);
@@ -109,9 +147,28 @@ impl InFlightLimit {
     }
 }
 
+/// The most that keeps `in_flight + granted <= times * (free - granted)`, rounded up so that the last place can be used too.
+#[inline]
+fn most_within(times: usize, free: usize, in_flight: usize) -> usize {
+    free.saturating_mul(times).saturating_sub(in_flight).div_ceil(times + 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_holder_with_thousands_of_connections_leaves_space_for_another_whatever_the_quota() {
+        let in_flight_limit = InFlightLimit::new(8_000);
+        in_flight_limit.set_quota(Some(1));
+        let rivalry =
+            |in_flight, has_few_connections| Some(Rivalry { in_flight, holders: 2, has_few_connections });
+        let flood =
+            (0..12_000).fold(0, |sum, _| sum + in_flight_limit.take_among(rivalry(sum, false), 0, 50, 1));
+        assert_eq!(flood, 7_000);
+        assert_eq!(in_flight_limit.take_among(rivalry(0, true), 0, 500, 1), 500);
+        assert_eq!(in_flight_limit.take_peak_in_flight(), 1);
+    }
 
     #[test]
     fn a_lone_gateway_may_use_most_of_the_limit_but_leaves_some_for_the_next() {

@@ -26,6 +26,7 @@ mod connection_limits;
 mod connection_table;
 mod controller;
 mod forwarding;
+mod holder;
 mod in_flight_limit;
 pub mod io;
 mod members;

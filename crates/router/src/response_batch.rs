@@ -55,6 +55,14 @@ impl ResponseBatch {
         self.answers.unsent().len()
     }
 
+    pub fn capacity(&self) -> usize {
+        self.answers.capacity()
+    }
+
+    pub fn shrink(&mut self) {
+        self.answers.shrink();
+    }
+
     #[inline]
     pub fn prefetch(&self) {
         self.answers.prefetch();

@@ -1,7 +1,7 @@
 //! One I/O thread's share of the router.
 //!
 //! It works in iterations: take the core's answers, read each stream once, hand the requests to the core, write each
-//! stream once. One read for each means that a flood cannot keep the others waiting.
+//! stream once. One read for each, and only so much of any one holder's, means that a flood cannot keep the others waiting.
 //!
 //! It speaks only while the core's heartbeat is fresh. A pong, or even a refusal, tells a gateway that the node is
 //! alive, and the gateways of a frozen node must go elsewhere.
@@ -24,6 +24,10 @@ use crate::{Admitted, Path, path};
 
 /// Enough to take in what a pause has left, so that no note on a stream makes those datagrams seem lost.
 const DATAGRAM_READS_IN_AN_ITERATION: usize = 128;
+/// A read takes about as long as so many bytes of messages, even if it brings none.
+const BYTES_FOR_A_READ: usize = 512;
+/// And so does each piece that is decrypted, which may have a single byte.
+const BYTES_FOR_A_PIECE: usize = 32;
 /// How often connections are checked against their time limits.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
@@ -38,6 +42,7 @@ pub struct Sessions<S: Stream> {
     /// How many answers of this round are of each shard.
     answers: ShardCosts,
     was_serving: bool,
+    iteration: u64,
     next_sweep: Moment,
     buffer: Vec<u8>,
 }
@@ -56,6 +61,7 @@ impl<S: Stream> Sessions<S> {
             answers: ShardCosts::new(shared.config.grid),
             shared,
             was_serving: false,
+            iteration: 0,
             next_sweep: Moment::default(),
             buffer: vec![0; MAX_MESSAGE_BYTES],
         }
@@ -105,6 +111,7 @@ impl<S: Stream> Sessions<S> {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.connections.sweep(now);
+            self.connections.bound_memory(self.io_thread);
         }
         let has_more_bytes = self.shared.core_is_alive(now) && self.write_answers(now, socket);
         if has_more_bytes || has_more_datagrams {
@@ -148,12 +155,25 @@ impl<S: Stream> Sessions<S> {
                 arrived += 1;
             })
         });
+        self.iteration += 1;
+        let (mut place, mut first_passed_over) = (0, None);
         self.connections.visit_ready(|stream, connection| {
-            if stream.is_readable() && connection.takes_input() {
-                stream.read(&mut self.buffer, |bytes| connection.handle_bytes(bytes, &mut intake))?;
+            let has_input = stream.is_readable() && connection.takes_input();
+            if has_input && connection.holder().may_be_read(self.io_thread, self.iteration) {
+                let mut work = BYTES_FOR_A_READ;
+                let outcome = stream.read(&mut self.buffer, |bytes| {
+                    work += BYTES_FOR_A_PIECE + bytes.len();
+                    connection.handle_bytes(bytes, &mut intake)
+                });
+                connection.holder().count_read(self.io_thread, self.iteration, work);
+                outcome?;
+            } else if has_input {
+                first_passed_over.get_or_insert(place);
             }
+            place += 1;
             Ok(true)
         });
+        self.connections.begin_next_visit_at(first_passed_over.unwrap_or(0));
         self.shared.counters.add(&intake.tally);
         self.shared.counters.datagrams_dropped.add(arrived - intake.tally.datagrams);
         has_more
@@ -183,3 +203,6 @@ impl<S: Stream> Sessions<S> {
         self.connections.any_is_ready()
     }
 }
+
+#[cfg(test)]
+mod tests;

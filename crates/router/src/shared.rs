@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use types::histogram::{Histogram, SharedHistogram};
 use types::{AccountId, Moment, ShardId, ShardMap};
 
+use crate::holder::Holders;
 use crate::in_flight_limit::InFlightLimit;
 use crate::send_window::Traffic;
 use crate::{ConnectionLimits, MAX_CONNECTIONS_PER_THREAD, RouterConfig};
@@ -126,6 +127,9 @@ pub struct Shared {
     pub(crate) counters: Counters,
     /// By I/O thread, so that they do not contend for one for each message.
     pub(crate) latencies: Vec<SharedHistogram>,
+    pub(crate) holders: Holders,
+    /// The memory of the connections' buffers by I/O thread, as each last counted it.
+    pub(crate) buffer_bytes: Vec<Counter>,
     heartbeat: AtomicU64,
     period_micros: AtomicU64,
     is_serving: AtomicBool,
@@ -147,6 +151,8 @@ impl Shared {
                 .collect(),
             counters: Counters::default(),
             latencies: (0..config.threads).map(|_| SharedHistogram::default()).collect(),
+            holders: Holders::default(),
+            buffer_bytes: (0..config.threads).map(|_| Counter::default()).collect(),
             heartbeat: AtomicU64::new(0),
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),

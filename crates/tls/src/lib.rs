@@ -35,5 +35,5 @@ pub use frames::{
     Decrypted, Decryptor, ENVELOPE_BYTES, Encryptor, FrameKeys, GatewayKeys, Keyring, Rejection,
 };
 pub use identity::{Identity, Role};
-pub use peer::Peer;
+pub use peer::{Dismissal, Peer};
 pub use session::Session;

@@ -38,11 +38,13 @@ struct Standing {
 }
 
 /// Says whether a peer is dismissed, for as long as one of its sessions lasts, without counting as another.
-pub(crate) struct Dismissal(Arc<AtomicBool>);
+#[derive(Debug)]
+pub struct Dismissal(Arc<AtomicBool>);
 
 impl Dismissal {
+    /// As [`Peer::is_dismissed`].
     #[inline]
-    pub(crate) fn has_come(&self) -> bool {
+    pub fn has_come(&self) -> bool {
         self.0.load(Relaxed)
     }
 }
@@ -65,7 +67,8 @@ impl Peer {
         self.standing.is_dismissed.load(Relaxed)
     }
 
-    pub(crate) fn dismissal(&self) -> Dismissal {
+    /// For whoever watches a session that it does not own.
+    pub fn dismissal(&self) -> Dismissal {
         Dismissal(Arc::clone(&self.standing.is_dismissed))
     }
 }

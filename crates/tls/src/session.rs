@@ -174,8 +174,9 @@ impl Session {
         (!mem::replace(&mut self.has_given_keys, true)).then_some(side)
     }
 
+    /// Fails once the peer is dismissed, as sending and receiving do.
     #[inline]
-    fn check_standing(&self) -> Result<(), SessionError> {
+    pub fn check_standing(&self) -> Result<(), SessionError> {
         if self.peer().is_dismissed() { Err(SessionError::Dismissed) } else { Ok(()) }
     }
 }

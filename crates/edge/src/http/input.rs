@@ -24,7 +24,7 @@ use super::{Id, Key, Problem};
 use crate::caller::Caller;
 
 const KEY_HEADER: &str = "Idempotency-Key";
-const MAX_BODY_BYTES: usize = 512 << 10;
+pub(super) const MAX_BODY_BYTES: usize = 512 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl<S: Sync> FromRequestParts<S> for Caller {

@@ -9,6 +9,7 @@ mod cards;
 mod input;
 mod key;
 mod lookups;
+mod memory;
 mod openapi;
 mod operation;
 mod problem;
@@ -82,13 +83,15 @@ impl Server {
             if !may_be_from_a_page(request.headers(), is_secure) {
                 request.extensions_mut().insert(caller.clone());
             }
+            let needed = memory::needed_for(request.body());
             let response = self.0.call(request);
             async move {
-                let response = response.await;
-                if response.as_ref().is_ok_and(|response| MALFORMED.contains(&response.status())) {
+                let _reserved = caller.share().reserve(needed).await;
+                let response = response.await?;
+                if MALFORMED.contains(&response.status()) {
                     caller.count_malformed();
                 }
-                response
+                Ok(memory::count(response, caller.share()).await)
             }
         });
         carry_calls(stream, service, closing).await;

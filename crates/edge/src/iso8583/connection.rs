@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use client::{Decision, Outcome, Reply};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use types::{AccountId, Annotations, LinkedCard, UnixTime};
 
@@ -14,10 +15,15 @@ use super::{Action, Message, Step, Task, receive};
 use crate::caller::Caller;
 use crate::cards::find_card;
 use crate::closing::Closing;
+use crate::share::Charge;
 use crate::{Order, Stream};
 
 /// With this many responses owed, the connection is not read until one has left.
 const MAX_IN_FLIGHT: usize = 1_024;
+/// About what a response takes in memory, besides the fields that it repeats.
+const RESPONSE_BYTES: usize = 1_024;
+/// What a connection keeps of its buffers for later messages.
+const KEPT_BYTES: usize = 16 << 10;
 /// How long the rest of a message may take after its length. A wrong length would otherwise wait for ever.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller gets to take its last responses and hang up.
@@ -27,17 +33,19 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) async fn converse(stream: Stream, caller: Caller, closing: &Closing) {
     let (input, output) = tokio::io::split(stream);
     let (responses, ready) = channel(MAX_IN_FLIGHT);
-    let writer = tokio::spawn(write_responses(ready, output));
+    // In a set, the writer ends too if this is dropped.
+    let mut writer = JoinSet::new();
+    writer.spawn(write_responses(ready, output));
     let mut input = BufReader::new(input);
     _ = read_requests(&mut input, responses, &caller, closing).await;
-    _ = writer.await;
+    _ = writer.join_next().await;
     // Closing a socket with input unread resets it, which can destroy the responses that are still on their way.
     _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut input, &mut tokio::io::sink())).await;
 }
 
 async fn read_requests(
     mut input: impl AsyncRead + Unpin,
-    responses: Sender<Message>,
+    responses: Sender<(Message, Charge)>,
     caller: &Caller,
     closing: &Closing,
 ) -> io::Result<()> {
@@ -48,16 +56,16 @@ async fn read_requests(
             () = &mut is_closing => break,
             length = input.read_u16() => length?,
         };
+        let charge = caller.share().reserve(RESPONSE_BYTES + usize::from(length)).await;
+        let respond = move |response| _ = permit.send((response, charge));
         bytes.resize(length.into(), 0);
         timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await??;
         match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
-            Step::Ask(task, draft) => {
-                begin(task, caller, move |reply| _ = permit.send(draft.complete(&reply)))
-            }
-            Step::Respond(response) => _ = permit.send(response),
+            Step::Ask(task, draft) => begin(task, caller, move |reply| respond(draft.complete(&reply))),
+            Step::Respond(response) => respond(response),
             Step::Object(response) => {
                 caller.count_malformed();
-                permit.send(response);
+                respond(response);
             }
             Step::Ignore => {}
             Step::HangUp => {
@@ -65,6 +73,8 @@ async fn read_requests(
                 break;
             }
         }
+        bytes.clear();
+        bytes.shrink_to(KEPT_BYTES);
     }
     Ok(())
 }
@@ -101,15 +111,17 @@ async fn perform(task: &Task, caller: &Caller) -> Reply {
 }
 
 async fn write_responses(
-    mut ready: Receiver<Message>,
+    mut ready: Receiver<(Message, Charge)>,
     mut output: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let (mut responses, mut bytes) = (Vec::new(), Vec::new());
     while ready.recv_many(&mut responses, MAX_IN_FLIGHT).await > 0 {
-        bytes.clear();
-        responses.drain(..).for_each(|response| response.encode(&mut bytes));
+        responses.iter().for_each(|(response, _)| response.encode(&mut bytes));
         output.write_all(&bytes).await?;
         output.flush().await?;
+        responses.clear();
+        bytes.clear();
+        bytes.shrink_to(KEPT_BYTES);
     }
     output.shutdown().await
 }

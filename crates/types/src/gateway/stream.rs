@@ -12,6 +12,16 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    /// The memory that it takes.
+    pub fn capacity(&self) -> usize {
+        self.partial.capacity()
+    }
+
+    /// Gives back the memory that is not in use.
+    pub fn shrink(&mut self) {
+        self.partial.shrink_to_fit();
+    }
+
     /// Calls `each` for every message that `bytes` completes. After an error the stream is of no more use.
     pub fn receive<E: From<Malformed>>(
         &mut self,
@@ -119,6 +129,16 @@ impl Outbox {
         if self.bytes.is_empty() {
             self.bytes.shrink_to(Self::KEPT_BYTES);
         }
+    }
+
+    /// The memory that it takes.
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Gives back the memory that is not in use.
+    pub fn shrink(&mut self) {
+        self.bytes.shrink_to_fit();
     }
 
     fn begin(&mut self, message: u8) -> usize {

@@ -10,13 +10,21 @@ use super::{Closed, Message};
 /// How many closings can wait for their commands. Beyond that the newest stands for those just before it.
 const MAX_WAITING: usize = 64;
 
+/// About what it takes to keep a piece, besides its bytes.
+const PIECE_OVERHEAD_BYTES: usize = 64;
+/// The pieces behind a gap may take so many windows of memory. Only pieces that overlap many times, or that are far
+/// smaller than a command, take more. Those are dropped, as if they had been lost.
+const WINDOWS_OF_EARLY_PIECES: usize = 4;
+
 #[derive(Default)]
 pub struct Incoming {
     /// The bytes just before `received` that have not been delivered.
     ready: Vec<u8>,
     received: u64,
-    /// Pieces behind a gap, by offset. The window bounds them.
+    /// Pieces behind a gap, by offset.
     early: BTreeMap<u64, Vec<u8>>,
+    /// The memory that they take.
+    early_bytes: usize,
     /// How far the sender says it has sent.
     sent: u64,
     waiting: VecDeque<Closed>,
@@ -32,16 +40,20 @@ impl Incoming {
         self.ready.len()
     }
 
-    pub fn add(&mut self, offset: u64, bytes: &[u8]) {
+    pub fn add(&mut self, offset: u64, bytes: &[u8], window: usize) {
         if offset > self.received {
-            if bytes.len() > self.early.get(&offset).map_or(0, Vec::len) {
-                self.early.insert(offset, bytes.to_vec());
+            let has_space = self.early_bytes + memory_for(bytes) <= WINDOWS_OF_EARLY_PIECES * window;
+            if has_space && bytes.len() > self.early.get(&offset).map_or(0, Vec::len) {
+                self.early_bytes += memory_for(bytes);
+                self.early_bytes -=
+                    self.early.insert(offset, bytes.to_vec()).as_deref().map_or(0, memory_for);
             }
             return;
         }
         self.append(offset, bytes);
         while let Some(piece) = self.early.first_entry().filter(|piece| *piece.key() <= self.received) {
             let (offset, bytes) = piece.remove_entry();
+            self.early_bytes -= memory_for(&bytes);
             self.append(offset, &bytes);
         }
     }
@@ -87,5 +99,29 @@ impl Incoming {
             self.closed = self.closed.max(closed.slot);
         }
         Ok(self.closed)
+    }
+}
+
+fn memory_for(piece: &[u8]) -> usize {
+    piece.len() + PIECE_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_at_every_offset_take_little_more_than_the_window_and_the_stream_still_arrives() {
+        const WINDOW: usize = 64 << 10;
+        let (stream, mut incoming) =
+            (Vec::from_iter((0..WINDOW).map(|at| (at % 251) as u8)), Incoming::default());
+        for (offset, piece) in (0..).zip(stream.windows(1_000)).skip(1) {
+            incoming.add(offset, piece, WINDOW);
+        }
+        assert!(incoming.early.values().map(Vec::len).sum::<usize>() <= 4 * WINDOW);
+        for (offset, piece) in (0..).step_by(1_000).zip(stream.chunks(1_000)) {
+            incoming.add(offset, piece, WINDOW);
+        }
+        assert_eq!((incoming.ready, incoming.early_bytes), (stream, 0));
     }
 }

@@ -174,7 +174,7 @@ impl Link {
         if offset.saturating_add(bytes.len() as u64) > self.incoming.received() + self.window {
             return Err(Malformed("a piece lies beyond the window"));
         }
-        self.incoming.add(offset, bytes);
+        self.incoming.add(offset, bytes, self.window as usize);
         Ok(())
     }
 

@@ -1,0 +1,219 @@
+//! Divides an edge among the holders of certificates, so that none can shut the others out or use up its memory.
+//!
+//! A holder may have only so many times what is still free, as a router's connections may. So a lone holder gets most of
+//! the edge, and some is always left for the next, however many are greedy.
+//!
+//! That is not enough for requests. The cluster sees the whole edge as one gateway, and under overload refuses whichever
+//! of its requests come next. So once a modest holder's is refused, or waits long behind the others', the greedy are held to what it always takes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use tls::Identity;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+use types::Outcome;
+
+use crate::archived::MAX_LOOKUPS;
+
+/// What the client takes.
+const MAX_REQUESTS: usize = 65_536;
+/// The [cost](types::Request::cost) in flight after a modest holder has suffered. A router's quotas aim at a longer queue.
+const CROWDED_COST: usize = 4_096;
+/// That limit lasts for this long,
+const CROWDED_FOR: Duration = Duration::from_secs(10);
+/// and then until nobody has met it for this long.
+const CALM_FOR: Duration = Duration::from_secs(1);
+/// Longer than a failover takes.
+const LONG_LATENCY: Duration = Duration::from_millis(250);
+const TIMES_FREE: usize = 3;
+/// A holder with less than this cost in flight is never refused for being in a crowd.
+const ASSURED_COST: usize = 64;
+/// For what callers have sent, and for the responses that they have yet to take.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const LOOK_FOR_SPACE_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+struct Usage {
+    requests: AtomicUsize,
+    cost: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+/// What all holders have together.
+#[derive(Debug)]
+pub(crate) struct Shares {
+    usage: Usage,
+    holders: Mutex<BTreeMap<String, Weak<Share>>>,
+    started: Instant,
+    /// In milliseconds since then.
+    crowded_until: AtomicU64,
+}
+
+/// What one holder has, over all its connections. Without TLS all callers are one holder.
+#[derive(Debug)]
+pub(crate) struct Share {
+    all: Arc<Shares>,
+    usage: Usage,
+    /// Taken before a place among all of the archive's lookups.
+    pub lookups: Arc<Semaphore>,
+}
+
+/// A request in flight, or memory in use. It counts until this is dropped.
+#[derive(Debug)]
+pub(crate) struct Charge {
+    share: Arc<Share>,
+    requests: usize,
+    cost: usize,
+    bytes: usize,
+}
+
+impl Shares {
+    pub(crate) fn new() -> Arc<Self> {
+        let (usage, holders, crowded_until) = Default::default();
+        Arc::new(Self { usage, holders, started: Instant::now(), crowded_until })
+    }
+
+    pub(crate) fn of(self: &Arc<Self>, holder: &Identity) -> Arc<Share> {
+        let mut holders = self.holders.lock().expect("nothing panics while it holds the shares");
+        holders.get(&holder.dns_name()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lookups = Arc::new(Semaphore::new(MAX_LOOKUPS - MAX_LOOKUPS / 4));
+            let share = Arc::new(Share { all: Arc::clone(self), usage: Usage::default(), lookups });
+            holders.retain(|_, share| share.strong_count() > 0);
+            holders.insert(holder.dns_name(), Arc::downgrade(&share));
+            share
+        })
+    }
+
+    fn is_crowded(&self) -> bool {
+        (self.started.elapsed().as_millis() as u64) < self.crowded_until.load(Relaxed)
+    }
+
+    fn stay_crowded(&self, span: Duration) {
+        self.crowded_until.fetch_max((self.started.elapsed() + span).as_millis() as u64, Relaxed);
+    }
+}
+
+impl Share {
+    /// `None` if the holder has its whole share in flight.
+    pub(crate) fn admit(self: &Arc<Self>, cost: usize) -> Option<Charge> {
+        let (own, all) = (&self.usage, &self.all.usage);
+        let is_beyond = |own: &AtomicUsize, all: &AtomicUsize, limit: usize| {
+            own.load(Relaxed) >= TIMES_FREE * limit.saturating_sub(all.load(Relaxed))
+        };
+        let is_assured = own.cost.load(Relaxed) < ASSURED_COST;
+        if !is_assured && is_beyond(&own.cost, &all.cost, CROWDED_COST) && self.all.is_crowded() {
+            self.all.stay_crowded(CALM_FOR);
+            return None;
+        }
+        (!is_beyond(&own.requests, &all.requests, MAX_REQUESTS)).then(|| self.charge(1, cost, 0))
+    }
+
+    /// Waits until the holder may have so many more bytes in memory.
+    pub(crate) async fn reserve(self: &Arc<Self>, bytes: usize) -> Charge {
+        let free = || MAX_BUFFERED_BYTES.saturating_sub(self.all.usage.bytes.load(Relaxed));
+        while self.usage.bytes.load(Relaxed) + bytes > free() {
+            sleep(LOOK_FOR_SPACE_EVERY).await;
+        }
+        self.count_bytes(bytes)
+    }
+
+    /// Counts bytes that are in memory already.
+    pub(crate) fn count_bytes(self: &Arc<Self>, bytes: usize) -> Charge {
+        self.charge(0, 0, bytes)
+    }
+
+    fn charge(self: &Arc<Self>, requests: usize, cost: usize, bytes: usize) -> Charge {
+        let charge = Charge { share: Arc::clone(self), requests, cost, bytes };
+        charge.apply(AtomicUsize::fetch_add);
+        charge
+    }
+}
+
+impl Charge {
+    /// Learns how the request has ended.
+    pub(crate) fn note_end(&self, outcome: Outcome, latency: Duration) {
+        let Share { all, usage, .. } = &*self.share;
+        let has_suffered = outcome == Outcome::OVERLOADED || latency > LONG_LATENCY;
+        if has_suffered && usage.cost.load(Relaxed) <= all.usage.cost.load(Relaxed) / 4 {
+            all.stay_crowded(CROWDED_FOR);
+        }
+    }
+
+    fn apply(&self, change: impl Fn(&AtomicUsize, usize, Ordering) -> usize) {
+        for Usage { requests, cost, bytes } in [&self.share.usage, &self.share.all.usage] {
+            let amounts = [(requests, self.requests), (cost, self.cost), (bytes, self.bytes)];
+            for (counter, amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
+                change(counter, amount, Relaxed);
+            }
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.apply(AtomicUsize::fetch_sub);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use tls::Role;
+    use tokio::time::{advance, timeout};
+    use types::ClusterId;
+
+    use super::*;
+
+    fn share(shares: &Arc<Shares>, name: &str) -> Arc<Share> {
+        shares.of(&Identity::new(ClusterId(1), Role::Gateway, name).unwrap())
+    }
+
+    fn flood(shares: &Arc<Shares>, name: &str) -> Vec<Charge> {
+        iter::from_fn(|| share(shares, name).admit(1)).collect()
+    }
+
+    #[test]
+    fn greedy_holders_leave_some_requests_for_the_next_and_give_theirs_back() {
+        let shares = Shares::new();
+        let floods = ["a", "b", "c"].map(|name| flood(&shares, name));
+        assert_eq!(floods[0].len(), 49_152);
+        assert!(flood(&shares, "honest").len() > 500);
+        drop(floods);
+        assert_eq!(flood(&shares, "a").len(), 49_152);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn once_the_cluster_refuses_a_modest_holder_the_greedy_are_held_back_until_they_stop() {
+        let shares = Shares::new();
+        let greedy = flood(&shares, "greedy");
+        greedy[0].note_end(Outcome::OVERLOADED, Duration::ZERO);
+        assert!(!shares.is_crowded(), "it has only hurt itself");
+        share(&shares, "honest").admit(1).unwrap().note_end(Outcome::OVERLOADED, Duration::ZERO);
+        assert!(share(&shares, "honest").admit(1).is_some());
+        drop(greedy);
+        for _ in 0..30 {
+            assert_eq!(flood(&shares, "greedy").len(), 3_072);
+            advance(CALM_FOR * 2 / 3).await;
+        }
+        advance(CALM_FOR).await;
+        assert_eq!(flood(&shares, "greedy").len(), 49_152);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holder_that_takes_no_responses_waits_and_the_others_do_not() {
+        let (shares, mut unread) = (Shares::new(), Vec::new());
+        let (greedy, honest) = (share(&shares, "greedy"), share(&shares, "honest"));
+        while let Ok(charge) = timeout(Duration::from_secs(1), greedy.reserve(1 << 20)).await {
+            unread.push(charge);
+        }
+        assert_eq!(unread.len(), 128);
+        honest.reserve(1 << 20).await;
+        unread.clear();
+        greedy.reserve(1 << 20).await;
+    }
+}

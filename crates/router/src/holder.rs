@@ -1,0 +1,118 @@
+//! What the holder of a certificate has at this router, over all its connections.
+//!
+//! A holder chooses how many connections it opens. Whatever is shared out by connection alone is therefore its own to take.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, Weak};
+
+use types::ShardId;
+
+use crate::RouterConfig;
+
+/// How much of one holder's streams an I/O thread reads before it answers everybody. Whatever the bytes are, that
+/// takes a few milliseconds at most.
+const READ_BYTES_IN_AN_ITERATION: usize = 512 << 10;
+
+/// The holders that have connections, or requests in flight.
+#[derive(Debug, Default)]
+pub struct Holders {
+    by_identity: Mutex<BTreeMap<String, Weak<Holder>>>,
+    /// Each of them has a clone.
+    counter: Arc<()>,
+}
+
+#[derive(Debug)]
+pub struct Holder {
+    /// The name in its certificate.
+    pub name: Box<str>,
+    /// By I/O thread, so that they do not contend for each answer.
+    parts: Box<[Part]>,
+    _counted: Arc<()>,
+}
+
+/// Only one I/O thread changes it.
+#[derive(Debug)]
+#[repr(align(64))]
+struct Part {
+    /// The cost that the core has yet to answer, by shard.
+    in_flight: Box<[AtomicUsize]>,
+    /// What has been read in the thread's iteration with the number `read_in`.
+    read: AtomicUsize,
+    read_in: AtomicU64,
+}
+
+impl Holders {
+    pub fn enter(&self, identity: String, name: &str, config: &RouterConfig) -> Arc<Holder> {
+        let mut by_identity = self.by_identity.lock().expect("nothing panics while it holds the holders");
+        by_identity.get(&identity).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let part = |_| Part {
+                in_flight: config.grid.shard_ids().map(|_| AtomicUsize::new(0)).collect(),
+                read: AtomicUsize::new(0),
+                read_in: AtomicU64::new(0),
+            };
+            let parts = (0..config.threads).map(part).collect();
+            let holder = Arc::new(Holder { name: name.into(), parts, _counted: Arc::clone(&self.counter) });
+            if by_identity.len() > 2 * self.count() {
+                by_identity.retain(|_, holder| holder.strong_count() > 0);
+            }
+            by_identity.insert(identity, Arc::downgrade(&holder));
+            holder
+        })
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        Arc::strong_count(&self.counter) - 1
+    }
+}
+
+impl Holder {
+    /// Those that have ended count until their requests are answered.
+    #[inline]
+    pub fn connections(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self)
+    }
+
+    #[inline]
+    pub fn in_flight(&self, shard: ShardId) -> usize {
+        self.parts.iter().map(|part| part.in_flight[shard.index()].load(Relaxed)).sum()
+    }
+
+    #[inline]
+    pub fn count_request(&self, io_thread: u8, shard: ShardId, cost: u32) {
+        let in_flight = &self.part(io_thread).in_flight[shard.index()];
+        in_flight.store(in_flight.load(Relaxed) + cost as usize, Relaxed);
+    }
+
+    #[inline]
+    pub fn count_answer(&self, io_thread: u8, shard: ShardId, cost: u32) {
+        let in_flight = &self.part(io_thread).in_flight[shard.index()];
+        in_flight.store(in_flight.load(Relaxed) - cost as usize, Relaxed);
+    }
+
+    #[inline]
+    pub fn may_be_read(&self, io_thread: u8, iteration: u64) -> bool {
+        self.part(io_thread).read_during(iteration) < READ_BYTES_IN_AN_ITERATION
+    }
+
+    #[inline]
+    pub fn count_read(&self, io_thread: u8, iteration: u64, bytes: usize) {
+        let part = self.part(io_thread);
+        part.read.store(part.read_during(iteration) + bytes, Relaxed);
+        part.read_in.store(iteration, Relaxed);
+    }
+
+    #[inline]
+    fn part(&self, io_thread: u8) -> &Part {
+        &self.parts[usize::from(io_thread)]
+    }
+}
+
+impl Part {
+    #[inline]
+    fn read_during(&self, iteration: u64) -> usize {
+        if self.read_in.load(Relaxed) == iteration { self.read.load(Relaxed) } else { 0 }
+    }
+}
