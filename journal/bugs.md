@@ -569,7 +569,7 @@ caller's thread, so the gateway's own thread first needed them when it dialled a
 
 With one node dead, and a preloaded library that makes `exit` last 400 ms, a program that connects and exits aborted 20 times of 20.
 The gateway's thread now makes the first handshake itself, and it aborted in none of 20. No test holds this. A node or an edge could
-in principle end the same way, if one of its threads shook hands for the first time just as it stopped; that has not been seen.
+in principle end the same way, if one of its threads shook hands for the first time just as it stopped; that has not been seen, and is [now prevented](bugs/abort-at-exit.md).
 
 ## A test needed a package that nothing had fetched yet
 

@@ -102,7 +102,7 @@ enum Command {
     Completions(completions::Args),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let matches = help::grouped(Command::command()).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let (format, outcome) = match log::Format::chosen() {
@@ -113,10 +113,10 @@ fn main() -> ExitCode {
         }
         Err(error) => (log::Format::Text, Err(error)),
     };
-    outcome.unwrap_or_else(|error| {
+    stop::exit(outcome.unwrap_or_else(|error| {
         format.last_words(&error);
         ExitCode::FAILURE
-    })
+    }))
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -1,5 +1,7 @@
-//! Ctrl-C and SIGTERM, for commands that have something to clean up.
+//! How the process ends: Ctrl-C and SIGTERM, for commands that have something to clean up, and the exit itself.
 
+use std::io::Write;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -48,4 +50,12 @@ impl Stop {
     pub fn is_asked(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
+}
+
+/// Ends the process without running the C libraries' destructors. That of AWS-LC makes it abort if another thread then
+/// shakes hands for its first time, and a script would take that for a failure of what has just succeeded.
+pub fn exit(code: ExitCode) -> ! {
+    _ = io::stdout().flush();
+    let number = (0..=u8::MAX).find(|&number| ExitCode::from(number) == code);
+    signal_hook::low_level::exit(number.expect("an exit code is one byte").into())
 }

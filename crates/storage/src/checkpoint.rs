@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use ledger::{Image, PartKey};
 use serde::{Deserialize, Serialize};
 use types::{Epoch, Point};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Names a part by its contents, so that a part checks itself and equal parts share one file.
+///
+/// An issuer chooses the bytes of profiles, so the hash is cryptographic. Two parts with one name would lose one of them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartId {
     hash: [u8; 16],
@@ -18,6 +21,12 @@ pub struct PartId {
 impl PartId {
     /// The ID of a part with these contents.
     pub fn of(bytes: &[u8]) -> Self {
+        let hash = *digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        Self { hash, bytes: bytes.len() as u64 }
+    }
+
+    /// The ID that such a part has in an earlier backup. It shows damage, but anybody can make two that are equal.
+    pub fn in_earlier_formats(bytes: &[u8]) -> Self {
         Self { hash: xxh3_128(bytes).to_be_bytes(), bytes: bytes.len() as u64 }
     }
 
@@ -98,5 +107,25 @@ impl Checkpoint {
     /// The length of all its parts.
     pub fn bytes(&self) -> u64 {
         self.parts.iter().fold(0, |sum, part| sum.saturating_add(part.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_that_were_made_to_collide_in_a_checksum_have_different_names() {
+        // XXH3 adds up each lane's words, and the products of their halves once they are mixed with a public constant. A
+        // half that equals the constant makes its product zero, and two such words can then trade any amount.
+        let part = |first: u8, second: u8| {
+            let mut bytes = vec![0; 1_024];
+            bytes[..5].copy_from_slice(&[0xb8, 0xfe, 0x6c, 0x39, first]);
+            bytes[64..69].copy_from_slice(&[0x7c, 0x01, 0x81, 0x2c, second]);
+            bytes
+        };
+        let (one, other) = (part(1, 9), part(9, 1));
+        assert_eq!(PartId::in_earlier_formats(&one), PartId::in_earlier_formats(&other));
+        assert_ne!(PartId::of(&one), PartId::of(&other));
     }
 }

@@ -42,7 +42,7 @@ pub(crate) fn read_all(
 
 fn read(place: &Place, name: &str, id: PartId) -> Result<Bytes, BackupError> {
     match place.read(name)? {
-        Some(bytes) if PartId::of(&bytes) == id => Ok(bytes),
+        Some(bytes) if PartId::in_earlier_formats(&bytes) == id || PartId::of(&bytes) == id => Ok(bytes),
         Some(_) => Err(BackupError::Damaged(format!("{name} has been altered"))),
         None => Err(BackupError::Damaged(format!("{name} is missing"))),
     }

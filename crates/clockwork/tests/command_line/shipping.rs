@@ -131,3 +131,13 @@ fn bash_completes_commands_options_and_values() {
         clockwork(Path::new("/"), &format!("completions {shell}")).exits(0).says("accept-loss");
     }
 }
+
+/// AWS-LC's would abort a process in which another thread was just beginning its first handshake.
+#[test]
+fn no_librarys_destructor_runs_at_exit() {
+    // The C library's loader reports each one that it calls.
+    let output =
+        Command::new(BINARY).args(["completions", "bash"]).env("LD_DEBUG", "files").output().unwrap();
+    assert!(output.status.success() && output.stdout.ends_with(b"\n"));
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("calling fini"));
+}

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -55,7 +55,8 @@ impl FileDisk {
         for directory in [FEED, PARTS, SCRATCH] {
             create_directory(&root.join(directory)).map_err(|cause| failed("create", cause))?;
         }
-        let lock = File::create(root.join("lock")).map_err(|cause| failed("lock", cause))?;
+        let lock =
+            private_file().create(true).open(root.join("lock")).map_err(|cause| failed("lock", cause))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { lock: Some(lock), ..Self::read_only(root) }),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked { folder }),
@@ -109,6 +110,13 @@ impl FileDisk {
     }
 }
 
+/// The files hold balances and the hash key, and a folder that the operator has made may be open to everybody.
+fn private_file() -> fs::OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
 /// Makes a private directory, and any missing parents, so that a power cut cannot take them away again.
 fn create_directory(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
@@ -131,7 +139,7 @@ impl Disk for FileDisk {
 
     fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<OpenFile> {
         self.device.faults.before_write()?;
-        let file = File::create_new(self.root.join(name))?;
+        let file = private_file().create_new(true).open(self.root.join(name))?;
         match self.reserves_space.then(|| rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes)) {
             // No space is wanted yet, the file system cannot set it aside, or there is none to set aside.
             None | Some(Err(Errno::OPNOTSUPP | Errno::INVAL)) => file.set_len(bytes)?,

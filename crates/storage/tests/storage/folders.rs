@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "a hung sync needs a second thread")]
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use ledger::Memory;
@@ -66,6 +67,15 @@ fn a_real_folder_has_one_user_at_a_time() {
     assert!(matches!(FileDisk::open(folder.path()), Err(StoreError::Locked { .. })));
     drop(first);
     FileDisk::open(folder.path()).unwrap();
+}
+
+#[test]
+fn what_is_in_a_real_folder_is_for_its_owner_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let _rig = Rig::install(FileDisk::open(folder.path()).unwrap(), LOG_BYTES);
+    for entry in std::fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+        assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o077, 0, "{entry:?}");
+    }
 }
 
 #[test]
