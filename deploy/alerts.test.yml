@@ -245,6 +245,28 @@ tests:
               summary: "No spare stands by for shard 0, so the next failure stops it"
               runbook: docs/runbook.md#clockworknospareleft
 
+  - name: fires for a spare that only one of the replicas that serve can hear
+    interval: 15s
+    input_series:
+      - series: clockwork_spares{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_ready{job="clockwork", instance="b"}
+        values: 1x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="a", shard="0"}
+        values: 0x80
+      - series: clockwork_shard_standbys{job="clockwork", instance="b", shard="0"}
+        values: 1x80
+    alert_rule_test:
+      - alertname: ClockworkNoSpareLeft
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, shard: "0", severity: critical }
+            exp_annotations:
+              summary: "No spare stands by for shard 0, so the next failure stops it"
+              runbook: docs/runbook.md#clockworknospareleft
+
   - name: fires for a witness that is nearly full
     interval: 15s
     input_series:

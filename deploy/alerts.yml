@@ -95,7 +95,10 @@ groups:
           runbook: docs/runbook.md#clockworkreplicalost
 
       - alert: ClockworkNoSpareLeft
-        expr: max by (job, shard) (clockwork_shard_standbys) == 0 and on (job) max by (job) (clockwork_spares) > 0
+        expr: >
+          (min by (job, shard) (clockwork_shard_standbys and on (job, instance) clockwork_ready == 1)
+            or max by (job, shard) (clockwork_shard_standbys)) == 0
+          and on (job) max by (job) (clockwork_spares) > 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -1,8 +1,10 @@
 //! Which processes of a cluster share a machine, and so fail together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::IpAddr;
 
+use clap::ValueEnum;
 use config::{Address, Cluster, NodeConfig};
 use types::{NodeId, NodeSet, ShardId};
 
@@ -10,6 +12,44 @@ use crate::survey::survey;
 
 /// The most processes that a warning names, and the most shards that get a warning each.
 const MOST_NAMED: usize = 8;
+
+/// A way in which a layout falls short of going on through any f failures, where f is the number of replicas less one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weakness {
+    /// Losing f machines can take the arbiter and a replica together, which stops payments
+    StopsWithArbiter,
+    /// Losing f machines can leave a shard without the spares to go on
+    StopsWithoutSpares,
+    /// Replicas of one shard are on one machine, so losing f machines can lose the shard
+    ReplicasShareMachine,
+    /// Losing f machines can take every router
+    StopsWithoutRouters,
+}
+
+impl fmt::Display for Weakness {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
+
+impl Weakness {
+    /// What is wrong, and how to put it right.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::StopsWithArbiter => {
+                "the arbiter and a replica can fail together, so keep it off the replicas' machines, and for more than two \
+                 replicas use --etcd"
+            }
+            Self::StopsWithoutSpares => {
+                "a shard has too few spares on machines of their own, so give it one fewer than its replicas (--spares)"
+            }
+            Self::ReplicasShareMachine => "replicas of one shard share a machine, so move them apart",
+            Self::StopsWithoutRouters => {
+                "the routers are on too few machines, so put them on as many as there are replicas"
+            }
+        }
+    }
+}
 
 pub struct Placement<'a> {
     cluster: &'a Cluster,
@@ -74,6 +114,61 @@ impl<'a> Placement<'a> {
         warnings
     }
 
+    /// Where the layout does not keep what its number of replicas promises.
+    pub fn weaknesses(&self) -> Vec<Weakness> {
+        let grid = self.cluster.grid;
+        let failures = usize::from(grid.replicas) - 1;
+        let any_shard = |test: &dyn Fn(ShardId) -> bool| grid.shard_ids().any(test);
+        let is_shared = |shard| self.count_machines(grid.replicas_of(shard)) <= failures;
+        let found = [
+            (Weakness::StopsWithArbiter, any_shard(&|it| self.machines_to_stop_failover(it) <= failures)),
+            (
+                Weakness::StopsWithoutSpares,
+                any_shard(&|it| !is_shared(it) && self.machines_to_spare(it) < failures),
+            ),
+            (Weakness::ReplicasShareMachine, any_shard(&is_shared)),
+            (Weakness::StopsWithoutRouters, (1..=failures).contains(&self.router_machines.len())),
+        ];
+        found.into_iter().filter_map(|(weakness, applies)| applies.then_some(weakness)).collect()
+    }
+
+    /// The fewest machines whose loss takes both the arbiter and one of the shard's replicas.
+    fn machines_to_stop_failover(&self, shard: ShardId) -> usize {
+        let Cluster { arbiter, grid, .. } = self.cluster;
+        let members: Vec<_> = arbiter.addresses().into_iter().map(|it| self.machine_at(it)).collect();
+        let with = |first: &String| {
+            let others: BTreeSet<_> = members.iter().filter(|&it| it != first).collect();
+            let mut sizes: Vec<_> =
+                others.iter().map(|&other| members.iter().filter(|&it| it == other).count()).collect();
+            sizes.sort_unstable();
+            // The largest go first, until no majority is left.
+            let left = |kept: usize| sizes[..kept].iter().sum::<usize>();
+            let kept = (0..=sizes.len()).rev().find(|&kept| 2 * left(kept) <= members.len()).unwrap_or(0);
+            1 + sizes.len() - kept
+        };
+        grid.replicas_of(shard)
+            .iter()
+            .map(|node| with(&self.machines[&node]))
+            .min()
+            .expect("a shard has a replica")
+    }
+
+    /// The machine of a host, by the name that the processes there give it.
+    fn machine_at(&self, address: &Address) -> String {
+        let named = self.cluster.processes().filter(|it| it.frames.host() == address.host());
+        named.filter_map(|it| it.machine.clone()).next().unwrap_or_else(|| machine(address))
+    }
+
+    /// Whether some shard has no spare that could take the place of whichever replica it loses.
+    fn lacks_spare_with_room(&self) -> bool {
+        let grid = self.cluster.grid;
+        grid.shard_ids().any(|shard| {
+            let (replicas, spares) = (grid.replicas_of(shard), grid.spares_of(shard));
+            let with_room = spares.filter(|spare| !self.cluster.node(spare).is_witness_only);
+            self.count_machines(replicas | with_room) == self.count_machines(replicas)
+        })
+    }
+
     /// A few sentences on the failures that cost no answer, and on those through which payments go on.
     pub fn what_it_survives(&self) -> String {
         let Cluster { grid, settings, .. } = self.cluster;
@@ -93,7 +188,13 @@ impl<'a> Placement<'a> {
             [] => "They go on without any one zone.".to_owned(),
             zones => format!("They stop if zone {} is lost.", zones.join(" or ")),
         };
-        format!("{durability}\n{service}. {zones}")
+        let replacement = if grid.spares > 0 && self.lacks_spare_with_room() {
+            "\nNo spare can hold a replica. You must replace a lost one by hand before its witness's log is full, or its shard \
+             refuses payments."
+        } else {
+            ""
+        };
+        format!("{durability}\n{service}. {zones}{replacement}")
     }
 
     fn count_machines(&self, processes: NodeSet) -> usize {
@@ -175,7 +276,7 @@ impl<'a> Placement<'a> {
     }
 }
 
-fn any_machines(count: usize) -> String {
+pub fn any_machines(count: usize) -> String {
     if count == 1 { "any one machine".into() } else { format!("any {count} machines") }
 }
 

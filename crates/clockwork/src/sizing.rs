@@ -14,8 +14,7 @@ use crate::output::{count, size};
 const IDEMPOTENCY_ENTRY_BYTES: f64 = 44.0;
 const LOGGED_BYTES: f64 = 40.0;
 
-/// What a witness is given for each command. Its log takes about 21 bytes, and the rest is for the time that a replica
-/// takes to read its own disk after a restart.
+/// What a witness is given for each command. Its log takes about 21 bytes, and it counts as full well before it is.
 const WITNESSED_BYTES: f64 = 32.0;
 /// When a whole replica set is lost, a spare stands in for about this many shards.
 const SHARDS_FOR_A_SPARE: u16 = 4;
@@ -116,6 +115,8 @@ pub struct Spread {
     /// The most shards for which one process keeps a witness's log, beside that too. Without spares it is 0.
     pub witnessed_shards: u64,
     pub replace_after: Duration,
+    /// How fast a joiner copies, if the operator has chosen that.
+    pub copy_bytes_per_s: Option<u64>,
     pub slot: Duration,
 }
 
@@ -135,6 +136,8 @@ impl Spread {
             feed_bytes: overrides.iter().any(|it| it.sets("feed_bytes")).then_some(cluster.tuning.feed_bytes),
             disk_budget: cluster.disk_budget.filter(|_| overrides.iter().any(|it| it.sets("disk_budget"))),
             witnessed_shards: 0,
+            copy_bytes_per_s: (overrides.iter().any(|it| it.sets("copy_bytes_per_s")))
+                .then_some(cluster.tuning.copy_bytes_per_s),
             slot: cluster.settings.slot(),
             replace_after: Duration::from_millis(cluster.tuning.replace_after_millis.into()),
         }
@@ -159,8 +162,7 @@ pub struct Budgets {
 
 impl Budgets {
     pub fn copy_bytes_per_s(self) -> Size {
-        let needed = (self.account_memory.0 + self.id_memory.0) / COPY_TIME.as_secs();
-        Size(needed.max(LEAST_COPIED_PER_S) / MIB * MIB)
+        usual_copy_rate(self.account_memory.0 + self.id_memory.0)
     }
 
     pub fn overrides(self) -> [Override; 4] {
@@ -188,6 +190,16 @@ impl Demand {
         })
     }
 
+    /// If a larger disk would save shards: the fewest that it can, and the disk that they take.
+    pub fn with_more_disk(&self, replicas: u8, like: Spread) -> Option<(u16, ByteSize)> {
+        const STEP: u64 = 8 * GIB;
+        const MOST_STEPS: u64 = 128;
+        let shards = |disk| Self { disk: ByteSize(disk), ..*self }.fewest_shards(replicas, like).ok();
+        let fewest = shards(MOST_STEPS * STEP).filter(|&fewest| Some(fewest) < shards(self.disk.0))?;
+        let disk = (1..=MOST_STEPS).map(|steps| steps * STEP).find(|&disk| shards(disk) == Some(fewest))?;
+        Some((fewest, ByteSize(disk)))
+    }
+
     /// How many routers carry the requests and the gateways' messages: equally many near each replica set, and at
     /// least two, so that every gateway has a standby.
     pub fn routers(&self, replicas: u8) -> u64 {
@@ -207,12 +219,7 @@ impl Demand {
 
     /// Each node's budgets, unless they do not fit its machine.
     pub fn budgets(&self, spread: Spread) -> anyhow::Result<Budgets> {
-        let accounts = self.account_bytes() / f64::from(spread.shards);
-        let rate = self.busiest_rate(spread.shards);
-        let ids = rate * spread.retry_window.as_secs_f64() * IDEMPOTENCY_ENTRY_BYTES;
-        let [account_memory, id_memory] =
-            [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64));
-
+        let (rate, [account_memory, id_memory]) = (self.busiest_rate(spread.shards), self.memory(spread));
         let for_a_node =
             |machine: ByteSize, share| whole(machine.0 as f64 * share / spread.nodes_on_a_machine as f64);
         let (needed, memory) =
@@ -244,17 +251,37 @@ impl Demand {
         })
     }
 
+    /// Each node's `account_memory` and `id_memory`.
+    fn memory(&self, spread: Spread) -> [Size; 2] {
+        let accounts = self.account_bytes() / f64::from(spread.shards);
+        let ids =
+            self.busiest_rate(spread.shards) * spread.retry_window.as_secs_f64() * IDEMPOTENCY_ENTRY_BYTES;
+        [accounts, ids].map(|need| whole(need * HEADROOM + LEAST_BUDGET as f64))
+    }
+
     /// How far back the feed of `cluster` reaches at the peak.
     pub fn reach_of_feed(&self, cluster: &Cluster) -> Duration {
         let per_s = self.busiest_rate(cluster.grid.shards) * FEED_BYTES_FOR_A_CHANGE + FEED_HEADERS_PER_S;
         Duration::from_secs((cluster.tuning.feed_bytes as f64 / per_s) as u64)
     }
 
-    /// A witness's log for one shard, which must last until an absent replica is given up.
+    /// A witness's log for one shard, which must last until an absent replica has been replaced.
     pub fn witness_bytes(&self, spread: Spread) -> Size {
-        let commands = self.busiest_rate(spread.shards) * spread.replace_after.as_secs_f64();
-        let padding = config::witness_padding(spread.slot, spread.replace_after);
+        let state = self.memory(spread).iter().fold(0, |sum: u64, it| sum.saturating_add(it.0));
+        let copy_rate = spread.copy_bytes_per_s.unwrap_or(usual_copy_rate(state).0);
+        let absence = time_to_replace(spread.replace_after, state, copy_rate);
+        let commands = self.busiest_rate(spread.shards) * absence.as_secs_f64();
+        let padding = config::witness_padding(spread.slot, absence);
         whole(commands * WITNESSED_BYTES + padding.0.max(LEAST_BUDGET) as f64)
+    }
+
+    /// A warning if the operator's own `witness_bytes` would not last so long.
+    pub fn lack_of_witness_log(&self, cluster: &Cluster, spread: Spread) -> Option<String> {
+        let (log, wanted) = (cluster.tuning.witness_bytes, self.witness_bytes(spread).0);
+        (cluster.grid.spares > 0 && log < wanted).then(|| {
+            let [log, wanted] = [log, wanted].map(size);
+            format!("a witness has {log} and should have {wanted}, so replacing a replica at the peak may stop its shard")
+        })
     }
 
     fn least_log(&self, shards: u16) -> Size {
@@ -306,6 +333,25 @@ impl Demand {
     }
 }
 
+fn usual_copy_rate(state_bytes: u64) -> Size {
+    Size((state_bytes / COPY_TIME.as_secs()).max(LEAST_COPIED_PER_S) / MIB * MIB)
+}
+
+/// The wait, the copy, and half as long as the copy to load it and catch up. A retired replica's disk counts all that time.
+fn time_to_replace(replace_after: Duration, state_bytes: u64, copy_bytes_per_s: u64) -> Duration {
+    replace_after
+        .saturating_add(Duration::from_secs((state_bytes / copy_bytes_per_s / 2).saturating_mul(3) + 3))
+}
+
+/// A witness's log where the load is not known. It has the pages for every slot until a replica has been replaced, and for the
+/// commands as much as the replicas' logs, which must outlast the copy too, and as much again for the wait.
+pub fn witness_bytes_for_any_load(Cluster { settings, tuning, budgets, .. }: &Cluster) -> Size {
+    let replace_after = Duration::from_millis(tuning.replace_after_millis.into());
+    let state = budgets.account_memory + budgets.id_memory;
+    let absence = time_to_replace(replace_after, state, tuning.copy_bytes_per_s);
+    Size((2 * tuning.log_bytes + config::witness_padding(settings.slot(), absence).0).min(bytesize::TIB))
+}
+
 fn whole(bytes: f64) -> Size {
     Size(bytes as u64 / MIB * MIB)
 }
@@ -323,6 +369,7 @@ mod tests {
         disk_budget: None,
         witnessed_shards: 0,
         replace_after: Duration::from_secs(60),
+        copy_bytes_per_s: None,
         slot: Duration::from_millis(1),
     };
     const KESTREL: Demand = Demand {
@@ -367,9 +414,21 @@ mod tests {
     fn the_witnesses_logs_come_out_of_every_disk() {
         assert_eq!([(2, 1), (3, 1), (2, 8), (3, 512)].map(|(r, p)| spares_for(r, p)), [1, 2, 2, 64]);
         let with_spares = USUAL.with_grid(Grid { spares: 2, ..Grid::new(2, 8) });
-        let large = Demand { disk: ByteSize::gib(64), ..KESTREL };
+        let large = Demand { disk: ByteSize::gib(128), ..KESTREL };
         let [without, with] = [USUAL, with_spares].map(|spread| large.budgets(spread).unwrap().disk_budget.0);
         assert_eq!(without - with, 8 * large.witness_bytes(USUAL).0);
+    }
+
+    #[test]
+    fn a_witness_outlasts_the_wait_and_the_copy_at_the_peak() {
+        for copy_bytes_per_s in [None, Some(10 * MIB)] {
+            let spread = Spread { copy_bytes_per_s, ..USUAL };
+            let budgets = KESTREL.budgets(spread).unwrap();
+            let rate = copy_bytes_per_s.unwrap_or(budgets.copy_bytes_per_s().0);
+            let seconds = 60 + (budgets.account_memory.0 + budgets.id_memory.0) / rate;
+            let logged = seconds as f64 * (KESTREL.busiest_rate(8) * 21.0 + 1_000.0 * 4_096.0);
+            assert!(KESTREL.witness_bytes(spread).0 as f64 * 0.85 > logged);
+        }
     }
 
     #[test]

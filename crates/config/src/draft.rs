@@ -102,6 +102,25 @@ impl Draft {
         self
     }
 
+    /// Gives the process the `machine` and the `zone` that `neighbour` has in the file, and none that it has not.
+    #[must_use]
+    pub fn with_place_like(mut self, name: &str, neighbour: Option<&str>) -> Self {
+        for key in ["machine", "zone"] {
+            let theirs = neighbour.and_then(|neighbour| self.table_mut(neighbour)?.get(key).cloned());
+            let Some(table) = self.table_mut(name) else { break };
+            match theirs {
+                Some(value) => table.insert(key.to_owned(), value),
+                None => table.remove(key),
+            };
+        }
+        self
+    }
+
+    fn table_mut(&mut self, name: &str) -> Option<&mut Table> {
+        let path = table_of(name);
+        path.split('.').try_fold(&mut self.keys, |table, key| table.get_mut(key)?.as_table_mut())
+    }
+
     /// Gives the node the `data_dir` that `model` has, if any, with its own name in place of that one's.
     #[must_use]
     pub fn with_folder_like(mut self, name: &str, model: &str) -> Self {

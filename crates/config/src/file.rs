@@ -96,8 +96,8 @@ keys! {
     "Followed by running processes, as the nodes' addresses are" {
         /// The replicas of each shard. To survive f failures, have f + 1. `clockwork replica` changes it.
         replicas: u8 = 2,
-        /// Every answer is synced on this many machines, replicas and witnesses alike, or else refused. With spares it is
-        /// `replicas` by default. Without any you must choose: at 1, a lone survivor answers from one disk.
+        /// Every answer is synced on this many machines, replicas and witnesses alike, or else refused. It is `replicas`, and
+        /// may be less only in a test cluster. A cluster with no spare must set it, as it refuses while any replica is away.
         min_copies: Option<u8> = None,
     }
     "Read when a node starts" {
@@ -112,7 +112,7 @@ keys! {
         /// When a replica has been away for this long, a spare copies its shard and takes its place.
         replace_after_millis: u32 = Tuning::default().replace_after_millis,
         /// A spare's disk for each shard that it may stand in for, besides disk_budget. Allow 6 KiB for each
-        /// slot and 32 bytes for each request in replace_after_millis. By default those slots' share, and as much as the log.
+        /// slot and 32 bytes for each request, in replace_after_millis and the copy of a replica that follows. `init` works that out.
         witness_bytes: Option<Size> = None,
         /// Whether a witness also stands in for a replica that is heard, but keeps holding up its shard.
         evict_slow_replicas: bool = Tuning::default().evict_slow_replicas,
@@ -155,7 +155,8 @@ keys! {
         touch_id_memory: bool = true,
         /// Threads that talk to gateways. By default chosen from the number of cores.
         router_threads: Option<usize> = None,
-        /// Whether `clockwork fault` and the nodes' `faults` tables may be used. Leave it off in production.
+        /// Whether this is a test cluster, which may use `clockwork fault`, the nodes' `faults` tables, and settings that risk
+        /// acknowledged answers. Leave it off in production.
         allow_faults: bool = false,
         /// Whether the disk of a replica that is silent for replace_after_millis stops counting, although no spare has
         /// replaced it. One more failure then loses acknowledged payments. It needs allow_faults.

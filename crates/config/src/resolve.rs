@@ -54,7 +54,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
     let each = |processes: NodeSet| {
         processes.iter().map(|id| node(file, grid, id, folder, &arbiter.zone)).collect::<Result<_, _>>()
     };
-    let cluster = Cluster {
+    let mut cluster = Cluster {
         file: Some(path.into()),
         id,
         grid,
@@ -89,8 +89,10 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
         allow_faults: file.testing.allow_faults,
         fault_seed: file.testing.fault_seed,
     };
+    name_machines(&mut cluster)?;
     check_nothing_is_shared(&cluster)?;
     check_witness_bytes(&cluster)?;
+    check_no_answer_is_risked(&cluster)?;
     Ok(cluster)
 }
 
@@ -244,15 +246,28 @@ fn settings(file: &File, grid: Grid, log_bytes: u64) -> Result<Settings, Mistake
     })
 }
 
-/// Without a spare, a crash leaves a shard one machine short. Whether it then refuses or risks answers is not ours to choose.
+/// Without a spare, a crash leaves a shard one machine short, and the operator must know that it then refuses.
 fn min_copies(file: &File, grid: Grid) -> Result<u8, Mistake> {
     let replicas = grid.replicas;
     require!(
         file.min_copies.is_some() || grid.spares > 0 || replicas == 1,
-        "this cluster has no spare to stand in for a replica that fails; add one (`init --spares`), or else set min_copies = 1 to let a lone \
-         survivor answer from one disk, or min_copies = {replicas} to refuse requests until every replica is back"
+        "this cluster has no spare to stand in for a replica that fails; add one (`init --spares`), or else set \
+         min_copies = {replicas} to refuse requests until every replica is back"
     );
     within("min_copies", file.min_copies.unwrap_or(replicas), 1..=replicas)
+}
+
+/// Only a test may answer from fewer disks, since nothing can tell afterward that such a disk has gone back in time.
+fn check_no_answer_is_risked(cluster: &Cluster) -> Result<(), Mistake> {
+    let (min_copies, replicas) = (cluster.settings.min_copies, cluster.grid.replicas);
+    require!(
+        min_copies == replicas || cluster.allow_faults,
+        "min_copies is {min_copies}, below the {replicas} replicas, so a pause and one bad disk could lose acknowledged answers; \
+         only a test cluster (allow_faults = true) may have that. For a new cluster, remove min_copies and add spares. To leave \
+         one that has run without loss, stop its gateways, take a backup (with the release that it runs, or with allow_faults = true \
+         in [testing] meanwhile), and restore that into a new cluster with spares"
+    );
+    Ok(())
 }
 
 /// An entry may take an eighth of a witness's log, as it may of a replica's.
@@ -327,6 +342,29 @@ fn node(
         faults,
         name,
     })
+}
+
+/// Gives every process the `machine` that any on its host has, or two on one host would count as two copies. On loopback
+/// each process stands in for a machine of its own choice.
+fn name_machines(cluster: &mut Cluster) -> Result<(), Mistake> {
+    let mut named = BTreeMap::new();
+    for NodeConfig { name, frames, machine, .. } in cluster.processes().filter(|it| !it.frames.is_loopback())
+    {
+        let Some(machine) = machine else { continue };
+        let (first, theirs) =
+            named.entry(frames.host().to_owned()).or_insert((name.clone(), machine.clone()));
+        require!(
+            theirs == machine,
+            "{first} and {name} are both on {}, but on the machines `{theirs}` and `{machine}`; give them the same `machine`",
+            frames.host()
+        );
+    }
+    for process in cluster.nodes.iter_mut().chain(&mut cluster.routers).chain(&mut cluster.spares) {
+        if let Some((_, machine)) = named.get(process.frames.host()) {
+            process.machine = Some(machine.clone());
+        }
+    }
+    Ok(())
 }
 
 fn check_nothing_is_shared(cluster: &Cluster) -> Result<(), Mistake> {

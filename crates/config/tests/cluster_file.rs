@@ -13,7 +13,7 @@ fn draft(replicas: u8, shards: u16, overrides: &[&str]) -> Draft {
     let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
     let ports = |node: types::NodeId| [0, 1, 2, 3, 4].map(|port| at(7010 + node.0 * 10 + port));
     Draft::new(Grid::new(replicas, shards), &at(7000), ports)
-        .with(&[Override::new("min_copies", 1)])
+        .with(&[Override::new("min_copies", replicas)])
         .with(&overrides)
 }
 
@@ -53,7 +53,7 @@ fn changing_a_file_keeps_the_operators_comments_and_every_line_that_need_not_cha
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("cluster.toml");
     let addresses = [1, 2, 3, 4, 5].map(|port| format!("127.0.1.1:{port}").parse().unwrap());
-    draft(2, 1, &[]).write(&path).unwrap();
+    draft(2, 1, &["allow_faults=true"]).write(&path).unwrap();
     let ours = fs::read_to_string(&path)
         .unwrap()
         .replace("\nreplicas = 2", "\n# Ask Ada first.\nfeed_bytes = 8_000_000\nreplicas = 2 # since May")
@@ -194,7 +194,9 @@ fn spares_keep_every_answer_on_as_many_disks_as_there_are_replicas_and_doing_wit
     assert_eq!(meaning(&with_spares(1, |_| "a")).settings.min_copies, 2);
     let without = with_spares(0, |_| "a");
     assert!(without.check(Path::new("cluster.toml")).unwrap_err().to_string().contains("has no spare"));
-    assert_eq!(meaning(&without.with(&[Override::new("min_copies", 1)])).settings.min_copies, 1);
+    let lone = without.with(&[Override::new("min_copies", 1)]);
+    assert!(lone.check(Path::new("cluster.toml")).unwrap_err().to_string().contains("only a test cluster"));
+    assert_eq!(meaning(&lone.with(&[Override::new("allow_faults", true)])).settings.min_copies, 1);
 }
 
 #[test]

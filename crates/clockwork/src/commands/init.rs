@@ -15,8 +15,8 @@ use crate::cluster_file::ClusterFile;
 use crate::hosts::{FIRST_PORT, Zone, addresses_on};
 use crate::network;
 use crate::output::{count, say, say_budgets, size, table};
-use crate::placement::Placement;
-use crate::sizing::{Demand, ROUTER_CORES, Spread, USUAL_FEED, spares_for};
+use crate::placement::{Placement, Weakness, any_machines};
+use crate::sizing::{Demand, ROUTER_CORES, Spread, USUAL_FEED, spares_for, witness_bytes_for_any_load};
 use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
@@ -30,12 +30,15 @@ pub struct Args {
     /// A host for each router that runs on its own. List them in rotation from the zones of replica set 0, replica set 1, ...
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
     routers: Vec<String>,
-    /// A host for each spare, best in a zone that has no replica. To do without, choose with `--set min_copies=N`
+    /// A host for each spare, best in a zone that has no replica. To do without, set min_copies to the number of replicas
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "hosts")]
     spares: Vec<String>,
     /// The spares' machines are small: they stand in for a replica as witnesses, but never replace it
     #[arg(long, requires = "spares")]
     witness_only: bool,
+    /// Write the file although the layout does not go on through as many failures as its replicas are meant for
+    #[arg(long, value_name = "WEAKNESS,...", value_delimiter = ',', requires = "hosts")]
+    accept_weaker: Vec<Weakness>,
     /// The hosts of one zone, which may fail together [default: a zone for each replica set, and one for the arbiter and the spares]
     #[arg(long = "zone", value_name = "NAME=HOST,...", requires = "hosts")]
     zones: Vec<Zone>,
@@ -103,6 +106,9 @@ fn count_machines(args: &Args, demand: &Demand) -> anyhow::Result<()> {
             size(demand.witness_bytes(spread).0 * spread.witnessed_shards)
         );
     }
+    if let Some((shards, disk)) = demand.with_more_disk(replicas, Spread::of(&trial, &args.overrides)) {
+        say!("The disks are scarcest. With {} of disk each, it takes only {}.", size(disk.0), nodes(shards));
+    }
     if demand.lack_of_routers(grid).is_some() {
         let shards = demand
             .fewest_shards(replicas, Spread { has_routers: true, ..Spread::of(&trial, &args.overrides) })?;
@@ -126,6 +132,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     let draft = args.draft()?.with(&[Override::new("feed_bytes", USUAL_FEED)]);
     let (draft, warnings) = args.fit(draft.with(&args.overrides))?;
     let cluster = draft.check(path)?;
+    args.expect_promise_kept(&cluster)?;
     let has_configuration =
         !args.no_configuration && cluster.arbiter.built_in().is_some_and(is_on_this_machine);
     if !args.own_authority {
@@ -200,6 +207,24 @@ fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Ve
 }
 
 impl Args {
+    /// R replicas promise to go on through any R - 1 failures. A test cluster promises nothing.
+    fn expect_promise_kept(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let found = Placement::of(cluster).weaknesses();
+        let refused = found.iter().filter(|it| !self.accept_weaker.contains(it));
+        let advice: Vec<_> = refused.map(|it| it.advice()).collect();
+        let names: Vec<_> = found.iter().map(Weakness::to_string).collect();
+        let replicas = cluster.grid.replicas;
+        ensure!(
+            advice.is_empty() || cluster.allow_faults,
+            "nothing was written, as {replicas} replicas should go on after losing {}, and this layout does not: {}. \
+             To have the weaker guarantee instead, add --accept-weaker {}",
+            any_machines(usize::from(replicas) - 1),
+            advice.join("; "),
+            names.join(",")
+        );
+        Ok(())
+    }
+
     /// Gives the draft the timing and the budgets that its hosts and the demand call for, and says what is unwise.
     fn fit(&self, mut draft: Draft) -> anyhow::Result<(Draft, Vec<String>)> {
         let path = &self.cluster.path;
@@ -212,7 +237,15 @@ impl Args {
             let slot = draft.check(path)?.settings.slot();
             draft = draft.with(&network::tuning_for(cluster.grid, slot)).with(&self.overrides);
         }
-        let Some(demand) = &self.demand else { return Ok((draft, warnings)) };
+        let Some(demand) = &self.demand else {
+            // A test cluster may slow its copies down on purpose, and its disk is small.
+            let cluster = draft.check(path)?;
+            if cluster.grid.spares > 0 && !cluster.allow_faults {
+                let witness_bytes = Override::new("witness_bytes", witness_bytes_for_any_load(&cluster));
+                draft = draft.with(&[witness_bytes]).with(&self.overrides);
+            }
+            return Ok((draft, warnings));
+        };
 
         let spread = Spread {
             nodes_on_a_machine: placement.most_nodes_on_a_machine(),
@@ -234,6 +267,7 @@ impl Args {
         ];
         let draft = draft.with(&budgets.overrides()).with(&flows).with(&self.overrides);
         warnings.extend(demand.lack_of_log(&draft.check(path)?));
+        warnings.extend(demand.lack_of_witness_log(&draft.check(path)?, spread));
         Ok((draft, warnings))
     }
 

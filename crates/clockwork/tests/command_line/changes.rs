@@ -192,3 +192,23 @@ fn of_two_moves_at_once_each_is_in_the_file_or_is_refused() {
         assert_eq!(node.frames.host() == "127.0.1.1", ran.code == Some(0), "{ran:#?}");
     }
 }
+
+#[test]
+fn a_moved_node_leaves_its_machine_and_its_zone_behind() {
+    let layout = Layout::small(PAIR).set("nodes.r1s0.machine", "old").set("nodes.r1s0.zone", "east");
+    let harness = Harness::started(&layout);
+    harness.run("move r1s0 --host 127.0.1.1").exits(0).says("on machine `127.0.1.1` in zone `r1`");
+    harness.run("move r1s0 --host 127.0.1.2 --machine new --zone west").exits(0);
+    let moved = Cluster::load(&harness.local().file()).unwrap().nodes.remove(1);
+    assert_eq!((moved.machine.as_deref(), &*moved.zone), (Some("new"), "west"));
+}
+
+#[test]
+fn a_replica_set_is_not_removed_while_a_witness_would_have_to_take_its_place() {
+    let grid = Grid { spares: 1, ..Grid::new(3, 1) };
+    let mut harness =
+        Harness::started(&Layout::small(grid).set("min_copies", 2).set("replace_after_millis", 600_000));
+    harness.kill(R1S0);
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.run("replica remove").fails_with("needs 2 other replicas and is without r1s0");
+}

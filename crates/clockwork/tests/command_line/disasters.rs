@@ -175,3 +175,20 @@ fn a_cluster_whose_certificates_have_all_expired_serves_again_once_they_are_rene
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     assert_eq!(harness.balance(), 1000);
 }
+
+#[test]
+fn a_witness_lets_go_of_the_alarm_once_every_replica_has_restarted() {
+    let layout = Layout::small(Grid { spares: 1, ..Grid::new(3, 1) }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::started(&layout.set("crash_after", 5_000).set("hung_after", 30_000));
+    harness.wait_until_all_serve().unwrap();
+    eventually("the drain", || harness.run("drain r2s0").code.filter(|&code| code == 0));
+    harness.decide(&format!("open --account {CARD} --balance {}", BALANCE + 5)).exits(0);
+    harness.decide(&format!("authorize --account {CARD} --amount 5")).exits(0);
+    flip_a_bit(&harness, R1S0);
+    harness.run(&format!("balance --account {CARD}")).exits(5);
+    status_when(harness.path(), "the witness's alarm", |status| status["spares"][0]["state"] == "diverged");
+
+    harness.kill_together([R0S0, R1S0]);
+    [R0S0, R1S0].into_iter().for_each(|node| harness.start(node).unwrap());
+    assert_eq!(harness.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"], BALANCE);
+}

@@ -104,9 +104,15 @@ fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
     let files = format!(
         "--set arbiter.authorities={authorities} --set arbiter.certificate={own} --set arbiter.key={own}"
     );
-    clockwork(folder.path(), &format!("init --set min_copies=1 --hosts a,b --etcd {} {files}", urls(&first)))
-        .exits(0)
-        .says("init --configuration");
+    clockwork(
+        folder.path(),
+        &format!(
+            "init --set min_copies=1 --set allow_faults=true --hosts a,b --etcd {} {files}",
+            urls(&first)
+        ),
+    )
+    .exits(0)
+    .says("init --configuration");
     eventually("the configuration", || {
         (clockwork(folder.path(), "init --configuration").code == Some(0)).then_some(())
     });
@@ -118,8 +124,9 @@ fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
 fn init_makes_what_members_need_and_refuses_plain_http_between_machines() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    clockwork(folder, "init --set min_copies=1 --hosts a,b --etcd http://c:2379").exits(2);
-    clockwork(folder, "init --set min_copies=1 --hosts a,b --etcd https://c:2379,https://10.0.0.1:2379")
+    clockwork(folder, "init --set min_copies=1 --set allow_faults=true --hosts a,b --etcd http://c:2379")
+        .exits(2);
+    clockwork(folder, "init --set min_copies=1 --set allow_faults=true --hosts a,b --etcd https://c:2379,https://10.0.0.1:2379")
         .exits(0)
         .says("arbiter --member 1");
     for file in ["authorities.pem", "client.pem", "member-c.pem", "member-10.0.0.1.pem"] {

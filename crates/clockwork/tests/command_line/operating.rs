@@ -17,7 +17,7 @@ fn has_note(status: &Value, words: &str) -> bool {
 #[test]
 fn init_spreads_the_grid_over_its_hosts_and_never_overwrites_a_file() {
     let folder = tempfile::tempdir().unwrap();
-    let init = "init --set min_copies=1 --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --arbiter 192.0.2.4 --set disk_budget=20GiB";
+    let init = "init --spares 192.0.2.5 --hosts 192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.3 --arbiter 192.0.2.4 --set disk_budget=20GiB";
     clockwork(folder.path(), init).exits(0).says("clockwork init --configuration").says("node --name r1s1");
     let cluster = Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     let frames: Vec<_> = cluster.nodes.iter().map(|node| node.frames.to_string()).collect();
@@ -33,7 +33,7 @@ fn init_sizes_the_grid_and_the_budgets_from_the_ledger_and_the_machines() {
     let init = |more: &str| {
         let demand =
             "--accounts 20000000 --profile-bytes 750 --rate 700000 --cores 8 --memory 32GiB --disk 32GiB";
-        clockwork(folder.path(), &format!("init --set min_copies=1 {demand} {more}"))
+        clockwork(folder.path(), &format!("init --set min_copies=1 --set allow_faults=true {demand} {more}"))
     };
     init("").exits(0).says("2 replicas of 2 shards");
     init("--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9").fails_with("give each replica set 2 hosts");
@@ -50,7 +50,7 @@ fn init_leaves_the_feed_its_part_of_the_disk() {
     let init = |more: &str| {
         let demand =
             "--accounts 10000000 --profile-bytes 750 --rate 100000 --cores 8 --memory 32GiB --disk 20GiB";
-        clockwork(folder.path(), &format!("init --set min_copies=1 {demand} {more}"))
+        clockwork(folder.path(), &format!("init --set min_copies=1 --set allow_faults=true {demand} {more}"))
     };
     let hosts = "--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9";
     init("").exits(0).says("of one shard");
@@ -69,7 +69,7 @@ fn init_turns_the_feed_on_unless_told_not_to() {
         let folder = tempfile::tempdir().unwrap();
         clockwork(
             folder.path(),
-            &format!("init --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --set min_copies=1 {more}"),
+            &format!("init --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --set min_copies=1 --set allow_faults=true {more}"),
         )
         .exits(0);
         Cluster::load(&folder.path().join("cluster.toml")).unwrap().tuning.feed_bytes
@@ -85,7 +85,9 @@ fn init_chooses_other_timing_for_a_network_unless_told() {
         let folder = tempfile::tempdir().unwrap();
         clockwork(
             folder.path(),
-            &format!("init --set min_copies=1 --hosts {hosts} --arbiter 192.0.2.9 {more}"),
+            &format!(
+                "init --set min_copies=1 --set allow_faults=true --hosts {hosts} --arbiter 192.0.2.9 {more}"
+            ),
         )
         .exits(0);
         let Cluster { settings, tuning, send_window_budget_per_s, .. } =
@@ -104,9 +106,12 @@ fn init_chooses_other_timing_for_a_network_unless_told() {
 fn init_warns_of_processes_that_would_fail_together() {
     let warnings = |hosts: &str, arbiter: &str| {
         let folder = tempfile::tempdir().unwrap();
-        clockwork(folder.path(), &format!("init --set min_copies=1 --hosts {hosts} --arbiter {arbiter}"))
-            .exits(0)
-            .stderr
+        clockwork(
+            folder.path(),
+            &format!("init --set min_copies=1 --set allow_faults=true --hosts {hosts} --arbiter {arbiter}"),
+        )
+        .exits(0)
+        .stderr
     };
     assert_eq!(warnings("192.0.2.1,192.0.2.1,192.0.2.2,192.0.2.2", "192.0.2.9"), "");
     assert!(warnings("localhost,127.0.0.1", "192.0.2.9").contains("r0s0 and r1s0 are replicas of one shard"));
@@ -120,7 +125,9 @@ fn init_has_no_warning_for_a_member_of_etcd_beside_a_node_as_its_clock_counts_on
         let urls = members.map(|host| format!("https://192.0.2.{host}:2379")).join(",");
         clockwork(
             folder.path(),
-            &format!("init --set min_copies=1 --hosts 192.0.2.1,192.0.2.2 --etcd {urls}"),
+            &format!(
+                "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --etcd {urls}"
+            ),
         )
         .exits(0)
         .stderr
@@ -136,8 +143,14 @@ fn init_wants_spares_or_a_choice_and_says_what_the_placement_survives() {
         clockwork(folder.path(), &format!("init --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 {more}"))
     };
     init("").fails_with("this cluster has no spare");
-    init("--set min_copies=1").exits(0).says("may be on one disk only").says("go on without any one machine");
-    init("--set min_copies=2").exits(0).says("synced on 2 machines").says("one machine can stop payments");
+    init("--set min_copies=1 --set allow_faults=true")
+        .exits(0)
+        .says("may be on one disk only")
+        .says("go on without any one machine");
+    init("--set min_copies=2 --accept-weaker stops-without-spares")
+        .exits(0)
+        .says("synced on 2 machines")
+        .says("one machine can stop payments");
 
     let apart = init("--spares 192.0.2.3").exits(0).says("clockwork spare --name spare0");
     let apart = apart.says("synced on 2 machines").says("any one machine. They go on without any one zone");
@@ -145,14 +158,22 @@ fn init_wants_spares_or_a_choice_and_says_what_the_placement_survives() {
     init("--spares 192.0.2.3 --zone east=192.0.2.1,192.0.2.3").exits(0).says("if zone east is lost");
     init("--spares 192.0.2.3 --zone east=192.0.2.4").fails_with("where nothing runs");
     assert!(init("--spares 192.0.2.9").exits(0).stderr.contains("the arbiter shares a machine with spare0"));
-    assert!(init("--spares 192.0.2.2").exits(0).stderr.contains("shard 0 is on too few machines"));
+    assert!(
+        init("--spares 192.0.2.2 --accept-weaker stops-without-spares")
+            .exits(0)
+            .stderr
+            .contains("shard 0 is on too few machines")
+    );
 }
 
 #[test]
 fn init_creates_the_configuration_itself_when_the_arbiter_is_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
-    clockwork(folder.path(), "init --set min_copies=1 --hosts localhost,localhost --arbiter localhost")
-        .exits(0);
+    clockwork(
+        folder.path(),
+        "init --set min_copies=1 --set allow_faults=true --hosts localhost,localhost --arbiter localhost",
+    )
+    .exits(0);
     assert!(folder.path().join("arbiter/record-0").is_file());
 }
 

@@ -22,7 +22,7 @@ fn init_advises_routers_for_a_large_load_and_gives_each_a_table_and_a_certificat
 
     let hosts =
         "--hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --routers 192.0.2.5,192.0.2.5 --data-dir /srv";
-    clockwork(folder, &format!("init --set min_copies=1 {hosts}"))
+    clockwork(folder, &format!("init --set min_copies=1 --set allow_faults=true {hosts}"))
         .exits(0)
         .says("clockwork router --name router1");
     let cluster = Cluster::load(&folder.join("cluster.toml")).unwrap();

@@ -95,7 +95,7 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
 #[test]
 fn init_puts_the_data_where_the_units_may_write() {
     let folder = tempfile::tempdir().unwrap();
-    let init = "init --set min_copies=1 --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --data-dir /var/lib/clockwork";
+    let init = "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --arbiter 192.0.2.9 --data-dir /var/lib/clockwork";
     clockwork(folder.path(), init).exits(0);
     let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     for (name, data_dir) in [(NODE, &cluster.nodes[1].data_dir), (ARBITER, &cluster.arbiter.data_dir)] {
@@ -107,7 +107,7 @@ fn init_puts_the_data_where_the_units_may_write() {
 #[test]
 fn members_of_etcd_keep_their_files_under_the_data_folder_too() {
     let folder = tempfile::tempdir().unwrap();
-    let init = "init --set min_copies=1 --hosts 192.0.2.1,192.0.2.2 --etcd https://192.0.2.9:2379 --data-dir /srv --no-configuration";
+    let init = "init --set min_copies=1 --set allow_faults=true --hosts 192.0.2.1,192.0.2.2 --etcd https://192.0.2.9:2379 --data-dir /srv --no-configuration";
     clockwork(folder.path(), init).exits(0);
     let cluster = config::Cluster::load(&folder.path().join("cluster.toml")).unwrap();
     assert_eq!(cluster.arbiter.data_dir, Path::new("/srv/arbiter"));

@@ -6,7 +6,7 @@
 use types::planted::Bug;
 use types::{Point, ReplicaId};
 
-use super::Node;
+use super::{CatchUp, Node, Role, ShardState};
 use crate::transport::datagram::Report;
 use crate::{Disagreement, Event};
 
@@ -32,6 +32,21 @@ impl Node {
             Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
             Some((_, own)) => self.diverge(Disagreement::Checkpoint(own.slot)),
             None => {}
+        }
+    }
+
+    /// A witness has no ledger to disagree about, and its process may serve other shards. So once the operator has restarted
+    /// every replica, it does as if it had restarted too. The cold start then waits for them all, and they are compared again.
+    pub(super) fn follow_restart_after_alarm(&mut self) {
+        let (ShardState::Loaded(_, role), Some(configuration)) = (&mut self.shard_state, &self.configuration)
+        else {
+            return;
+        };
+        let has_restarted =
+            |it| self.peers.heard(it).is_some_and(|heard| !configuration.names(it, heard.incarnation));
+        if self.has_diverged && configuration.member_set().replicas().iter().all(has_restarted) {
+            (*role, self.has_diverged) = (Role::Joiner(CatchUp::new(&self.cx, None)), false);
+            self.cx.reincarnate();
         }
     }
 

@@ -306,6 +306,7 @@ impl Node {
         self.observe(now);
         self.hear_wall_clocks(now);
         if self.cx.is_witness() {
+            self.follow_restart_after_alarm();
             self.manage_rest(now);
         }
         let is_tick = self.is_tick_due(now);

@@ -25,8 +25,8 @@ use protocol::transport::session::{DialId, SessionHeader};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Answer, Class, Digest, Grid, Malformed, Moment, NodeId, Outcome, Request, Schedule, Settings, ShardId,
-    ShardMap, Ticket, Tuning, UnixTime,
+    Answer, Class, Digest, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule, Settings,
+    ShardId, ShardMap, Ticket, Tuning, UnixTime,
 };
 
 use self::batch::Ended;
@@ -77,6 +77,9 @@ pub struct ForwarderCounters {
 pub struct ForwarderStatus {
     /// The shards for which it has no serving replica just now. Unless it is an entry point, it knows that of only a few.
     pub unreachable_shards: Vec<ShardId>,
+    /// The replicas that are members as far as it knows, and that it does not reach.
+    #[serde(with = "types::node_list")]
+    pub unheard_replicas: NodeSet,
     /// Totals since the process started.
     pub counters: ForwarderCounters,
 }
@@ -398,7 +401,9 @@ impl Forwarder {
         let unreachable = self.active_routes().filter(|route| route.is_unreachable(&self.cx));
         let mut unreachable_shards: Vec<_> = unreachable.map(Route::shard).collect();
         unreachable_shards.sort_unstable();
-        ForwarderStatus { unreachable_shards, counters: self.cx.counters }
+        let unheard = self.routes.iter().map(|route| route.unheard_members(&self.cx));
+        let unheard_replicas = unheard.fold(NodeSet::EMPTY, |all, some| all | some);
+        ForwarderStatus { unreachable_shards, unheard_replicas, counters: self.cx.counters }
     }
 }
 

@@ -14,7 +14,8 @@ use protocol::transport::session::{LONG_DATAGRAMS_LOST, SessionHeader, ShardView
 use protocol::{Now, Reply};
 use types::planted::Bug;
 use types::{
-    Epoch, Malformed, Moment, NodeId, Outcome, ReplicaId, ReplicaSet, Request, ShardId, ShardMap, Ticket,
+    Epoch, Malformed, Moment, NodeId, NodeSet, Outcome, ReplicaId, ReplicaSet, Request, ShardId, ShardMap,
+    Ticket,
 };
 
 use super::Context;
@@ -141,6 +142,15 @@ impl Route {
     /// Whether it is in use, and has no serving replica just now.
     pub fn is_unreachable(&self, cx: &Context) -> bool {
         self.activity == Activity::Active && self.choice(cx).is_none()
+    }
+
+    /// The members that have long failed to reply, or that its cluster file lacks. A node's own replica speaks for its peers.
+    pub fn unheard_members(&self, cx: &Context) -> NodeSet {
+        if self.choice(cx).is_some_and(|index| self.targets[index].is_local()) {
+            return NodeSet::EMPTY;
+        }
+        let heard = self.targets.iter().filter(|it| !it.is_long_silent(cx)).map(|it| it.id).collect();
+        cx.config.grid.nodes_of(self.shard, self.members.replicas() - heard)
     }
 
     /// Whether it has had none for longer than a failover takes.
@@ -280,7 +290,9 @@ impl Route {
     }
 
     fn handle_view(&mut self, cx: &mut Context, view: ShardView) {
-        if view.epoch > self.epoch {
+        // A configuration that was rebuilt after a disaster may have taken the epochs back.
+        let is_all_there_is = view.is_serving && self.is_unavailable(cx) && self.choice(cx).is_none();
+        if view.epoch > self.epoch || is_all_there_is {
             (self.epoch, self.members, self.replacements) = (view.epoch, view.members, view.replacements);
             self.update_targets(cx);
         }

@@ -68,6 +68,11 @@ impl Target {
         self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply)
     }
 
+    /// Whether that has gone on for so long that no passing pause explains it.
+    pub fn is_long_silent(&self, cx: &Context) -> bool {
+        self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.hung.max(cx.timing.no_reply))
+    }
+
     /// Whether it says that it serves, and is still heard.
     pub fn is_serving(&self, cx: &Context) -> bool {
         self.view.is_serving && !self.is_silent(cx)

@@ -24,6 +24,9 @@ pub use crate::datagrams::DatagramStats;
 /// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A command that is killed must not hold up the next for ever.
+pub const LEAVING_FOR: Duration = Duration::from_secs(20);
+
 const TERMS: Terms = Terms { service: Service::Admin, message_bytes: 1 << 20, timeout: CALL_TIMEOUT };
 
 /// A running node's account of itself.
@@ -224,6 +227,8 @@ enum Request {
     Testify(ShardId),
     Room,
     RaiseBudgets(Budgets),
+    SetLeaving(bool),
+    IsLeaving,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -235,6 +240,7 @@ enum Reply {
     Testimonies(Testimonies),
     Room(Option<Room>),
     Raised(ShardId),
+    IsLeaving(bool),
 }
 
 /// What the node is doing.
@@ -282,6 +288,19 @@ pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<
 /// Has the node begin to drain, unless its shard needs it.
 pub fn drain(cluster: &Cluster, node: NodeId, afterward: AfterDrain) -> Result<(), AdminError> {
     order(cluster, node, &Request::Drain(afterward))
+}
+
+/// Notes on a router, for [`LEAVING_FOR`], that a command means to drain it. Or takes that note away.
+pub fn set_leaving(cluster: &Cluster, router: NodeId, is_leaving: bool) -> Result<(), AdminError> {
+    order(cluster, router, &Request::SetLeaving(is_leaving))
+}
+
+/// Whether the router has such a note.
+pub fn is_leaving(cluster: &Cluster, router: NodeId) -> Result<bool, AdminError> {
+    Line::to(cluster, router)?.call(&Request::IsLeaving, |reply| match reply {
+        Reply::IsLeaving(is_leaving) => Some(is_leaving),
+        _ => None,
+    })
 }
 
 /// `None` if the process has no replica.

@@ -2,6 +2,8 @@
 
 use std::error::Error;
 use std::net::TcpListener;
+use std::sync::Mutex;
+use std::time::Instant;
 
 use config::Cluster;
 use net::Server;
@@ -11,7 +13,7 @@ use storage::DiskFaults;
 use tls::{Credentials, Identity};
 use types::Budgets;
 
-use super::{AfterDrain, CALL_TIMEOUT, ProcessReport, Reply, Request, Room, TERMS};
+use super::{AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Reply, Request, Room, TERMS};
 use crate::inbox::{Inbox, Input, Order, Responder};
 use crate::{NodeError, feed, threads};
 
@@ -23,6 +25,8 @@ struct AdminService {
     /// A router on its own has no disk.
     disk_faults: Option<DiskFaults>,
     inbox: Inbox,
+    /// When a command last said that it means to drain this process.
+    leaving_since: Mutex<Option<Instant>>,
 }
 
 pub(crate) fn serve(
@@ -35,7 +39,8 @@ pub(crate) fn serve(
     let me = credentials.identity().clone();
     let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
     let server = if disk_faults.is_some() { feed::add_to(server, inbox.clone()) } else { server };
-    let admin_service = AdminService { cluster: cluster.clone(), me, disk_faults, inbox };
+    let admin_service =
+        AdminService { cluster: cluster.clone(), me, disk_faults, inbox, leaving_since: Mutex::default() };
     threads::spawn("admin-accept", Priority::Normal, move || {
         server.run(move |session, request| admin_service.answer(session.peer().identity(), request))
     })
@@ -61,6 +66,13 @@ impl AdminService {
                 tracing::info!("{operator} has raised the budgets to {budgets:?}, by slot {slot}");
                 Some(Reply::Raised(shard))
             }
+            Request::SetLeaving(is_leaving) => {
+                *self.leaving_since.lock().ok()? = is_leaving.then(Instant::now);
+                Some(Reply::Done)
+            }
+            Request::IsLeaving => Some(Reply::IsLeaving(
+                self.leaving_since.lock().ok()?.is_some_and(|it| it.elapsed() < LEAVING_FOR),
+            )),
             Request::SetFaults(faults) => {
                 tracing::warn!("{operator} sets the clock and network layers to {faults:?}");
                 self.ask(|done| Order::SetFaults(faults, done)).map(|()| Reply::Done)

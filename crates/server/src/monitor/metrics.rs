@@ -182,7 +182,7 @@ impl Subject<'_> {
     }
 
     fn forwarding(&self, page: &mut Exposition) {
-        let ForwarderStatus { unreachable_shards, counters } = &self.report.forwarder;
+        let ForwarderStatus { unreachable_shards, counters, .. } = &self.report.forwarder;
         // Only an entry point keeps in touch with every shard, and the alerts ask whether all that report miss the same one.
         if self.is_entry_point() {
             let help = "Shards for which this router has no serving replica";

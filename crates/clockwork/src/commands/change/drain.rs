@@ -2,9 +2,6 @@
 //!
 //! The checks here only make for an early and clear refusal. The nodes decide again as they change epoch.
 
-use std::thread;
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use config::Cluster;
 use serde_json::json;
@@ -12,6 +9,7 @@ use server::admin::{self, AdminError, AfterDrain, Lineup};
 use tls::Role;
 use types::{Configuration, Incarnation, NodeId, NodeSet, ShardSet};
 
+use super::last_router::{expect_routers_reach, wait_for_another_router};
 use super::output_mode::{OutputMode, name_list};
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names, select_processes};
@@ -70,35 +68,10 @@ pub fn drain(
     Ok(())
 }
 
-/// Returns once the gateways of the routers among `leaving` have another to go to. Routers know nothing of each other, so
-/// only this check keeps the last one from leaving.
-pub fn wait_for_another_router(cluster: &Cluster, leaving: NodeSet) -> anyhow::Result<()> {
-    let routers = cluster.grid.router_ids();
-    if (leaving & routers).is_empty() {
-        return Ok(());
-    }
-    let reports = survey(routers, |router| admin::process_status(cluster, router).ok());
-    let serving =
-        || reports.iter().filter_map(|(id, report)| Some((*id, report.as_ref().filter(|it| it.is_serving)?)));
-    if !serving().any(|(router, _)| leaving.contains(router)) {
-        return Ok(());
-    }
-    let others =
-        serving().filter(|(id, it)| !leaving.contains(*id) && it.forwarder.unreachable_shards.is_empty());
-    let uptime: Duration = others.map(|(_, report)| report.uptime).max().with_context(|| {
-        format!(
-            "without {}, no router would reach every shard; nothing was changed, so bring back another router first",
-            names(cluster, leaving & routers)
-        )
-    })?;
-    // Gateways find a router that has just started only when they next dial it.
-    thread::sleep(cluster.tuning.redial().saturating_sub(uptime));
-    Ok(())
-}
-
 /// The members among `nodes`, if each of their shards can do without them.
 pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<NodeSet> {
     let (least, mut members) = (usize::from(cluster.settings.min_copies), NodeSet::EMPTY);
+    let mut staying = Vec::new();
     for configuration in read_configurations(cluster, nodes)? {
         let lineup = Lineup::recorded(&configuration, cluster.grid);
         if (lineup.members & nodes).is_empty() {
@@ -122,8 +95,23 @@ pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<N
              bring back another replica or a spare first, or add one",
             copies.len()
         );
+        staying.push(replicas);
     }
+    expect_routers_reach(cluster, nodes, &staying)?;
     Ok(members)
+}
+
+/// Whether `node` is a member that neither the operator nor any other process of its shards hears. A shard that cannot leave it
+/// out waits for just this node, so it can never be drained.
+pub fn is_gone(cluster: &Cluster, node: NodeId) -> anyhow::Result<bool> {
+    let is_silent = matches!(admin::process_status(cluster, node), Err(AdminError::Unreachable { .. }));
+    if !is_silent || read_members(cluster, NodeSet::only(node))?.is_empty() {
+        return Ok(false);
+    }
+    let reports = survey(cluster.grid.with_disks().without(node), |it| admin::process_status(cluster, it));
+    let statuses = reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses());
+    let peers: Vec<_> = statuses.filter(|it| it.members.contains(node)).collect();
+    Ok(!peers.is_empty() && peers.iter().all(|it| !it.hears.contains(node)))
 }
 
 /// The members among `nodes`, as the arbiter has them: each process with every incarnation in which it is one.

@@ -7,13 +7,13 @@ use std::fs::{File, TryLockError};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use config::{Cluster, Draft, Override, Size};
+use config::{Cluster, Draft, NodeConfig, Override, Size};
 use serde_json::json;
 use server::admin::Lineup;
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role, TrustError};
 use types::{Grid, NodeSet, ReplicaId};
 
-use super::drain::{drain, expect_dispensable, read_configurations};
+use super::drain::{drain, expect_dispensable, is_gone, read_configurations};
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
 use super::wait::Timeout;
@@ -31,6 +31,12 @@ pub struct MoveArgs {
     /// Its new host
     #[arg(long)]
     host: String,
+    /// The name of the new host's machine, if the host's own does not tell it [default: that of the other processes there]
+    #[arg(long)]
+    machine: Option<String>,
+    /// The new host's zone [default: that of the other processes there, or else the node's usual one]
+    #[arg(long)]
+    zone: Option<String>,
     /// The first of its five ports there
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
@@ -73,21 +79,56 @@ pub enum ReplicaCommand {
 pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let (_lock, before) = load_alone(&args.cluster)?;
     let path = &args.cluster.path;
-    let moved = NodeSet::only(before.find(&args.node)?);
+    let process = before.find(&args.node)?;
+    let moved = NodeSet::only(process);
     let addresses = addresses_on([&*args.host], args.port)?;
-    let draft = || Draft::read(path).map(|draft| draft.with_node(&args.node, &addresses[0]));
+    let draft =
+        || Draft::read(path).map(|draft| args.place(&before, draft).with_node(&args.node, &addresses[0]));
     draft()?.check(path)?;
-    expect_dispensable(&before, moved)?;
-    if (moved & before.grid.router_ids()).is_empty() {
-        args.older_feed.expect_kept_without(&before, moved)?;
+    if is_gone(&before, process)? {
+        args.output_mode.say(format!(
+            "{} is down, and its shard still counts on its disk. If that disk is sound, put its folder on the new host before you start it.",
+            args.node
+        ));
+    } else {
+        expect_dispensable(&before, moved)?;
+        if (moved & before.grid.router_ids()).is_empty() {
+            args.older_feed.expect_kept_without(&before, moved)?;
+        }
+        drain(&before, moved, args.timeout, args.output_mode)?;
     }
-    drain(&before, moved, args.timeout, args.output_mode)?;
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.output_mode)?;
     let after = write(&draft()?, &args.cluster, args.output_mode)?;
+    args.tell_place(before.node(process), after.node(process));
     let issued = issue(&after, moved, args.output_mode)?;
     Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.output_mode);
     Ok(())
+}
+
+impl MoveArgs {
+    /// The old `machine` and `zone` say nothing of the new host.
+    fn place(&self, cluster: &Cluster, draft: Draft) -> Draft {
+        let there = cluster.processes().filter(|it| it.frames.host() == self.host);
+        // The process itself is among them if only its ports change.
+        let neighbour = there.max_by_key(|it| (it.name == self.node, it.machine.is_some()));
+        let given =
+            [("machine", &self.machine), ("zone", &self.zone)].into_iter().filter_map(|(key, name)| {
+                let key = format!("{}.{key}", config::table_of(&self.node));
+                Some(Override::new(&key, format_args!("{:?}", name.as_ref()?)))
+            });
+        draft.with_place_like(&self.node, neighbour.map(|it| &*it.name)).with(&given.collect::<Vec<_>>())
+    }
+
+    fn tell_place(&self, old: &NodeConfig, new: &NodeConfig) {
+        if (&old.machine, &old.zone) != (&new.machine, &new.zone) {
+            let machine = new.machine.as_deref().unwrap_or(new.frames.host());
+            self.output_mode.say(format!(
+                "{} now counts as on machine `{machine}` in zone `{}`. If that is wrong, correct its table before you copy the file.",
+                new.name, new.zone
+            ));
+        }
+    }
 }
 
 pub fn change_replicas(command: &ReplicaCommand) -> anyhow::Result<()> {
@@ -138,9 +179,13 @@ fn remove(
         .check(&file.path)
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_own_places(&before, removed)?;
+    expect_enough_replicas(&before, removed)?;
     expect_dispensable(&before, removed)?;
     older_feed.expect_kept_without(&before, removed)?;
     drain(&before, removed, timeout, output_mode)?;
+    // A replica may have been left out during the drain, and the drained disks would then be counted on again.
+    expect_enough_replicas(&before, removed)
+        .with_context(|| format!("start {} again", names(&before, removed)))?;
     let revoked = revoke(&before, removed, output_mode)?;
     let after = write(&draft()?, file, output_mode)?;
     if grid.replicas == 1 {
@@ -149,6 +194,22 @@ fn remove(
         );
     }
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);
+    Ok(())
+}
+
+/// A witness cannot stand in for a replica that leaves for good, as it has the log only from now on. So the replicas that stay
+/// must be members, or the removed disk would be a copy that nothing replaces.
+fn expect_enough_replicas(cluster: &Cluster, removed: NodeSet) -> anyhow::Result<()> {
+    for configuration in read_configurations(cluster, removed)? {
+        let lineup = Lineup::recorded(&configuration, cluster.grid);
+        let needed = configuration.settings.min_copies.min(cluster.grid.replicas - 1);
+        ensure!(
+            (lineup.replicas() - removed).len() >= needed.into(),
+            "nothing was removed, as shard {} needs {needed} other replicas and is without {}; run `clockwork wait` first",
+            configuration.shard.0,
+            names(cluster, lineup.roster - lineup.replicas() - removed)
+        );
+    }
     Ok(())
 }
 

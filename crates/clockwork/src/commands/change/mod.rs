@@ -2,6 +2,7 @@
 
 mod drain;
 mod feed;
+mod last_router;
 mod layout;
 mod memory;
 mod output_mode;

@@ -9,7 +9,8 @@ use serde_json::json;
 use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
-use super::drain::{expect_dispensable, read_members, wait_for_another_router};
+use super::drain::{expect_dispensable, read_members};
+use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
 use super::wait::{Timeout, expect_whole};
 use crate::cluster_file::{ClusterFile, select_processes};

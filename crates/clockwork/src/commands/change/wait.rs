@@ -94,6 +94,12 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
         if let Some(shard) = forwarder.unreachable_shards.first().filter(|_| takes_gateways) {
             anyhow::bail!("{} does not reach shard {}", grid.name(*process), shard.0);
         }
+        ensure!(
+            forwarder.unheard_replicas.is_empty() || !takes_gateways,
+            "{} does not reach {}; check its cluster file and the network",
+            grid.name(*process),
+            names(cluster, forwarder.unheard_replicas & grid.with_disks())
+        );
     }
     Ok(())
 }

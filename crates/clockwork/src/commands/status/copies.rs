@@ -2,19 +2,26 @@
 
 use serde_json::{Value, json};
 use server::admin::Lineup;
-use types::{NodeSet, ShardId};
+use types::{NodeId, NodeSet, ShardId};
 
 use super::Overview;
 use crate::cluster_file::names;
 
 impl Overview<'_> {
-    /// The spares that the shard's members count on to stand in.
+    /// The spares that each of the shard's members hears, as any one of those may be the survivor.
     fn standbys(&self, shard: ShardId) -> NodeSet {
+        self.standbys_of_each(shard).map(|(_, its)| its).reduce(|all, its| all & its).unwrap_or_default()
+    }
+
+    fn standbys_of_each(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, NodeSet)> {
         let members = self.lineups[shard.index()].map_or(NodeSet::EMPTY, Lineup::replicas);
-        members
-            .iter()
-            .filter_map(|member| self.status_of(member))
-            .fold(NodeSet::EMPTY, |all, it| all | it.standbys)
+        members.iter().filter_map(|member| Some((member, self.status_of(member)?.standbys)))
+    }
+
+    /// The members that miss a spare which another hears.
+    fn cut_off_from_spares(&self, shard: ShardId) -> NodeSet {
+        let heard = self.standbys_of_each(shard).fold(NodeSet::EMPTY, |all, (_, its)| all | its);
+        self.standbys_of_each(shard).filter(|&(_, its)| its != heard).map(|(member, _)| member).collect()
     }
 
     pub(super) fn shard_to_json(&self, shard: ShardId) -> Value {
@@ -69,6 +76,7 @@ impl Overview<'_> {
             ((!(lost | overdue).is_empty() || is_crowded) && lineup.recruits.is_empty() && lacks_room)
                 .then(|| "no spare has the room to replace it".into()),
             of(self.replacements(shard), "{} has the place of a node that was lost"),
+            of(self.cut_off_from_spares(shard), "{} does not hear every spare"),
             (standbys.is_empty() && self.serves(shard) && grid.replicas > 1)
                 .then(|| "no spare is left, so another failure stops it".into()),
         ];

@@ -364,6 +364,16 @@ impl<'a> Overview<'a> {
                 shards_named(cut_off)
             ));
         }
+        // A replica that is down has a note of its own.
+        let is_up = |replica| self.status_of(replica).is_some_and(|it| it.state == State::Serving);
+        let unheard =
+            report.forwarder.unheard_replicas.filter(|it| is_up(it) && !cut_off.contains(self.shards[&it]));
+        if !unheard.is_empty() && self.cluster.grid.is_entry_point(process) {
+            remarks.push(format!(
+                "it does not reach {}; check its cluster file and the network",
+                names(self.cluster, unheard)
+            ));
+        }
         for Status { shard, stuck, unhealthy, .. } in &report.witnesses {
             let troubles =
                 [stuck.map(|it| format!("no epoch can begin: {it}")), unhealthy.map(|it| it.to_string())];

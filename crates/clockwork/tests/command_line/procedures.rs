@@ -1,0 +1,92 @@
+//! An operator's procedures must end, must not stop payments, and must not report health that is not there.
+
+use std::thread;
+
+use harness::rig::Harness;
+use harness::{Layout, Process};
+use serde_json::{Value, json};
+use types::Grid;
+
+use crate::support::{CommandLine, PAIR, clockwork, eventually, status_when};
+
+const WITH_ROUTERS: Grid = Grid { routers: 2, ..PAIR };
+
+fn has_note(status: &Value, words: &str) -> bool {
+    status["notes"].as_array().unwrap().iter().any(|note| note.as_str().unwrap().contains(words))
+}
+
+fn succeeds(harness: &Harness, line: &str) {
+    eventually(line, || harness.run(line).code.filter(|&code| code == 0));
+}
+
+#[test]
+fn a_dead_machine_is_moved_while_its_shard_waits_for_it() {
+    let mut harness = Harness::started(&Layout::small(PAIR));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.kill_together(["r0s0", "r1s0"]);
+    harness.start("r0s0").unwrap();
+    status_when(harness.path(), "the cold start to wait", |status| has_note(status, "waits for r1s0"));
+
+    let port = harness.cluster().nodes[1].frames.port();
+    harness
+        .run(&format!("move r1s0 --host 127.0.1.1 --port {port}"))
+        .exits(0)
+        .says("put its folder on the new host");
+    harness.start("r1s0").unwrap();
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
+fn routers_that_reach_only_one_replica_hold_up_wait_and_drain() {
+    let harness = Harness::started(&Layout::small(WITH_ROUTERS));
+    harness.run("fault partition router0,router1 r1s0").exits(0);
+    status_when(harness.path(), "a note", |status| has_note(status, "router0: it does not reach r1s0"));
+    harness.run("wait --seconds 1").exits(1);
+    harness.run("drain r0s0").exits(1);
+    harness.decide("open --account 1 --balance 1000").exits(0);
+}
+
+#[test]
+fn of_two_drains_at_once_one_leaves_its_router() {
+    let harness = Harness::started(&Layout::small(WITH_ROUTERS));
+    succeeds(&harness, "wait");
+    let folder = harness.path();
+    let ran = thread::scope(|scope| {
+        let start = |router| scope.spawn(move || clockwork(folder, &format!("drain {router}")));
+        ["router0", "router1"].map(start).map(|draining| draining.join().unwrap())
+    });
+    assert!(ran.iter().any(|ran| ran.code != Some(0)), "{ran:#?}");
+    harness.decide("open --account 1 --balance 1000").exits(0);
+}
+
+#[test]
+fn a_spare_that_only_one_replica_hears_is_no_standby() {
+    let mut harness = Harness::started(&Layout::small(Grid { spares: 1, ..PAIR }));
+    harness.wait_until_all_serve().unwrap();
+    harness.run("fault partition r0s0 spare0").exits(0);
+    let status =
+        status_when(harness.path(), "a note", |status| has_note(status, "r0s0 does not hear every spare"));
+    assert_eq!(status["shards"][0]["standbys"], json!([]));
+}
+
+#[test]
+fn routers_follow_a_rebuilt_configuration_back_to_an_earlier_epoch() {
+    let mut harness = Harness::started(&Layout::small(WITH_ROUTERS));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.wait_until_replicas_agree().unwrap();
+    harness.kill("r1s0");
+    for _ in 0..4 {
+        assert_eq!(harness.balance(), 1000);
+        harness.restart("r0s0").unwrap();
+    }
+    assert_eq!(harness.balance(), 1000);
+    harness.wipe("r0s0").unwrap();
+    harness.wipe(Process::Arbiter).unwrap();
+    harness.start(Process::Arbiter).unwrap();
+    harness.start("r1s0").unwrap();
+    succeeds(&harness, "recover rebuild-configuration --risk-lost-answers-without r0s0");
+    succeeds(&harness, "recover accept-loss --lose-acknowledged-answers");
+    assert_eq!(harness.balance(), 1000);
+}
