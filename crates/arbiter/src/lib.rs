@@ -11,6 +11,7 @@
 
 mod built_in;
 pub mod etcd;
+mod part;
 mod stored;
 
 use std::io;
@@ -27,6 +28,9 @@ use types::{
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// For this long after a write has been tried, a read takes the outcome to stand.
+const PROBE_LASTS: Duration = Duration::from_millis(250);
 
 /// Whoever keeps a cluster's configurations. Every method reconnects by itself. After an error a change may still have
 /// been made, or may be made later.
@@ -84,25 +88,27 @@ pub struct Report {
     pub configuration: Option<Configuration>,
     /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
     pub clocks: Vec<MachineTime>,
+    /// Whether a read has found that a swap could not be written.
+    pub is_full: bool,
     /// The built-in arbiter's process.
     pub pid: Option<u32>,
 }
 
 impl From<Report> for ArbiterReply {
-    fn from(Report { configuration, clocks, .. }: Report) -> Self {
+    fn from(Report { configuration, clocks, is_full, .. }: Report) -> Self {
         match configuration {
-            Some(configuration) => Self::Current { configuration, clocks },
+            Some(configuration) => Self::Current { configuration, clocks, is_full },
             None => Self::Missing { clocks },
         }
     }
 }
 
-/// The arbiter that the cluster file names. Nothing is sent until the first call. etcd has certificates of its
-/// own, and no use for `credentials`.
+/// The arbiter that the cluster file names. Nothing is sent until the first call. Somebody else's etcd has
+/// certificates of its own, and no use for `credentials`.
 pub fn connect(cluster: &Cluster, credentials: Credentials) -> Box<dyn Arbiter> {
     match &cluster.arbiter.backend {
         Backend::BuiltIn(address) => Box::new(built_in::BuiltIn::new(cluster, address, credentials)),
-        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, config)),
+        Backend::Etcd(config) => Box::new(etcd::Etcd::new(cluster, &cluster.etcd_as(config, &credentials))),
     }
 }
 
@@ -146,6 +152,9 @@ pub enum ArbiterError {
     /// No member of etcd replied, each for the reason given.
     #[error("cannot reach etcd ({0}); see that most of its members run and reach each other")]
     EtcdUnreachable(String),
+    /// etcd takes no writes.
+    #[error("etcd is full; free space in it or raise its quota, and run `etcdctl alarm disarm`")]
+    EtcdFull,
     /// The URLs do not lead to one etcd.
     #[error("arbiter.etcd names members of separate etcds; name only those of one")]
     SeparateEtcds,

@@ -101,3 +101,20 @@ fn a_swap_that_hangs_on_its_disk_holds_up_no_other_shards() {
     let swap = || connect_as("r0s1", &cluster).ask(&ArbiterRequest::Swap(next.clone())).ok();
     assert_eq!((0..100).find_map(|_| swap()).unwrap().configuration, Some(next));
 }
+
+#[test]
+fn a_read_says_whether_a_swap_could_be_written() {
+    let (_folder, cluster) = lay_out();
+    initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
+    start(&cluster);
+    let await_full = |is_full| {
+        let report = || connect_as("r0s0", &cluster).report(ShardId(0));
+        while !report().is_ok_and(|report| report.is_full == is_full && report.configuration.is_some()) {}
+    };
+    // No file can be made in the place of a folder.
+    let probe = cluster.arbiter.data_dir.join("probe");
+    while std::fs::create_dir(&probe).is_err() {}
+    await_full(true);
+    std::fs::remove_dir(probe).unwrap();
+    await_full(false);
+}

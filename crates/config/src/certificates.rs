@@ -50,6 +50,13 @@ impl Cluster {
         self.arbiter.etcd().filter(is_own).filter(|etcd| !etcd.secure_hosts().is_empty())
     }
 
+    /// How the holder of `credentials` reaches `etcd`: as itself, if that is the cluster's own.
+    pub fn etcd_as(&self, etcd: &Etcd, credentials: &Credentials) -> Etcd {
+        let own =
+            self.own_etcd().map(|_| self.certificates.folder.etcd_holder(credentials.holders_file().into()));
+        Etcd { members: etcd.members.clone(), files: own.unwrap_or_else(|| etcd.files.clone()) }
+    }
+
     fn load_credentials(&self, usual_name: &str) -> Result<(PathBuf, Credentials), TrustError> {
         let Certificates { folder, chosen } = &self.certificates;
         let path = chosen.clone().unwrap_or_else(|| folder.holder(usual_name));

@@ -23,7 +23,8 @@ impl TimedStream {
         Self::new(TcpStream::connect_timeout(&address, time_left(deadline)?)?, deadline)
     }
 
-    pub(crate) fn new(socket: TcpStream, deadline: Instant) -> io::Result<Self> {
+    /// Takes over a socket that is connected.
+    pub fn new(socket: TcpStream, deadline: Instant) -> io::Result<Self> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);

@@ -329,6 +329,8 @@ pub enum Event {
     Healthy,
     #[error("cannot reach the arbiter; no epoch can change until it is back")]
     ArbiterLost,
+    #[error("the arbiter cannot write, so the epoch cannot change; free space on its disk, or in etcd")]
+    ArbiterFull,
     #[error("reached the arbiter again")]
     ArbiterBack,
     #[error(

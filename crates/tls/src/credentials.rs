@@ -66,6 +66,11 @@ impl Credentials {
         &self.0.identity
     }
 
+    /// The file with its certificate and key.
+    pub fn holders_file(&self) -> &Path {
+        &self.0.holder
+    }
+
     /// The certificate that new sessions show.
     pub fn certificate(&self) -> Certificate {
         self.policy().own.clone()

@@ -1,7 +1,8 @@
 //! TLS to etcd, which knows nothing of roles.
 //!
 //! etcd lets in whoever its authority has signed. Under the cluster's authority that would be every gateway, so
-//! etcd has an authority apart, which signs only its members and one client for the nodes and operators.
+//! etcd has an authority apart, which signs only its members. Nodes and operators show their own certificates to a
+//! member's guard, which knows their roles.
 
 use std::io::{Read, Write};
 use std::path::PathBuf;
@@ -16,7 +17,10 @@ use crate::clock::Validity;
 use crate::files::PemFile;
 use crate::policy::{HAS_TLS13, provider};
 use crate::verifier::Verifier;
-use crate::{Folder, SessionError, TrustError};
+use crate::{Certificate, Folder, Role, SessionError, TrustError};
+
+/// A holder of one of the cluster's certificates offers this protocol, by which a guard knows to answer in etcd's place.
+pub(crate) const HOLDERS_PROTOCOL: &[u8] = b"clockwork-holder";
 
 /// The PEM files that a client or a member of etcd speaks with.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,20 +34,19 @@ pub struct EtcdFiles {
 }
 
 impl Folder {
-    /// Where [`certify_etcd`](crate::Authority::certify_etcd) puts the files of nodes and operators.
+    /// The files with which the usual operator calls the cluster's own etcd.
     pub fn etcd_client(&self) -> EtcdFiles {
-        self.etcd_holder("client")
+        self.etcd_holder(self.holder(Role::Operator.name()))
     }
 
-    /// Where it puts those of the members on `host`.
+    /// Where [`certify_etcd`](crate::Authority::certify_etcd) puts those of the members on `host`.
     pub fn etcd_member(&self, host: &str) -> EtcdFiles {
-        self.etcd_holder(&format!("member-{host}"))
+        self.etcd_holder(self.0.join(format!("etcd/member-{host}.pem")))
     }
 
-    fn etcd_holder(&self, name: &str) -> EtcdFiles {
-        let folder = self.0.join("etcd");
-        let own = folder.join(format!("{name}.pem"));
-        EtcdFiles { authorities: folder.join("authorities.pem"), certificate: own.clone(), key: own }
+    /// Those of whoever has its certificate and key in `own`.
+    pub fn etcd_holder(&self, own: PathBuf) -> EtcdFiles {
+        EtcdFiles { authorities: self.0.join("etcd/authorities.pem"), certificate: own.clone(), key: own }
     }
 }
 
@@ -62,13 +65,18 @@ impl EtcdCredentials {
         let library = WebPkiServerVerifier::builder_with_provider(authorities.roots()?, provider().into())
             .build()
             .map_err(|error| authorities.unusable(error))?;
+        let is_holder = Certificate::parse(&chain[0]).is_some();
         let config = ClientConfig::builder_with_provider(provider().into())
             .with_protocol_versions(&[&TLS13])
             .expect(HAS_TLS13)
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Verifier { library, own }))
             .with_client_auth_cert(chain, key);
-        Ok(Self(config.map_err(|error| certificate.unusable(error))?.into()))
+        let mut config = config.map_err(|error| certificate.unusable(error))?;
+        if is_holder {
+            config.alpn_protocols = vec![HOLDERS_PROTOCOL.into(), b"http/1.1".into()];
+        }
+        Ok(Self(config.into()))
     }
 
     /// Puts TLS on a blocking `socket` to the member on `host`. Hands are shaken when it is first used.

@@ -166,8 +166,7 @@ impl Identity {
     ///
     /// Only where there are spares can a node be replaced, and then serve another shard of its pool.
     pub fn may_serve(&self, grid: Grid, shard: ShardId) -> bool {
-        let replicas = (Grid::MAX_NODES / usize::from(grid.shards)).min(Grid::MAX_REPLICAS) as u8;
-        let largest = Grid { replicas, spares: Grid::MAX_SPARES as u16, ..grid };
+        let largest = grid.at_its_largest();
         let id = self.as_node(largest).and_then(|process| largest.replica_id(process, shard));
         id.is_some_and(|id| id.is_home() || self.role == Role::Spare || grid.spares > 0)
     }

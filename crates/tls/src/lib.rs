@@ -15,6 +15,7 @@ mod clock;
 mod credentials;
 mod error;
 mod etcd;
+mod etcd_member;
 mod files;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -30,6 +31,7 @@ pub use certificate::{Certificate, Serial};
 pub use credentials::Credentials;
 pub use error::{SessionError, TrustError};
 pub use etcd::{EtcdCredentials, EtcdFiles, EtcdStream};
+pub use etcd_member::{CallersStream, MemberCredentials};
 pub use files::Folder;
 pub use frames::{
     Decrypted, Decryptor, ENVELOPE_BYTES, Encryptor, FrameKeys, GatewayKeys, Keyring, Rejection,

@@ -207,6 +207,8 @@ pub enum ArbiterReply {
         configuration: Configuration,
         /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
         clocks: Vec<MachineTime>,
+        /// Whether it has found that it could not write a swap.
+        is_full: bool,
     },
     /// The arbiter has no configuration: `init` was never run, or the configuration was lost.
     Missing {

@@ -299,6 +299,12 @@ impl Grid {
             .then(|| ReplicaId(steps * Self::MAX_REPLICAS as u8 + set.0))
     }
 
+    /// The same shards with as many replicas and spares as they could be given.
+    pub fn at_its_largest(self) -> Self {
+        let replicas = (Self::MAX_NODES / usize::from(self.shards)).min(Self::MAX_REPLICAS) as u8;
+        Self { replicas, spares: Self::MAX_SPARES as u16, ..self }
+    }
+
     /// Every process of the grid that could be a replica of `shard`. The same could be its witnesses.
     pub fn candidates(self, shard: ShardId) -> ReplicaSet {
         let exists = |replica: &ReplicaId| match replica.locate(shard) {

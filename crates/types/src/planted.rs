@@ -135,6 +135,8 @@ pub enum Bug {
     /// The feed's files are read only when somebody asks for them.
     FeedNotScrubbed,
 
+    /// A member seals on the word of an arbiter that can be read, but could not write the swap.
+    SealForFullArbiter,
     /// A node fetches from a peer before it has read the arbiter's configuration.
     FetchBeforeConfiguration,
     /// A member's disk that is short of the last cut fetches up to it.

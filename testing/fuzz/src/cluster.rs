@@ -236,6 +236,7 @@ impl Cluster {
             *stored = next.clone();
         }
         let reply = ArbiterReply::Current {
+            is_full: false,
             configuration: stored.clone(),
             clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
         };

@@ -88,6 +88,10 @@ impl Folder {
         Ok(Handled { configuration: Some(next.clone()), is_new: true })
     }
 
+    pub(crate) fn configuration(&self, shard: ShardId) -> Result<Option<Configuration>, ArbiterError> {
+        Ok(self.handle(&Call::Ask(ArbiterRequest::Read(shard)))?.configuration)
+    }
+
     fn file(&self, shard: ShardId) -> PathBuf {
         self.path.join(format!("record-{}", shard.0))
     }
@@ -129,7 +133,12 @@ impl Folder {
     }
 
     fn report_on(&self, call: &Call) -> Result<Report, ArbiterError> {
-        Ok(Report { configuration: self.handle(call)?.configuration, clocks: Vec::new(), pid: None })
+        Ok(Report {
+            configuration: self.handle(call)?.configuration,
+            clocks: Vec::new(),
+            is_full: false,
+            pid: None,
+        })
     }
 }
 

@@ -6,6 +6,7 @@ use tls::{Identity, Role};
 use types::{ArbiterRequest, Configuration, Grid, ShardId, UnixTime};
 
 use crate::CALL_TIMEOUT;
+use crate::part::has_part;
 
 /// A configuration takes a few KiB at most.
 const MESSAGE_BYTES: usize = 64 * 1024;
@@ -28,13 +29,18 @@ impl Call {
         }
     }
 
-    /// Only those who may serve a shard decide who its members are, and only a person can say that a configuration is
+    /// Only those who have a part in a shard decide who its members are, and only a person can say that a configuration is
     /// truly lost.
-    pub(crate) fn is_allowed_for(&self, caller: &Identity, grid: Grid) -> bool {
+    pub(crate) fn is_allowed_for(
+        &self,
+        caller: &Identity,
+        grid: Grid,
+        stored: Option<&Configuration>,
+    ) -> bool {
         let is_operator = caller.role() == Role::Operator;
         match self {
             Self::Ask(ArbiterRequest::Read(_)) => caller.role().has_disk() || is_operator,
-            Self::Ask(ArbiterRequest::Swap(next)) => caller.may_serve(grid, next.shard),
+            Self::Ask(ArbiterRequest::Swap(next)) => has_part(caller, grid, next.shard, stored),
             Self::Create(_) => is_operator,
         }
     }
@@ -45,5 +51,6 @@ impl Call {
 pub(crate) struct Reply {
     pub configuration: Option<Configuration>,
     pub clock: UnixTime,
+    pub is_full: bool,
     pub pid: u32,
 }

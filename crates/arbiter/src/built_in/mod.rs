@@ -4,6 +4,7 @@ mod client;
 mod folder;
 mod message;
 mod server;
+mod write_probe;
 
 pub(crate) use client::BuiltIn;
 pub(crate) use folder::Folder;

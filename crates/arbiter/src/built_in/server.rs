@@ -8,10 +8,11 @@ use std::{process, thread};
 use config::Cluster;
 use net::Server;
 use tls::{Identity, Role};
-use types::{ClusterId, Configuration, Grid, ReplicaId, ShardSet};
+use types::{ArbiterRequest, ClusterId, Configuration, Grid, ReplicaId, ShardSet};
 
 use super::folder::{Folder, Handled, wall_clock};
 use super::message::{Call, Reply, TERMS};
+use super::write_probe::WriteProbe;
 use crate::{Arbiter, ArbiterError};
 
 /// Two for each node of the largest grid, and as many stale streams of their former selves.
@@ -41,7 +42,13 @@ pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
     }
 
     let (failures, failure) = mpsc::sync_channel(1);
-    let arbiter_state = ArbiterState { cluster: cluster.id, grid: cluster.grid, folder, failures };
+    let arbiter_state = ArbiterState {
+        cluster: cluster.id,
+        grid: cluster.grid,
+        folder,
+        probe: WriteProbe::new(data_dir),
+        failures,
+    };
     thread::spawn(move || {
         server.run(move |session, call| arbiter_state.handle(session.peer().identity(), &call))
     });
@@ -52,23 +59,26 @@ struct ArbiterState {
     cluster: ClusterId,
     grid: Grid,
     folder: Folder,
+    probe: WriteProbe,
     failures: mpsc::SyncSender<ArbiterError>,
 }
 
 impl ArbiterState {
     fn handle(&self, caller: &Identity, call: &Call) -> Option<Reply> {
-        if !call.is_allowed_for(caller, self.grid) {
+        let stored = self.folder.configuration(call.shard()).ok()?;
+        if !call.is_allowed_for(caller, self.grid, stored.as_ref()) {
             tracing::warn!("hung up on {caller}, whose role does not allow its call");
             return None;
         }
         if matches!(call, Call::Create(first) if first.cluster != self.cluster) {
             return None;
         }
+        let is_full = matches!(call, Call::Ask(ArbiterRequest::Read(_))) && self.probe.is_full();
         // `serve` waits for the first failure only.
         let handled = self.folder.handle(call).map_err(|error| _ = self.failures.try_send(error));
         let Handled { configuration, is_new } = handled.ok()?;
         configuration.iter().filter(|_| is_new).for_each(announce);
-        Some(Reply { configuration, clock: wall_clock(), pid: process::id() })
+        Some(Reply { configuration, clock: wall_clock(), is_full, pid: process::id() })
     }
 }
 

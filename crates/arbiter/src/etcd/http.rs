@@ -97,7 +97,7 @@ fn receive(stream: &mut impl Read, mut call: Call<RecvResponse>) -> Result<Respo
     interpret(&head, &body)
 }
 
-fn read_more(stream: &mut impl Read, arrived: &mut Vec<u8>) -> Result<(), NetError> {
+pub(super) fn read_more(stream: &mut impl Read, arrived: &mut Vec<u8>) -> Result<(), NetError> {
     let mut piece = [0; READ_BYTES];
     let read @ 1.. = stream.read(&mut piece)? else { return Err(NetError::Closed) };
     arrived.extend_from_slice(&piece[..read]);

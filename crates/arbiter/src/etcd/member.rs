@@ -13,6 +13,7 @@ use types::UnixTime;
 
 use super::MemberError;
 use super::http::{Response, Stream};
+use super::pin::Origin;
 use crate::CALL_TIMEOUT;
 
 /// An attempt that is lost with a leader takes its stream along. These last through a short election.
@@ -22,7 +23,7 @@ const WARM_EVERY: Duration = Duration::from_millis(500);
 const WARM_GAP_FOR_A_NODE: Duration = Duration::from_millis(8);
 
 /// A member answers this by itself, with or without a leader.
-const STATUS_PATH: &str = "/v3/maintenance/status";
+pub(super) const STATUS_PATH: &str = "/v3/maintenance/status";
 
 /// What a member says of itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,17 +50,26 @@ struct Kept {
     streams: VecDeque<Stream>,
     /// The member's wall clock in its last response, and when that was asked for.
     date: Option<(UnixTime, Instant)>,
+    /// Who gave that response.
+    origin: Option<Origin>,
 }
 
 pub(super) struct Member {
     url: EtcdUrl,
+    /// Where it listens, if that is not where its URL says.
+    address: Option<SocketAddr>,
     files: EtcdFiles,
     kept: Mutex<Kept>,
 }
 
 impl Member {
     pub fn new(url: &EtcdUrl, files: &EtcdFiles) -> Self {
-        Self { url: url.clone(), files: files.clone(), kept: Mutex::default() }
+        Self { url: url.clone(), address: None, files: files.clone(), kept: Mutex::default() }
+    }
+
+    /// A member as its guard sees it.
+    pub fn at(address: SocketAddr, url: &EtcdUrl, files: &EtcdFiles) -> Self {
+        Self { address: Some(address), ..Self::new(url, files) }
     }
 
     /// Sends `body`, perhaps twice, and waits for the response until `deadline`.
@@ -88,6 +98,10 @@ impl Member {
     /// The member's wall clock in its last response, and how old that is at most.
     pub fn last_date(&self) -> Option<(UnixTime, Duration)> {
         self.kept().date.map(|(date, asked_at)| (date, asked_at.elapsed()))
+    }
+
+    pub fn last_origin(&self) -> Option<Origin> {
+        self.kept().origin.clone()
     }
 
     /// Starts a thread that keeps streams open and tried, and takes up a new address or certificate, for as long
@@ -124,7 +138,8 @@ impl Member {
     ) -> Result<Response, MemberError> {
         let asked_at = Instant::now();
         let response = stream.post(&format!("{}{path}", self.url), body, deadline)?;
-        let Kept { streams, date, .. } = &mut *self.kept();
+        let Kept { streams, date, origin, .. } = &mut *self.kept();
+        *origin = Origin::of(&response.body);
         *date = Some((response.date, asked_at));
         if streams.len() < KEPT_STREAMS {
             streams.push_back(stream);
@@ -143,7 +158,8 @@ impl Member {
 
     fn find_route(&self) -> Result<Route, MemberError> {
         let credentials = self.url.is_secure().then(|| EtcdCredentials::load(&self.files)).transpose()?;
-        let route = Route { address: self.url.address().resolve()?, credentials };
+        let route =
+            Route { address: self.address.map_or_else(|| self.url.address().resolve(), Ok)?, credentials };
         self.kept().route = Some(route.clone());
         Ok(route)
     }

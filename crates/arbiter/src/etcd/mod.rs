@@ -11,18 +11,23 @@
 //! the configuration says whether the swap did (Rule 7).
 
 mod command;
+mod empty_folder;
+mod guard;
 mod http;
 mod member;
 mod pace;
+mod pin;
 mod transaction;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 use std::{io, thread};
 
-pub use command::member_command;
+pub use command::MemberStart;
 use config::{Cluster, EtcdUrl};
 use crossbeam_channel::{Sender, bounded};
+pub use guard::Guard;
 pub use member::MemberStatus;
 use net::NetError;
 use tls::TrustError;
@@ -32,8 +37,9 @@ use types::{ArbiterRequest, ClusterId, Configuration, MachineTime, UnixTime};
 use self::http::Response;
 use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
+use self::pin::{Origin, Pin};
 use self::transaction::Transaction;
-use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, Report};
+use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report};
 
 /// Why one member gave no reply that can be used.
 #[derive(Debug, thiserror::Error)]
@@ -47,12 +53,20 @@ pub enum MemberError {
     /// etcd replied with an error.
     #[error("it replied with {0}")]
     Refused(String),
+    /// It is not of the etcd that keeps the configurations.
+    #[error("it is of the etcd {0}, and most members are not known to be")]
+    OtherEtcd(String),
     /// The reply is not etcd's.
     #[error("its reply is not that of etcd 3.4 or later ({0})")]
     Malformed(String),
 }
 
 impl MemberError {
+    /// Whether etcd has said that it takes no writes, because its quota or its disk is used up.
+    fn is_no_space(&self) -> bool {
+        matches!(self, Self::Refused(why) if why.contains("space exceeded"))
+    }
+
     fn malformed(why: impl ToString) -> Self {
         Self::Malformed(why.to_string())
     }
@@ -97,6 +111,9 @@ pub(crate) struct Etcd {
     /// The member that replied last, which is asked first.
     preferred: usize,
     pace: Pace,
+    pin: Pin,
+    /// When a read last tried whether etcd takes writes, and whether it was full.
+    probed: Option<(Instant, bool)>,
 }
 
 /// Which member was asked, and what came of it.
@@ -114,7 +131,43 @@ impl Etcd {
             machines: cluster.arbiter_machines(),
             preferred: 0,
             pace: Pace::new(Instant::now(), cluster.grid.size()),
+            pin: Pin::default(),
+            probed: None,
         }
+    }
+
+    /// A seal cannot be undone, so a member first makes sure of the arbiter, by reading. A full etcd would still allow that,
+    /// and then no swap. So a read also tries a write.
+    fn read(&mut self, key: Key) -> Result<Report, ArbiterError> {
+        if self.probed.is_none_or(|(at, _)| at.elapsed() >= PROBE_LASTS) {
+            let probe = self.commit(key, &key.probe());
+            let is_full = matches!(probe, Err(ArbiterError::EtcdFull));
+            self.probed = (is_full || probe.is_ok()).then(|| (Instant::now(), is_full));
+            if !is_full {
+                return probe;
+            }
+        }
+        let is_full = self.probed.is_some_and(|(_, is_full)| is_full);
+        Ok(Report { is_full, ..self.commit(key, &key.read())? })
+    }
+
+    /// Passes the response of the member at `index` if it is of the [pinned](pin) etcd.
+    fn check_origin(&mut self, key: Key, index: usize, response: Response) -> Result<Response, MemberError> {
+        let Origin { etcd, .. } =
+            Origin::of(&response.body).ok_or_else(|| MemberError::malformed("it has no header"))?;
+        let stored = transaction::pinned_etcd(&response.body);
+        if !self.pin.accepts(&etcd, stored.as_deref(), &self.origins()) {
+            return Err(MemberError::OtherEtcd(etcd));
+        }
+        if stored.as_deref() != Some(etcd.as_bytes()) && transaction::value(&response.body)?.is_some() {
+            // Nobody waits for this. Until it is there, a new caller has to hear most of the members.
+            self.attempt(index, &key.pin(&etcd), Instant::now() + CALL_TIMEOUT, bounded(1).0);
+        }
+        Ok(response)
+    }
+
+    fn origins(&self) -> Vec<Option<Origin>> {
+        self.members.iter().map(|member| member.last_origin()).collect()
     }
 
     fn commit(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
@@ -128,12 +181,18 @@ impl Etcd {
             let now = Instant::now();
             let next_attempt = deadline.min(now + self.pace.gap(now));
             while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
-                match outcome.and_then(value_and_clock) {
+                match outcome.and_then(|it| self.check_origin(key, index, it)).and_then(value_and_clock) {
                     Ok((value, clock)) => {
                         self.preferred = index;
                         let configuration = value.map(|value| key.configuration_in(&value)).transpose()?;
-                        return Ok(Report { configuration, clocks: self.clocks(index, clock), pid: None });
+                        return Ok(Report {
+                            configuration,
+                            clocks: self.clocks(index, clock),
+                            is_full: false,
+                            pid: None,
+                        });
                     }
+                    Err(error) if error.is_no_space() => return Err(ArbiterError::EtcdFull),
                     Err(error) => failures[index] = error,
                 }
                 // A member that has not been tried yet need not wait for one that has failed.
@@ -142,6 +201,10 @@ impl Etcd {
                 }
             }
             self.pace.note_hedge(Instant::now());
+        }
+        let etcds: BTreeSet<_> = self.origins().into_iter().flatten().map(|origin| origin.etcd).collect();
+        if etcds.len() > 1 && failures.iter().all(|error| matches!(error, MemberError::OtherEtcd(_))) {
+            return Err(ArbiterError::SeparateEtcds);
         }
         let failures = self.config.members.iter().zip(failures);
         let failures: Vec<_> = failures.map(|(member, error)| format!("{}: {error}", member.url)).collect();
@@ -175,7 +238,7 @@ impl Arbiter for Etcd {
     fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
         let key = Key::of(self.cluster, request.shard());
         let transaction = match request {
-            ArbiterRequest::Read(_) => key.read(),
+            ArbiterRequest::Read(_) => return self.read(key),
             ArbiterRequest::Swap(next) => key.swap(next),
         };
         self.commit(key, &transaction)

@@ -16,6 +16,9 @@ use crate::{ArbiterError, stored};
 
 pub(super) const PATH: &str = "/v3/kv/txn";
 
+/// About the size of a configuration.
+const PROBE_BYTES: usize = 2 << 10;
+
 /// It displays as the body of a request.
 pub(super) type Transaction = Value;
 
@@ -31,7 +34,21 @@ impl Key {
 
     /// etcd makes a read linearizable unless it is told not to.
     pub(super) fn read(&self) -> Transaction {
-        json!({ "success": [self.get()] })
+        json!({ "success": [self.get_pin(), self.get()] })
+    }
+
+    /// A read with a write whose condition never holds. etcd refuses it whenever it would refuse a swap for want of space.
+    pub(super) fn probe(&self) -> Transaction {
+        let never = json!({ "key": self.encoded(), "target": "VERSION", "result": "LESS", "version": 0 });
+        let put =
+            json!({ "request_put": { "key": self.encoded(), "value": BASE64.encode([0; PROBE_BYTES]) } });
+        json!({ "compare": [never], "success": [put], "failure": [self.get_pin(), self.get()] })
+    }
+
+    /// Stores the ID of the etcd that keeps this configuration.
+    pub(super) fn pin(&self, etcd: &str) -> Transaction {
+        let put = json!({ "request_put": { "key": self.encoded_pin(), "value": BASE64.encode(etcd) } });
+        json!({ "success": [put, self.get()] })
     }
 
     /// No comparison of a value holds for a missing key, so a swap never creates the configuration.
@@ -45,7 +62,11 @@ impl Key {
     }
 
     pub(super) fn create(&self, configuration: &Configuration) -> Transaction {
-        self.put_if(&[json!({ "key": self.encoded(), "target": "VERSION", "version": 0 })], configuration)
+        self.put_if(&[self.is_missing()], configuration)
+    }
+
+    fn is_missing(&self) -> Value {
+        json!({ "key": self.encoded(), "target": "VERSION", "version": 0 })
     }
 
     /// The configuration in this key's `value`.
@@ -70,7 +91,7 @@ impl Key {
         let value =
             BASE64.encode(format!("{}\n{}", epoch_line(configuration.epoch), stored::encode(configuration)));
         let put = json!({ "request_put": { "key": self.encoded(), "value": value } });
-        json!({ "compare": compare, "success": [put, self.get()], "failure": [self.get()] })
+        json!({ "compare": compare, "success": [self.get_pin(), put, self.get()], "failure": [self.get_pin(), self.get()] })
     }
 
     fn get(&self) -> Value {
@@ -79,6 +100,57 @@ impl Key {
 
     fn encoded(&self) -> String {
         BASE64.encode(self.to_string())
+    }
+
+    fn get_pin(&self) -> Value {
+        json!({ "request_range": { "key": self.encoded_pin() } })
+    }
+
+    fn encoded_pin(&self) -> String {
+        BASE64.encode(format!("/clockwork/{}/etcd-{}", self.0, self.1.0))
+    }
+}
+
+/// What a member's guard needs to know of a transaction that anybody may have written.
+impl Key {
+    /// The key of `cluster` that `transaction` ends by reading.
+    pub(super) fn read_by(transaction: &Value, cluster: ClusterId) -> Option<Self> {
+        let steps = transaction.get("failure").or(transaction.get("success"))?.as_array()?;
+        let name =
+            String::from_utf8(BASE64.decode(steps.last()?["request_range"]["key"].as_str()?).ok()?).ok()?;
+        let key = Self(cluster, ShardId(name.rsplit_once('-')?.1.parse().ok()?));
+        (key.to_string() == name).then_some(key)
+    }
+
+    pub(super) fn shard(&self) -> ShardId {
+        self.1
+    }
+
+    /// Whether `transaction` only compares, reads and writes this shard's keys. Any field that is not known here could reach
+    /// further, as `range_end` and `lease` do.
+    pub(super) fn confines(&self, transaction: &Value) -> bool {
+        let is_harmless = |(name, value): (&String, &Value)| match name.as_str() {
+            "key" => *value == self.encoded() || *value == self.encoded_pin(),
+            "target" | "result" | "value" | "version" => value.is_string() || value.is_number(),
+            "request_put" | "request_range" => value.get("key").is_some() && self.confines(value),
+            "compare" | "success" | "failure" => {
+                value.as_array().is_some_and(|steps| steps.iter().all(|step| self.confines(step)))
+            }
+            _ => false,
+        };
+        transaction.as_object().is_some_and(|fields| fields.iter().all(is_harmless))
+    }
+
+    /// Whether it writes only if the configuration is missing.
+    pub(super) fn is_creation(&self, transaction: &Value) -> bool {
+        transaction["compare"] == json!([self.is_missing()])
+            && transaction["failure"] == self.read()["success"]
+    }
+
+    pub(super) fn is_pinning(&self, transaction: &Value) -> bool {
+        let etcd =
+            transaction["success"][0]["request_put"]["value"].as_str().and_then(|it| BASE64.decode(it).ok());
+        etcd.is_some_and(|etcd| *transaction == self.pin(&String::from_utf8_lossy(&etcd)))
     }
 }
 
@@ -92,10 +164,42 @@ fn epoch_line(epoch: Epoch) -> String {
     format!("epoch {:020}", epoch.0)
 }
 
+/// The ID that the transaction found [pinned](Key::pin), with its first step.
+pub(super) fn pinned_etcd(reply: &Value) -> Option<Vec<u8>> {
+    BASE64.decode(reply["responses"][0]["response_range"]["kvs"][0]["value"].as_str()?).ok()
+}
+
 /// The key's value after a transaction, if it has one. The gateway leaves out every field that is empty.
 pub(super) fn value(reply: &Value) -> Result<Option<Vec<u8>>, MemberError> {
     let read = reply["responses"].as_array().and_then(|responses| responses.last()?.get("response_range"));
     let found = read.ok_or_else(|| MemberError::malformed("it has no read in it"))?["kvs"].get(0);
     let value = found.map(|found| BASE64.decode(found["value"].as_str().unwrap_or_default()));
     value.transpose().map_err(MemberError::malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{HashKey, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_confined_only_if_no_part_of_it_reaches_another_key() {
+        let [own, other] = [0, 1].map(|shard| Key::of(ClusterId(7), ShardId(shard)));
+        let first = Configuration::genesis(own.0, own.1, Settings::default(), HashKey::new([1; 16]));
+        assert!(
+            [own.read(), own.probe(), own.pin("9"), own.create(&first)].iter().all(|it| own.confines(it))
+        );
+        let steps = [
+            json!({ "request_put": { "key": other.encoded(), "value": "" } }),
+            json!({ "request_put": { "key": own.encoded(), "value": "", "lease": 1 } }),
+            json!({ "request_range": { "key": own.encoded(), "range_end": "AA==" } }),
+            json!({ "requestPut": { "key": other.encoded() } }),
+            json!({ "request_delete_range": { "key": own.encoded() } }),
+            json!({ "request_txn": other.pin("9") }),
+        ];
+        for step in steps {
+            assert!(!own.confines(&json!({ "success": [step, own.get()] })), "{step}");
+        }
+    }
 }

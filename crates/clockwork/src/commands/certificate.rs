@@ -47,7 +47,7 @@ enum Action {
         #[command(flatten)]
         lifetime: Lifetime,
     },
-    /// Give etcd's members and its client new keys and certificates, from an authority that is etcd's alone
+    /// Give etcd's members new keys and certificates, from an authority that is etcd's alone
     Etcd(Lifetime),
     /// Revoke every certificate of these holders, and end their sessions
     Revoke {
@@ -111,7 +111,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
                 .own_etcd()
                 .context("the cluster file has no etcd whose certificates are made here")?;
             authority.certify_etcd(&etcd.secure_hosts(), lifetime.end())?;
-            say!("Wrote {} and the files beside it.", etcd.files.certificate.display());
+            say!("Wrote {} and the files beside it.", etcd.files.authorities.display());
             say!("Copy each to its holders' hosts. Running processes use it for their next connection.");
         }
         Action::Revoke { names, superseded } => {

@@ -183,9 +183,7 @@ fn say_who_needs_which_files(cluster: &Cluster, has_own_authority: bool) {
     }
     say!("Give every host the file, authorities.pem, revoked.pem and its own file from holders/.");
     if cluster.own_etcd().is_some() {
-        say!(
-            "From etcd/, all need authorities.pem, nodes, spares and operators client.pem, and each member its host's file."
-        );
+        say!("From etcd/, all need authorities.pem, and each member its host's file.");
     }
 }
 

@@ -26,6 +26,89 @@ fn urls(harness: &Harness) -> String {
     members.iter().map(|member| member.url.to_string()).collect::<Vec<_>>().join(",")
 }
 
+/// What opens etcd itself, past the guard.
+fn member_files(cluster: &Cluster) -> tls::EtcdFiles {
+    cluster.certificates.folder.etcd_member(cluster.arbiter.addresses()[0].host())
+}
+
+fn through(cluster: &Cluster, member: usize) -> Cluster {
+    changed(cluster, |etcd| etcd.members = vec![etcd.members[member].clone()])
+}
+
+#[test]
+fn a_node_changes_only_its_own_shard_and_nothing_once_it_is_revoked() {
+    let harness = start(ArbiterKind::OwnEtcd);
+    let cluster = harness.cluster();
+    let next = |epoch| ArbiterRequest::Swap(configuration(cluster, epoch, 0));
+    for name in ["r1s1", "operator"] {
+        assert!(ask(&mut *connect(cluster, name), &ArbiterRequest::Read(ShardId(0))).is_some());
+        assert!(connect(cluster, name).ask(&next(1)).is_err(), "{name}");
+    }
+    assert_eq!(read(cluster), Some(configuration(cluster, 0, 0)));
+
+    // Its streams stay open.
+    let mut thieves = [0, 1, 2].map(|member| connect(&through(cluster, member), "r1s0"));
+    thieves.iter_mut().for_each(|thief| assert!(ask(&mut **thief, &next(1)).is_some()));
+    harness.run("certificate revoke r1s0").exits(0);
+    for thief in &mut thieves {
+        eventually("a refusal", || thief.report(ShardId(0)).err());
+        assert!(thief.ask(&next(2)).is_err());
+    }
+    assert_eq!(read(cluster), Some(configuration(cluster, 1, 0)));
+}
+
+#[test]
+fn a_member_that_has_become_an_etcd_of_its_own_is_not_believed() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
+    let cluster = &harness.cluster().clone();
+    let mut caller = connect(cluster, "r0s0");
+    ask(&mut *caller, &ArbiterRequest::Swap(configuration(cluster, 1, 0)));
+    harness.wipe(Process::Etcd(0)).unwrap();
+    let address = cluster.arbiter.addresses()[0];
+    let alone = format!("--initial-cluster=etcd0=https://{}:{}", address.host(), address.port() + 1);
+    let _apart = Background::start(harness.path(), &format!("arbiter --member 0 -- {alone}"));
+    assert_eq!(read(&through(cluster, 0)), None);
+    assert_eq!(read(cluster), Some(configuration(cluster, 1, 0)));
+    status_when(harness.path(), "a note", |status| status["notes"].to_string().contains("not of one etcd"));
+
+    eventually("a copy", || {
+        connect(&through(cluster, 0), "operator").create(&configuration(cluster, 1, 0)).ok()
+    });
+    harness.kill_together([Process::Etcd(1), Process::Etcd(2)]);
+    assert!(caller.ask(&ArbiterRequest::Swap(configuration(cluster, 2, 0))).is_err());
+}
+
+#[test]
+fn a_member_with_an_empty_folder_waits_for_the_others_and_then_joins_them_as_a_new_one() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
+    let cluster = &harness.cluster().clone();
+    let newest = swap(cluster, configuration(cluster, 1, 0));
+    harness.kill_everything();
+    harness.wipe(Process::Etcd(1)).unwrap();
+    harness.start(Process::Etcd(1)).unwrap();
+    harness.expect_log("etcd1", "so this member waits").unwrap();
+    assert!(!cluster.arbiter.etcd().unwrap().members[1].data_dir.exists());
+    [0, 2].into_iter().for_each(|member| harness.start(Process::Etcd(member)).unwrap());
+    assert_eq!(read(&through(cluster, 1)), newest);
+    harness.kill(Process::Etcd(0));
+    assert_eq!(swap(cluster, configuration(cluster, 2, 0)), Some(configuration(cluster, 2, 0)));
+}
+
+#[test]
+fn a_read_says_that_etcd_is_full() {
+    let mut harness = start(ArbiterKind::OwnEtcd);
+    let cluster = &harness.cluster().clone();
+    let report = || eventually("a reply", || connect(cluster, "r0s0").report(ShardId(0)).ok());
+    assert!(!report().is_full);
+    harness.kill_everything();
+    let start_small = |member| {
+        Background::start(harness.path(), &format!("arbiter --member {member} -- --quota-backend-bytes=1"))
+    };
+    let _members = [0, 1, 2].map(start_small);
+    assert!(report().is_full && report().configuration.is_some());
+    status_when(harness.path(), "a full arbiter", |status| status["arbiter_state"] == "full");
+}
+
 #[test]
 fn any_one_member_may_be_dead_or_silent() {
     let mut harness = start(ArbiterKind::OwnEtcd);
@@ -78,7 +161,7 @@ fn status_shows_each_member_and_a_lone_one_answers_nothing() {
 }
 
 #[test]
-fn a_certificate_of_the_cluster_does_not_open_etcd_and_a_renewed_one_of_its_own_does() {
+fn a_gateways_certificate_does_not_open_etcd_and_its_own_can_be_renewed() {
     let harness = start(ArbiterKind::OwnEtcd);
     let cluster = harness.cluster();
     harness.run("certificate etcd --days 30").exits(0);
@@ -97,9 +180,11 @@ fn a_second_cluster_shares_the_etcd_with_the_files_that_its_operator_names() {
     let first = start(ArbiterKind::OwnEtcd);
     let cluster = first.cluster();
     assert_eq!(swap(cluster, configuration(cluster, 1, 0)), Some(configuration(cluster, 1, 0)));
-    assert_eq!(read(&Cluster { id: ClusterId(!cluster.id.0), ..cluster.clone() }), None);
+    let files = &member_files(cluster);
+    let unguarded = changed(cluster, |etcd| etcd.files = files.clone());
+    assert_eq!(read(&Cluster { id: ClusterId(!cluster.id.0), ..unguarded }), None);
 
-    let (folder, files) = (tempfile::tempdir().unwrap(), &cluster.arbiter.etcd().unwrap().files);
+    let folder = tempfile::tempdir().unwrap();
     let (authorities, own) = (files.authorities.display(), files.key.display());
     let files = format!(
         "--set arbiter.authorities={authorities} --set arbiter.certificate={own} --set arbiter.key={own}"
@@ -129,7 +214,7 @@ fn init_makes_what_members_need_and_refuses_plain_http_between_machines() {
     clockwork(folder, "init --set min_copies=1 --set allow_faults=true --hosts a,b --etcd https://c:2379,https://10.0.0.1:2379")
         .exits(0)
         .says("arbiter --member 1");
-    for file in ["authorities.pem", "client.pem", "member-c.pem", "member-10.0.0.1.pem"] {
+    for file in ["authorities.pem", "member-c.pem", "member-10.0.0.1.pem"] {
         assert!(folder.join("certificates/etcd").join(file).exists(), "{file}");
     }
     clockwork(folder, "arbiter").fails_with("add --member");

@@ -18,6 +18,8 @@ enum Health {
     #[default]
     Good,
     Unreachable,
+    /// It can be read, but could not write a swap.
+    Full,
     /// It has no configuration, or one that is older than this node has seen.
     Amnesic,
 }
@@ -46,7 +48,7 @@ pub struct ArbiterClient {
 }
 
 impl ArbiterClient {
-    /// Whether the last request ended in a configuration that can be believed.
+    /// Whether the last request ended in a configuration that can be believed, from an arbiter that could replace it.
     pub fn is_in_touch(&self) -> bool {
         self.health == Health::Good
     }
@@ -126,10 +128,15 @@ impl ArbiterClient {
         }
         let seen = known.map_or(Epoch(0), |known| known.epoch);
         let (health, configuration) = match (reply, request) {
-            (ArbiterReply::Current { configuration, .. }, _) => {
+            (ArbiterReply::Current { configuration, is_full, .. }, _) => {
                 let is_trusted =
                     known.is_none_or(|known| configuration.epoch > known.epoch || configuration == *known);
-                if is_trusted { (Health::Good, Some(configuration)) } else { (Health::Amnesic, None) }
+                let health = if is_full && !Bug::SealForFullArbiter.is_planted() {
+                    Health::Full
+                } else {
+                    Health::Good
+                };
+                if is_trusted { (health, Some(configuration)) } else { (Health::Amnesic, None) }
             }
             (_, ArbiterRequest::Swap(proposal)) if Bug::AssumeSwapWon.is_planted() => {
                 (Health::Good, Some(proposal))
@@ -144,6 +151,7 @@ impl ArbiterClient {
         if std::mem::replace(&mut self.health, health) != health {
             cx.tell(match health {
                 Health::Good => Event::ArbiterBack,
+                Health::Full => Event::ArbiterFull,
                 Health::Unreachable => Event::ArbiterLost,
                 Health::Amnesic if seen == Epoch(0) => Event::NoConfiguration,
                 Health::Amnesic => Event::ConfigurationLost { seen },

@@ -32,7 +32,9 @@ impl Node {
             {
                 self.adopt(now, configuration)
             }
-            known => self.reconfiguration.handle_no_change(known.is_some()),
+            known => {
+                self.reconfiguration.handle_no_change(known.is_some() && self.arbiter_client.is_in_touch())
+            }
         }
     }
 

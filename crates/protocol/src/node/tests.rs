@@ -40,7 +40,11 @@ fn a_configuration_whose_first_slot_no_cluster_reaches_stops_the_node_with_a_mes
     let configuration = Configuration { first_slot: Slot(u64::MAX - 1), ..genesis };
     node.handle_arbiter(
         NOW,
-        ArbiterReply::Current { configuration, clocks: vec![MachineTime::fresh(9, NOW.wall)] },
+        ArbiterReply::Current {
+            is_full: false,
+            configuration,
+            clocks: vec![MachineTime::fresh(9, NOW.wall)],
+        },
     );
     let mut actions = std::iter::from_fn(|| node.poll_action());
     assert!(actions.any(|action| matches!(action, Action::Stop(Fatal::ImplausibleConfiguration { .. }))));

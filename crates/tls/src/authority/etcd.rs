@@ -12,7 +12,7 @@ use crate::files::{Readers, replace, section};
 const SIGNER: &str = "etcd-signer.pem";
 
 impl Authority {
-    /// Gives etcd's client, and its members on each of `hosts`, new keys and certificates. The key that signs
+    /// Gives etcd's members on each of `hosts` new keys and certificates. The key that signs
     /// them is made the first time, and signs nothing else.
     pub fn certify_etcd(&self, hosts: &[&str], expires: SystemTime) -> Result<(), TrustError> {
         let path = self.own_file(SIGNER);
@@ -20,10 +20,11 @@ impl Authority {
             replace(&path, &Signer::generate(self.cluster)?.encode(), Readers::Owner)?;
         }
         let signer = read_signers(&path)?.pop().expect("a file of signers has one");
-        let client = self.folder.etcd_client();
-        replace(&client.authorities, &section(CERTIFICATE, &signer.certificate), Readers::Anyone)?;
-        let (_, text) = signer.sign("client", vec!["client".into()], vec![ClientAuth], expires)?;
-        replace(&client.key, &text, Readers::Owner)?;
+        replace(
+            &self.folder.etcd_client().authorities,
+            &section(CERTIFICATE, &signer.certificate),
+            Readers::Anyone,
+        )?;
         hosts.iter().try_for_each(|host| {
             // A member is a client too: of the other members, and of itself behind its JSON gateway.
             let (_, text) =

@@ -39,6 +39,8 @@ pub enum Command {
     SetMinCopies { count: u8 },
     /// The operator gives up the disk of this replica.
     GiveUp { node: String },
+    /// The arbiter answers reads, but can write nothing, until the next `heal`.
+    FillArbiter,
     /// Lets time pass.
     Run { span: Duration },
     /// Runs until the condition holds, and fails if it does not in time.

@@ -93,6 +93,7 @@ impl<'a> Player<'a> {
             Command::OfferLoss { without } => {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
+            Command::FillArbiter => self.world.fill_arbiter(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -117,6 +117,11 @@ impl World {
         }
     }
 
+    /// This lasts until the world is healed.
+    pub fn fill_arbiter(&mut self) {
+        self.arbiter.is_full = true;
+    }
+
     pub fn disk_trouble(&mut self, node: NodeId) -> &mut DiskTrouble {
         &mut self.hosts[node].trouble
     }

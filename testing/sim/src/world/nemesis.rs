@@ -102,6 +102,7 @@ impl World {
         self.nemesis = Nemesis { storm: self.nemesis.storm + 1, ..Nemesis::default() };
         self.arbiter.fault = None;
         self.set_wall_clocks_right();
+        self.arbiter.is_full = false;
         for node in self.grid().processes().iter() {
             self.set_layers(node, |faults| *faults = Faults::default());
             self.set_replicas(node, self.grid().replicas);

@@ -56,7 +56,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             say!("\n{}", notes.join("\n"));
         }
     }
-    Ok(if overview.is_serving() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if overview.is_serving() && !overview.has_split_etcd() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 struct Overview<'a> {
@@ -77,8 +81,11 @@ struct Overview<'a> {
 impl<'a> Overview<'a> {
     fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
-            let arbiter = scope.spawn(|| arbiter::connect(cluster, operator).report_all(cluster.grid));
-            let ask_members = |etcd: &'a config::Etcd| etcd.members.iter().zip(arbiter::etcd::survey(etcd));
+            let arbiter =
+                scope.spawn(|| arbiter::connect(cluster, operator.clone()).report_all(cluster.grid));
+            let ask_members = |etcd: &'a config::Etcd| {
+                etcd.members.iter().zip(arbiter::etcd::survey(&cluster.etcd_as(etcd, &operator)))
+            };
             let etcd =
                 scope.spawn(move || cluster.arbiter.etcd().into_iter().flat_map(ask_members).collect());
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
@@ -127,6 +134,17 @@ impl<'a> Overview<'a> {
         !self.routers.is_empty() && !self.routers.iter().any(|(_, found)| takes_requests(found))
     }
 
+    /// Whether the members of etcd could let two swaps win: they have two cluster IDs, or two leaders.
+    fn has_split_etcd(&self) -> bool {
+        let members: Vec<_> = self.etcd.iter().filter_map(|(_, status)| status.as_ref().ok()).collect();
+        members.iter().any(|it| it.etcd != members[0].etcd)
+            || members.iter().filter(|it| it.is_leader).count() > 1
+    }
+
+    fn has_full_arbiter(&self) -> bool {
+        self.arbiter.iter().flatten().any(|report| report.is_full)
+    }
+
     fn has_every_configuration(&self) -> bool {
         self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
     }
@@ -142,6 +160,7 @@ impl<'a> Overview<'a> {
 
     fn arbiter_state(&self) -> &'static str {
         match &self.arbiter {
+            Ok(_) if self.has_full_arbiter() => "full",
             Ok(_) if self.has_every_configuration() => "serving",
             Ok(_) => "no configuration",
             Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
@@ -338,6 +357,14 @@ impl<'a> Overview<'a> {
                     .into(),
             ),
         }
+        notes.extend(self.has_full_arbiter().then(|| {
+            "the arbiter cannot write, so no shard can change its members; free space on its disk, or in etcd".into()
+        }));
+        notes.extend(self.has_split_etcd().then(|| {
+            "the members of etcd are not of one etcd with one leader; stop the one that was restored or started apart, \
+             empty its folder, and start it again"
+                .into()
+        }));
         for (EtcdMember { name, url, .. }, status) in &self.etcd {
             notes.extend(status.as_ref().err().map(|error| format!("cannot reach {name} at {url}: {error}")));
         }

@@ -1,0 +1,37 @@
+//! Who may ask what of etcd. It is what the built-in arbiter allows, told from the shape of a transaction.
+
+use config::Cluster;
+use tls::{Identity, Role};
+use types::Configuration;
+
+use super::request::{Refusal, Request};
+use crate::etcd::member::STATUS_PATH;
+use crate::etcd::transaction::{self, Key};
+use crate::part::{has_part, is_at_home};
+
+/// `stored` reads a shard's configuration, if the answer depends on that.
+pub(super) fn check(
+    cluster: &Cluster,
+    caller: &Identity,
+    Request { path, body }: &Request,
+    stored: impl FnOnce(Key) -> Result<Option<Configuration>, Refusal>,
+) -> Result<(), Refusal> {
+    let allow_if = |is_allowed: bool| is_allowed.then_some(()).ok_or(Refusal::Forbidden);
+    let is_operator = caller.role() == Role::Operator;
+    allow_if(is_operator || caller.role().has_disk())?;
+    if path == STATUS_PATH {
+        return Ok(());
+    }
+    let key =
+        Key::read_by(body, cluster.id).filter(|_| path == transaction::PATH).ok_or(Refusal::Forbidden)?;
+    if *body == key.read() || *body == key.probe() {
+        return Ok(());
+    }
+    allow_if(key.confines(body))?;
+    if is_operator {
+        // Only a person can say that a configuration is truly lost, and no person replaces one.
+        return allow_if(key.is_creation(body) || key.is_pinning(body));
+    }
+    let (grid, shard) = (cluster.grid, key.shard());
+    allow_if(is_at_home(caller, grid, shard) || has_part(caller, grid, shard, stored(key)?.as_ref()))
+}
