@@ -22,6 +22,8 @@ class Debtor:
         self.holds, self.refunds = {}, {}
         # What still stands of each debit.
         self.approved, self.reversed = {}, set()
+        # The least that partial reversals leave of each debit, which may be yet to come.
+        self.leaving = {}
 
     def successors(self, attempt, earliest, latest):
         self.time = earliest
@@ -75,7 +77,13 @@ class Debtor:
             return INSUFFICIENT_FUNDS
         self.funds -= request.amount
         (self.holds if request.kind == PLACE_HOLD else self.approved)[request.id] = request.amount
+        self.reduce_at_once(request.id)
         return OK
+
+    def reduce_at_once(self, id):
+        if id in self.approved and self.approved[id] > self.leaving.get(id, self.approved[id]):
+            self.funds += self.approved[id] - self.leaving[id]
+            self.approved[id] = self.leaving[id]
 
     def post(self, request):
         before, amount, held = self.arrears(), request.amount, self.holds.pop(request.hold(), 0)
@@ -85,12 +93,15 @@ class Debtor:
         if held > from_hold:
             self.holds[request.hold()] = held - from_hold
         (self.holds if request.kind == FORCE_HOLD else self.approved)[request.id] = amount
+        self.reduce_at_once(request.id)
         return POSTING.pack(amount, max(0, self.arrears() - before), from_hold)
 
     def reverse(self, request):
         id = request.id
         if request.kind == REVERSE:
             self.reversed.add(id)
+        else:
+            self.leaving[id] = min(request.amount, self.leaving.get(id, request.amount))
         if id in self.approved:
             given_back = max(0, self.approved[id] - request.amount)
             self.approved[id] -= given_back

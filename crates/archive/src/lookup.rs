@@ -43,19 +43,22 @@ pub struct History {
 }
 
 impl History {
-    /// The request's own first decision, or that of the forced hold that overruled it.
+    /// The request's own first decision, or that of the card network's advice that overruled it.
     pub fn original(&self) -> Option<&Change> {
-        self.changes.iter().rfind(|change| !change.kind.is_reversal())
+        self.changes.iter().rfind(|change| match change.kind {
+            Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD => change.outcome == Outcome::OK,
+            kind => !kind.is_reversal() && !kind.is_follow_up(),
+        })
     }
 
     /// Its reversals, in part or in full, with those that were declined.
     pub fn reversals(&self) -> impl Iterator<Item = &Change> {
-        self.changes.iter().filter(|change| change.kind.is_reversal())
+        self.changes.iter().filter(|change| change.kind.is_reversal() || change.kind == Kind::REVERSE_REFUND)
     }
 
     /// Whether a reversal has given the request back in full.
     pub fn is_reversed(&self) -> bool {
-        self.changes.iter().any(|change| (change.kind, change.outcome) == (Kind::REVERSE, Outcome::OK))
+        self.reversals().any(|change| change.kind != Kind::REVERSE_PART && change.outcome == Outcome::OK)
     }
 }
 

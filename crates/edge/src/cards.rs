@@ -11,7 +11,8 @@ use crate::caller::Caller;
 /// The card's account, or else the reply that a payment with it is to get.
 pub async fn find_card(caller: &Caller, card: CardId) -> Result<LinkedCard, Reply> {
     match caller.send(Order::about_card(card, RequestId::default(), CardRequest::Read).request()).await {
-        Reply::Decided(decision) => decision.card().ok_or(Reply::Decided(decision)),
+        // Only the read was decided. Nothing remembers the payment, so its retry may find the card linked.
+        Reply::Decided(decision) => decision.card().ok_or(Reply::Refused(decision.outcome)),
         // The payment has not been sent, so it is not in doubt.
         Reply::Unknown => Err(Reply::Refused(Outcome::UNAVAILABLE)),
         refused => Err(refused),

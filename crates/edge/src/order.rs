@@ -1,6 +1,6 @@
 //! What a listener or the command line makes of its input.
 
-use types::{AccountId, Annotations, CardId, CardRequest, Instruction, Kind, Request, RequestId};
+use types::{AccountId, Annotations, CardId, CardRequest, FollowUp, Instruction, Kind, Request, RequestId};
 
 /// How long a hold lasts unless its caller says otherwise: a week.
 pub(crate) const HOLD_SECONDS: u32 = 7 * types::SECONDS_IN_A_DAY;
@@ -38,6 +38,16 @@ impl Order {
     /// Any instruction.
     pub fn instruct(account: AccountId, id: RequestId, instruction: Instruction) -> Self {
         Self::copy_of(instruction.request(account, id, &mut [0; 16]))
+    }
+
+    /// What a card network says about the request with this `id`.
+    pub fn follow_up(account: AccountId, id: RequestId, follow_up: FollowUp) -> Self {
+        Self::copy_of(follow_up.request(account, id, &mut Vec::new()))
+    }
+
+    /// The same under another ID.
+    pub fn renamed(self, id: RequestId) -> Self {
+        Self { head: Request { id, ..self.head }, ..self }
     }
 
     /// The same with this payload.

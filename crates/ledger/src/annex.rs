@@ -4,7 +4,7 @@
 //! it right after the row. So it needs no cursor, part or digest of its own.
 
 use types::packed::{pack, unpack};
-use types::{AccountId, Budgets, Malformed, NO_CAP, Reader, RequestId, Statement};
+use types::{AccountId, Alias, Budgets, Malformed, NO_CAP, Reader, RequestId, Statement};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
@@ -57,6 +57,9 @@ impl Controls {
 
 /// Set in the widths of a hold that is a pending refund.
 const IS_REFUND: u16 = 1 << 15;
+/// The flags with which an annex begins.
+const HAS_CONTROLS: u8 = 1;
+const HAS_PROVENANCE: u8 = 1 << 1;
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +72,20 @@ pub struct Hold {
     pub counted: u64,
     /// A pending refund is named, reversed and expired as a hold is, but is in neither balance.
     pub is_refund: bool,
+    pub provenance: Provenance,
+}
+
+/// What matches a card network's messages to a hold, long after the idempotency table has forgotten its request.
+/// A hold from before the third rules has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Provenance {
+    /// What its first authorization asked for, and what that adds to it. The latter is zero while it has only increments.
+    pub asked: u64,
+    pub granted: u64,
+    /// The name of its advice, if that has one of its own.
+    pub alias: Alias,
+    /// Whether its request may have come with more than one time.
+    pub is_repeated: bool,
 }
 
 impl Hold {
@@ -172,10 +189,13 @@ impl Annexes {
         self.expiries.keys().next().filter(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
     }
 
-    /// `has controls u8 | holds u8 | [controls] | holds`. Controls are packed fields, and a hold is its ID and
-    /// packed fields.
+    /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID and packed fields, and
+    /// then those of its provenance if any hold has one.
     pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
-        out.extend([u8::from(account.controls != 0), account.open_holds]);
+        let has_provenance = self.holds(account).any(|(_, hold)| hold.provenance != Provenance::default());
+        let flags =
+            (HAS_CONTROLS * u8::from(account.controls != 0)) | (HAS_PROVENANCE * u8::from(has_provenance));
+        out.extend([flags, account.open_holds]);
         if account.controls != 0 {
             let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
                 self.controls(account);
@@ -183,7 +203,8 @@ impl Annexes {
             append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), 0, out);
             append([today.0, spent_today, day_starts.into(), frozen.into()], 0, out);
         }
-        for (id, Hold { remaining, captured, expires_millis, day, counted, is_refund }) in self.holds(account)
+        for (id, Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance }) in
+            self.holds(account)
         {
             out.extend(id.0.to_le_bytes());
             append(
@@ -191,6 +212,10 @@ impl Annexes {
                 IS_REFUND * u16::from(is_refund),
                 out,
             );
+            if has_provenance {
+                let Provenance { asked, granted, alias, is_repeated } = provenance;
+                append([asked, granted, alias.0, is_repeated.into()], 0, out);
+            }
         }
     }
 
@@ -198,8 +223,8 @@ impl Annexes {
     pub fn load(&mut self, account: &mut Account, reader: &mut Reader) -> Result<(), Malformed> {
         const NO_SPACE: Malformed =
             Malformed("the checkpoint's holds and controls do not fit in account_memory");
-        let (has_controls, holds) = (reader.u8()? != 0, reader.u8()?);
-        if has_controls {
+        let (flags, holds) = (reader.u8()?, reader.u8()?);
+        if flags & HAS_CONTROLS != 0 {
             let [payment_cap, daily_cap, day_ends_millis] = take(reader)?.map(|field| field.wrapping_sub(1));
             let [today, spent_today, day_starts, frozen] = take(reader)?;
             if self.controls.len() == self.controls.capacity() {
@@ -215,7 +240,11 @@ impl Annexes {
             let widths = reader.u16()?;
             let [remaining, captured, expires_millis, day, counted] = unpack(widths.into(), reader)?;
             let (day, is_refund) = (Day(day), widths & IS_REFUND != 0);
-            let hold = Hold { remaining, captured, expires_millis, day, counted, is_refund };
+            let [asked, granted, alias, is_repeated] =
+                if flags & HAS_PROVENANCE == 0 { [0; 4] } else { take(reader)? };
+            let provenance =
+                Provenance { asked, granted, alias: Alias(alias), is_repeated: is_repeated != 0 };
+            let hold = Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance };
             let is_possible = remaining > 0
                 && holds <= Statement::MOST_HOLDS
                 && account.posted().checked_add_unsigned(hold.held()).is_some();

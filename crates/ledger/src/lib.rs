@@ -14,6 +14,7 @@
 mod accounts;
 mod annex;
 mod cards;
+mod earlier;
 mod group;
 mod hashing;
 mod idempotency;

@@ -8,13 +8,17 @@
 
 use types::planted::Bug;
 use types::{
-    AccountId, Annotations, Answer, Approval, Budgets, CardId, CardRequest, Currency, HashKey, Instruction,
-    Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Settings, ShardId, Unwrapped,
+    AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, FollowUp, HashKey,
+    Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Settings, ShardId,
+    Unwrapped,
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::Day;
-use crate::idempotency::{Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse};
+use crate::earlier::{Earlier, Reversal};
+use crate::idempotency::{
+    Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse, has_whole_second,
+};
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::trail::{Balances, Notes};
@@ -55,22 +59,31 @@ impl<'a> Command<'a> {
 enum Change<'a> {
     Authorize(u64),
     Credit(u64),
-    Reverse { leaving: u64 },
+    Reverse(Reversal),
     Open { balance: i64, limit: i64, profile: &'a [u8] },
     WriteProfile(&'a [u8]),
     Instruction(Instruction),
+    FollowUp(FollowUp),
     Card(CardId, CardRequest),
 }
 
 impl<'a> Change<'a> {
     #[inline]
-    fn parse(request: &Request<'a>) -> Option<Self> {
+    fn parse(request: &Request<'a>, rules: Rules) -> Option<Self> {
         let &Request { kind, amount, payload, .. } = Some(request).filter(|request| request.is_valid())?;
+        match FollowUp::parse(request) {
+            Some(_) if rules < Rules::Third => return None,
+            Some(FollowUp::ReversePart { leaving, replaced }) => {
+                return Some(Self::Reverse(Reversal { leaving, replaced }));
+            }
+            Some(follow_up) => return Some(Self::FollowUp(follow_up)),
+            None => {}
+        }
         match kind {
             Kind::AUTHORIZE => Some(Self::Authorize(amount)),
             Kind::CREDIT => Some(Self::Credit(amount)),
-            Kind::REVERSE => Some(Self::Reverse { leaving: 0 }),
-            Kind::REVERSE_PART => Some(Self::Reverse { leaving: amount }),
+            Kind::REVERSE => Some(Self::Reverse(Reversal::leaving(0))),
+            Kind::REVERSE_PART => Some(Self::Reverse(Reversal::leaving(amount))),
             Kind::OPEN => {
                 let (limit, profile) = payload.split_first_chunk()?;
                 Some(Self::Open { balance: amount.cast_signed(), limit: i64::from_le_bytes(*limit), profile })
@@ -86,10 +99,12 @@ impl<'a> Change<'a> {
     fn terms(self, hash_key: &HashKey, request: &Request) -> u64 {
         match self {
             Self::Authorize(_) | Self::Credit(_) => request.amount,
-            Self::Reverse { leaving } => leaving,
-            Self::Open { .. } | Self::WriteProfile(_) | Self::Instruction(_) | Self::Card(..) => {
-                hashing::of_terms(hash_key, request)
-            }
+            Self::Reverse(reversal) => reversal.leaving,
+            Self::Open { .. }
+            | Self::WriteProfile(_)
+            | Self::Instruction(_)
+            | Self::FollowUp(_)
+            | Self::Card(..) => hashing::of_terms(hash_key, request),
         }
     }
 }
@@ -104,15 +119,6 @@ struct Valid<'a> {
     is_card_blocked: bool,
     framed: Framed,
     now_millis: u64,
-}
-
-/// What was decided earlier under a request's account and ID, by the word of the idempotency table or of an archive.
-#[derive(Clone, Copy, Default)]
-struct Earlier {
-    is_reversed: bool,
-    approval: Option<Approval>,
-    /// The day against whose cap the approval counts.
-    day: Day,
 }
 
 /// Everything that commands read and change.
@@ -288,13 +294,15 @@ impl State {
         else {
             return None;
         };
-        let is_fresh = is_timely(id, now_millis) && !self.idempotency_table.is_old(id, now_millis);
+        // An ID with a whole second may have been repeated with another.
+        let is_fresh = is_timely(id, now_millis)
+            && !self.idempotency_table.is_old(id, now_millis)
+            && !has_whole_second(id);
         let debit = Some(amount.cast_signed()).filter(|&debit| debit > 0 && is_fresh)?;
         let row = self.accounts.find(command.account, command.likely_row);
         let row = row.filter(|&row| self.accounts.get(row).is_plain())?;
         let recalled = self.idempotency_table.recall(&command.key).ok();
-        let recalled =
-            recalled.filter(|recalled| recalled.original.is_none() && recalled.reversal.is_none())?;
+        let recalled = recalled.filter(|recalled| recalled.is_new)?;
         Some(self.idempotency_table.reserve(&command.key, &recalled, now_millis).map(|reservation| {
             let &Account { balance, limit, .. } = self.accounts.get(row);
             let (outcome, balance) = match balance.checked_sub(debit).filter(|&left| left >= limit) {
@@ -389,11 +397,18 @@ impl State {
         now_millis: u64,
     ) -> Result<StoredResponse, Outcome> {
         let Unwrapped { request, annotations, late } = command.request.unwrapped().ok_or(Outcome::INVALID)?;
-        let change =
-            Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
+        let change = Change::parse(&request, self.rules)
+            .filter(|_| is_timely(request.id, now_millis))
+            .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
         let Annotations { currency, is_card_blocked, .. } = annotations;
         let valid = Valid { command, change, terms, currency, is_card_blocked, framed, now_millis };
+        if let Change::FollowUp(FollowUp::FindOriginal) = change {
+            let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
+            let answer =
+                StoredResponse { account, id, kind, terms, outcome, balance: 0, framed, detail: None };
+            return self.find_original(&valid).map(|()| answer);
+        }
         match (self.change_in_time(&valid), late) {
             (Err(Outcome::TOO_OLD), Some(late)) => self.change_late(&valid, late),
             (answered, _) => answered,
@@ -406,6 +421,10 @@ impl State {
         if let Some(first) = self.first_answer(valid, &recalled)? {
             return Ok(first);
         }
+        let winner = self.idempotency_table.winner(&self.hash_key, &command.key, now_millis);
+        if recalled.is_new && winner.is_some_and(|winner| winner != command.request.id) {
+            return Err(Outcome::RENAMED);
+        }
         let must_mark =
             self.idempotency_table.is_old(command.request.id, now_millis) && self.rules > Rules::First;
         if must_mark && !Bug::NoMarkForOldId.is_planted() {
@@ -413,7 +432,10 @@ impl State {
             recalled = self.idempotency_table.recall(&command.key)?;
         }
         let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
-        let stored_response = self.decide(valid, self.earlier(command, &recalled));
+        let stored_response = self.decide(valid, &self.earlier(&command.key, &recalled))?;
+        if let Some(row) = winner.and_then(|_| self.find_account(command)) {
+            self.live(row, now_millis).note_repeat(command.request.id);
+        }
         self.idempotency_table.remember(reservation, &command.key, &stored_response);
         Ok(stored_response)
     }
@@ -440,9 +462,7 @@ impl State {
             return Err(Outcome::ID_CONFLICT);
         }
         let reservation = self.idempotency_table.reserve_late(&self.hash_key, &command.key, now_millis)?;
-        let earlier =
-            Earlier { is_reversed: late.is_reversed, approval: late.approval, day: Day(late.cap_day) };
-        let stored_response = self.decide(valid, earlier);
+        let stored_response = self.decide(valid, &Earlier::archived(&late))?;
         self.idempotency_table.remember_late(reservation, &stored_response, now_millis);
         Ok(stored_response)
     }
@@ -450,11 +470,14 @@ impl State {
     /// The answer that a retry gets, if this is one. The error is the refusal of an ID that is taken.
     fn first_answer(&self, valid: &Valid, recalled: &Recalled) -> Result<Option<StoredResponse>, Outcome> {
         let Command { request, key, .. } = &valid.command;
-        if request.kind == Kind::REVERSE_PART {
-            let mut parts = self.idempotency_table.all_under(key);
-            parts.retain(|stored| stored.kind == Kind::REVERSE_PART);
-            let first = parts.iter().find(|part| part.terms == valid.terms).copied();
-            let is_allowed = first.is_some() || parts.len() < MOST_PARTIAL_REVERSALS;
+        if request.kind == Kind::REVERSE_PART || request.kind.is_follow_up() {
+            let mut others = self.idempotency_table.all_under(key);
+            others.retain(|it| {
+                it.kind == request.kind || (it.kind.is_follow_up() && request.kind.is_follow_up())
+            });
+            let first = others.iter().find(|it| (it.kind, it.terms) == (request.kind, valid.terms)).copied();
+            let most = if request.kind.is_follow_up() { FollowUp::MOST } else { MOST_PARTIAL_REVERSALS };
+            let is_allowed = first.is_some() || others.len() < most;
             return if is_allowed { Ok(first) } else { Err(Outcome::ID_CONFLICT) };
         }
         let first = if request.kind == Kind::REVERSE { recalled.reversal } else { recalled.original };
@@ -479,28 +502,43 @@ impl State {
         }
     }
 
-    fn earlier(&self, command: &Command, recalled: &Recalled) -> Earlier {
-        let is_reversed = recalled.reversal.is_some();
+    fn earlier(&self, key: &RequestKey, recalled: &Recalled) -> Earlier {
+        if recalled.is_new {
+            return Earlier::default();
+        }
         let original = recalled.original.map(|offset| self.idempotency_table.read(offset));
-        let Some(original) = original.filter(|original| original.outcome == Outcome::OK) else {
-            return Earlier { is_reversed, ..Earlier::default() };
-        };
-        let Detail { amount, day, hold, .. } = original.detail.unwrap_or_default();
-        let approved = if original.kind == Kind::AUTHORIZE { original.terms } else { amount };
-        // A reversal's terms are what it left.
-        let reversals = self.idempotency_table.all_under(&command.key).into_iter();
-        let left =
-            reversals.filter(|it| it.kind.is_reversal() && it.outcome == Outcome::OK).map(|it| it.terms);
-        let amount =
-            if Bug::ForgetPartialReversal.is_planted() { approved } else { left.fold(approved, u64::min) };
-        let approval = Approval { kind: original.kind, amount, hold };
-        Earlier { is_reversed, approval: Some(approval), day }
+        Earlier::stored(original, &self.idempotency_table.all_under(key))
     }
 
-    /// Makes the change or declines it.
-    fn decide(&mut self, valid: &Valid, earlier: Earlier) -> StoredResponse {
+    /// Whether nothing has been approved or reversed under this ID, although it still can be.
+    fn is_awaited(&self, account: AccountId, id: RequestId, now_millis: u64) -> bool {
+        let key_of = |id| RequestKey::new(&self.hash_key, account, id);
+        let key =
+            key_of(self.idempotency_table.winner(&self.hash_key, &key_of(id), now_millis).unwrap_or(id));
+        let earlier = self.idempotency_table.recall(&key).map(|recalled| self.earlier(&key, &recalled));
+        earlier.is_ok_and(|earlier| earlier.approval.is_none() && !earlier.is_reversed)
+    }
+
+    /// Answers with the ID under which a repeat is to be decided.
+    fn find_original(&mut self, valid: &Valid) -> Result<(), Outcome> {
+        let &Valid { ref command, framed, now_millis, .. } = valid;
+        let winner =
+            self.idempotency_table.find_original(&self.hash_key, &command.key, framed, now_millis)?;
+        if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
+            self.live(row, now_millis).note_repeat(winner);
+        }
+        self.payload.extend(winner.0.to_le_bytes());
+        Ok(())
+    }
+
+    /// Makes the change or declines it. The error is a refusal, which is not to be remembered.
+    fn decide(&mut self, valid: &Valid, earlier: &Earlier) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
+        if earlier.follow_ups.overruled > 0 && !kind.is_follow_up() && !kind.is_reversal() {
+            // Its advice has come first, and taken its place.
+            return Err(Outcome::ID_CONFLICT);
+        }
         let (decided, before, after) = match (change, self.find_account(command)) {
             (Change::Card(card, asked), _) => (
                 self.change_card(command, card, asked).map(|()| Detail::default()),
@@ -524,45 +562,79 @@ impl State {
             }
         };
         let (outcome, after) = (decided.err().unwrap_or(Outcome::OK), after.unwrap_or_default());
-        if let Some(notes) = self.notes.as_mut().filter(|_| decided.is_ok() && kind != Kind::AUTHORIZE) {
-            notes.effects.push(after.since(before));
+        if outcome.class() == Class::Refused {
+            return Err(outcome);
+        } else if decided.is_ok() {
+            self.note_effect(valid, after.since(before), decided.unwrap_or_default().day);
         }
-        let (position, day) = (self.position(framed), decided.unwrap_or_default().day);
-        if let Some(notes) = self.notes.as_mut().filter(|_| day != Day::UNCOUNTED) {
+        let detail = self.detail_of(valid, decided).if_needed(kind, outcome);
+        Ok(StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail })
+    }
+
+    /// Tells the feed what the answer to an approved request does not.
+    fn note_effect(&mut self, valid: &Valid, effect: Balances, day: Day) {
+        let (position, Some(notes)) = (self.position(valid.framed), self.notes.as_mut()) else { return };
+        if day != Day::UNCOUNTED {
             notes.cap_days.push((position, day));
         }
-        let detail = decided.unwrap_or_default().if_needed(kind, outcome);
-        StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail }
+        match valid.change {
+            Change::Authorize(amount) if effect.available.unsigned_abs() == amount => {}
+            Change::Authorize(_) => notes.reduced.push((position, effect.available)),
+            _ => notes.effects.push(effect),
+        }
+    }
+
+    /// Adds what later requests under the same ID need to know of this one, whether or not it was approved.
+    fn detail_of(&self, valid: &Valid, decided: Decided) -> Detail {
+        let (detail, Request { kind, amount, .. }) = (decided.unwrap_or_default(), valid.command.request);
+        match valid.change {
+            _ if self.rules < Rules::Third => detail,
+            Change::Reverse(reversal) if kind == Kind::REVERSE_PART => {
+                Detail { stated: reversal.replaced, ..detail }
+            }
+            Change::Instruction(Instruction::IncreaseHold(hold, _)) if decided.is_err() => {
+                Detail { hold, ..detail }
+            }
+            _ if kind.is_follow_up() => Detail { stated: amount, ..detail },
+            _ => detail,
+        }
     }
 
     /// Returns the account's balances before the change too.
-    fn change_account(&mut self, row: Row, valid: &Valid, earlier: Earlier) -> (Decided, Balances) {
-        let Request { kind, id, account, .. } = valid.command.request;
+    fn change_account(&mut self, row: Row, valid: &Valid, earlier: &Earlier) -> (Decided, Balances) {
+        let request @ Request { kind, id, account, amount, .. } = valid.command.request;
+        let settles = self.rules >= Rules::Third && !kind.is_follow_up();
         if kind.opens_hold() {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
         }
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
-        let before = live.balances();
+        let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
-        let currency = valid.currency.filter(|_| kind != Kind::REVERSE);
+        let currency = valid.currency.filter(|_| !matches!(kind, Kind::REVERSE | Kind::REVERSE_REFUND));
         let decided = match (valid.change, live.check_currency(currency)) {
-            _ if earlier.is_reversed && kind.is_reversible() => Err(Outcome::ALREADY_REVERSED),
+            _ if earlier.stops(kind, amount) => Err(Outcome::ALREADY_REVERSED),
             (Change::Open { .. } | Change::Card(..), _) => Err(Outcome::ACCOUNT_EXISTS),
             (_, Err(decline)) => Err(decline),
-            (Change::Reverse { leaving }, _) => match earlier.approval {
-                Some(approval) => live.reverse(id, approval, earlier.day, leaving),
+            (Change::Reverse(reversal), _) => match earlier.standing() {
+                Some(standing) => live.reverse(id, standing, earlier.day, earlier.left_after(reversal)),
                 None => Err(Outcome::NOTHING_TO_REVERSE),
             },
             (Change::Authorize(amount), _) => live.authorize(amount),
             (Change::Credit(amount), _) => live.credit(amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),
+            (Change::FollowUp(follow_up), _) => live.follow_up(id, follow_up, earlier),
             (Change::WriteProfile(profile), _) => {
-                self.write_profile(row, account, profile).map(|_| Detail::default())
+                return (self.write_profile(row, account, profile).map(|_| Detail::default()), before);
             }
         };
-        (decided, before)
+        let decided =
+            decided.map(|done| if settles { live.settle(&request, done, earlier, arrears) } else { done });
+        let is_early = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD))
+            && earlier.follow_ups.original == Some(Kind::INCREASE_HOLD)
+            && self.is_awaited(account, earlier.follow_ups.hold, valid.now_millis);
+        (if is_early { Err(Outcome::TOO_EARLY) } else { decided }, before)
     }
 
     /// Adds a row for an account or a card.

@@ -54,6 +54,8 @@ pub struct Notes {
     pub effects: Vec<Balances>,
     /// For each request that counts against a daily cap, in order, the day.
     pub cap_days: Vec<(Position, Day)>,
+    /// For each `authorize` that a partial reversal had overtaken, in order, what it added to the balance.
+    pub reduced: Vec<(Position, i64)>,
 }
 
 /// An entry, and what the ledger made of it.
@@ -124,7 +126,10 @@ impl Trail {
             for (request, index) in Requests::new(commands).zip(0..) {
                 let answer = results.take().expect("every command has its answer");
                 let is_first = answer.outcome.class() == Class::Decided && answer.position == position(index);
-                if !is_first || request.kind.is_read() || request.kind == Kind::RAISE_BUDGETS {
+                if !is_first
+                    || request.kind.is_read()
+                    || matches!(request.kind.base(), Kind::RAISE_BUDGETS | Kind::FIND_ORIGINAL)
+                {
                     continue;
                 }
                 sink(match request.kind {
@@ -140,7 +145,12 @@ impl Trail {
     #[inline]
     fn authorization(&self, request: &Request, answer: &Answer) -> Change {
         let amount = request.amount.cast_signed();
-        let change = if answer.outcome == Outcome::OK { amount.wrapping_neg() } else { 0 };
+        let change =
+            match self.notes.reduced.binary_search_by_key(&answer.position, |&(position, _)| position) {
+                Ok(index) => self.notes.reduced[index].1,
+                Err(_) if answer.outcome == Outcome::OK => amount.wrapping_neg(),
+                Err(_) => 0,
+            };
         Change {
             position: answer.position.into(),
             time: self.entry.time,

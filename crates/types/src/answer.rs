@@ -84,6 +84,10 @@ named_codes! {
     FORBIDDEN = 69, "forbidden";
     /// A late request cannot be settled until the archive has come further. Try again.
     ARCHIVE_BEHIND = 70, "archive_behind";
+    /// An ISO 8583 message with this ID has been repeated with another time, and goes by the ID that `find_original` gives.
+    RENAMED = 72, "renamed";
+    /// The hold that an advice adds to has not arrived yet. Try again.
+    TOO_EARLY = 73, "too_early";
 }
 
 impl Outcome {

@@ -84,6 +84,20 @@ named_codes! {
     READ_FULL_SUMMARY = 44, "read_full_summary";
     /// Returns a [`LinkedCard`](crate::LinkedCard).
     READ_CARD = 45, "read_card";
+    /// Makes `amount` what the debit with the same ID costs. This and the next six are [follow-ups](crate::FollowUp).
+    OVERRULE_DEBIT = 46, "overrule_debit";
+    /// Makes `amount` what the hold or the increase with the same ID sets aside.
+    OVERRULE_HOLD = 47, "overrule_hold";
+    /// Takes back the credit or the refund with the same ID.
+    REVERSE_REFUND = 48, "reverse_refund";
+    /// Brings the hold with the same ID down to `amount`, now or when it is placed.
+    CAP_HOLD = 49, "cap_hold";
+    /// Takes `amount` off that hold, now or when it is placed.
+    DEDUCT_HOLD = 50, "deduct_hold";
+    /// Has that hold declined if it is yet to come with `amount`.
+    DECLINE_HOLD = 51, "decline_hold";
+    /// Returns the ID of the request that this one repeats.
+    FIND_ORIGINAL = 52, "find_original";
     /// Returns the [`Lineage`](crate::Lineage) of the account's shard. The account need not exist.
     READ_LINEAGE = 62, "read_lineage";
     /// Raises a shard's [`Budgets`](crate::Budgets). Only a node submits it, for an operator.
@@ -130,9 +144,23 @@ impl Kind {
         matches!(self, Self::REVERSE | Self::REVERSE_PART)
     }
 
+    /// Whether it has the ID of another request, and is no reversal. See [`FollowUp`](crate::FollowUp).
+    #[inline]
+    pub fn is_follow_up(self) -> bool {
+        (Self::OVERRULE_DEBIT.0..=Self::FIND_ORIGINAL.0).contains(&self.0)
+    }
+
     /// Whether it takes money from the posted balance.
     pub fn is_debit(self) -> bool {
-        matches!(self, Self::AUTHORIZE | Self::AUTHORIZE_UP_TO | Self::CAPTURE | Self::POST | Self::POST_PART)
+        matches!(
+            self,
+            Self::AUTHORIZE
+                | Self::AUTHORIZE_UP_TO
+                | Self::CAPTURE
+                | Self::POST
+                | Self::POST_PART
+                | Self::OVERRULE_DEBIT
+        )
     }
 
     /// Whether its ID becomes the name of a hold or of a pending refund.
@@ -156,7 +184,7 @@ impl Kind {
     /// Whether neither funds nor controls can stop it. Its answer has a [`Posting`](crate::Posting).
     #[inline]
     pub fn is_forced(self) -> bool {
-        matches!(self, Self::POST | Self::POST_PART | Self::FORCE_HOLD)
+        matches!(self, Self::POST | Self::POST_PART | Self::FORCE_HOLD | Self::OVERRULE_DEBIT)
     }
 
     /// Whether it leaves the amount to the ledger.
@@ -171,6 +199,7 @@ impl Kind {
         let base = self.base();
         let is_listed = base.is_reversible()
             || base.is_reversal()
+            || (base.is_follow_up() && base != Self::REVERSE_REFUND)
             || matches!(
                 base,
                 Self::READ
@@ -187,7 +216,9 @@ impl Kind {
 
     /// Whether the feed says who sent it: any change that takes an issuer, and any that cannot be declined.
     pub fn records_author(self) -> bool {
-        self.base().is_forced() || !(self.is_for_gateways() || self.is_read())
+        self.base().is_forced()
+            || self.base() == Self::OVERRULE_HOLD
+            || !(self.is_for_gateways() || self.is_read())
     }
 
     /// Whether its answer may name the amount that it moved.

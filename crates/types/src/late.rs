@@ -6,7 +6,7 @@
 //! to [one history](crate::Lineage).
 
 use crate::feed::Change;
-use crate::{Annotations, Branch, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime};
+use crate::{Annotations, Branch, FollowUps, Kind, Outcome, Posting, Reader, Request, RequestId, UnixTime};
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
 /// request that has [`Kind::LATE`] added to its kind:
@@ -26,6 +26,8 @@ pub struct Late {
     pub branch: Option<Branch>,
     /// The approval's [`Change::cap_day`].
     pub cap_day: u64,
+    /// What a card network has said about it. They come last, and only if `reversed` has its top bit set.
+    pub follow_ups: FollowUps,
 }
 
 /// A request that was carried out, as its reversal needs to know it.
@@ -40,6 +42,7 @@ pub struct Approval {
 }
 
 const NAMES_BRANCH: u64 = 1 << 63;
+const HAS_FOLLOW_UPS: u8 = 1 << 7;
 
 impl Late {
     /// The length of its encoding.
@@ -53,11 +56,15 @@ impl Late {
         buffer.clear();
         buffer.extend(&request.payload[..request.payload.len() - inner.len()]);
         buffer.extend((self.complete_before_millis | NAMES_BRANCH).to_le_bytes());
-        buffer.extend([self.is_reversed.into(), kind.0]);
+        let has_follow_ups = self.follow_ups != FollowUps::default();
+        buffer.extend([u8::from(self.is_reversed) | (HAS_FOLLOW_UPS * u8::from(has_follow_ups)), kind.0]);
         buffer.extend(amount.to_le_bytes());
         buffer.extend(hold.0.to_le_bytes());
         buffer.extend(self.cap_day.to_le_bytes());
         self.branch.unwrap_or_default().encode(buffer);
+        if has_follow_ups {
+            self.follow_ups.encode(buffer);
+        }
         buffer.extend(inner);
         let Request { id, account, amount, .. } = request;
         Request { kind: Kind(request.kind.0 | Kind::LATE), id, account, amount, payload: buffer }
@@ -71,11 +78,14 @@ impl Late {
             0 => (0, None),
             _ => (reader.u64().ok()?, Some(Branch::decode(reader).ok()?)),
         };
+        let has_follow_ups = branch.is_some() && reversed & HAS_FOLLOW_UPS != 0;
+        let follow_ups = if has_follow_ups { FollowUps::decode(reader)? } else { FollowUps::default() };
         (amount.cast_signed() >= 0).then_some(Self {
             complete_before_millis: first & !NAMES_BRANCH,
             branch,
             cap_day,
-            is_reversed: reversed != 0,
+            is_reversed: reversed & !HAS_FOLLOW_UPS != 0,
+            follow_ups,
             approval,
         })
     }
@@ -131,15 +141,19 @@ impl<'a> LateStep<'a> {
     /// Believe no step but [`Send`](Self::Send) unless the shard's lineage [has](crate::Lineage::has) that branch.
     pub fn of(request: &Request, changes: &'a [Change], complete_before: UnixTime, branch: Branch) -> Self {
         let request = request.unwrapped().map_or(*request, |unwrapped| unwrapped.request);
-        let mut originals = changes.iter().filter(|change| !change.is_expiry() && !change.kind.is_reversal());
+        let is_original = |it: &&Change| !(it.is_expiry() || it.kind.is_reversal() || it.kind.is_follow_up());
+        let mut originals = changes.iter().filter(is_original);
         let original = originals.clone().max_by_key(|change| change.kind == Kind::FORCE_HOLD);
         let reversal = changes.iter().find(|change| change.kind == Kind::REVERSE);
         let first = match request.kind {
             Kind::REVERSE => reversal,
-            Kind::REVERSE_PART => changes.iter().find(|change| asks_the_same(change, &request)),
+            kind if kind == Kind::REVERSE_PART || kind.is_follow_up() => {
+                changes.iter().find(|change| asks_the_same(change, &request))
+            }
             kind => (originals.find(|change| asks_the_same(change, &request)))
                 .or(original.filter(|change| !kind.overrules(change.kind, change.outcome))),
         };
+        let follow_ups = follow_ups(changes);
         match first {
             Some(change) if !asks_the_same(change, &request) => Self::Conflict,
             Some(change) => Self::Answered { change, payload: payload_of(change, original) },
@@ -148,7 +162,12 @@ impl<'a> LateStep<'a> {
                 branch: Some(branch),
                 cap_day: original.map_or(0, |it| it.cap_day),
                 is_reversed: reversal.is_some(),
-                approval: original.filter(|it| it.outcome == Outcome::OK).map(|it| approval(it, changes)),
+                approval: approval(original, &follow_ups, changes),
+                follow_ups: if follow_ups.is_empty() && !request.kind.is_follow_up() {
+                    FollowUps::default()
+                } else {
+                    follow_ups
+                },
             }),
         }
     }
@@ -161,20 +180,44 @@ fn asks_the_same(change: &Change, request: &Request) -> bool {
     change.kind == request.kind && has_same_amount && has_same_terms && change.hold == request.hold()
 }
 
-fn approval(original: &Change, changes: &[Change]) -> Approval {
+fn follow_ups(changes: &[Change]) -> FollowUps {
+    let mut follow_ups = FollowUps::default();
+    for change in changes.iter().filter(|change| !change.is_expiry()) {
+        follow_ups.add(change.kind, change.outcome, change.amount.cast_unsigned(), change.hold);
+    }
+    let counts = |it: &&Change| {
+        it.kind == Kind::REVERSE_PART && matches!(it.outcome, Outcome::OK | Outcome::NOTHING_TO_REVERSE)
+    };
+    let least = changes.iter().filter(counts).map(|part| (part.amount.cast_unsigned(), part.terms)).min();
+    (follow_ups.leaving, follow_ups.replaced) = least.unwrap_or_default();
+    follow_ups
+}
+
+fn approval(original: Option<&Change>, follow_ups: &FollowUps, changes: &[Change]) -> Option<Approval> {
+    let ours = original.filter(|it| it.outcome == Outcome::OK).map(|it| Approval {
+        kind: it.kind,
+        amount: it.amount.max(0).cast_unsigned(),
+        hold: it.hold.unwrap_or_default(),
+    });
+    let approval = follow_ups.overruling().or(ours)?;
     let posted: i128 = changes.iter().map(|change| i128::from(change.posted_change)).sum();
-    let amount = if original.kind.is_debit() { -posted } else { original.amount.into() };
-    let amount = amount.clamp(0, i64::MAX.into()) as u64;
-    Approval { kind: original.kind, amount, hold: original.hold.unwrap_or_default() }
+    let standing = (-posted).clamp(0, i64::MAX.into()) as u64;
+    Some(if approval.kind.is_debit() { Approval { amount: standing, ..approval } } else { approval })
 }
 
 fn payload_of(change: &Change, original: Option<&Change>) -> Vec<u8> {
     let net = change.available_change.wrapping_sub(change.arrears_change);
     let amount = match change.kind {
         _ if change.outcome != Outcome::OK => 0,
-        Kind::POST | Kind::POST_PART | Kind::FORCE_HOLD => {
+        Kind::OVERRULE_DEBIT if change.posted_change >= 0 => 0,
+        kind if kind.is_forced() => {
+            let amount = if kind == Kind::OVERRULE_DEBIT {
+                change.posted_change.wrapping_neg()
+            } else {
+                change.amount
+            };
             let [amount, to_arrears, from_hold] =
-                [change.amount, change.arrears_change, net.wrapping_sub(change.posted_change)]
+                [amount, change.arrears_change, net.wrapping_sub(change.posted_change)]
                     .map(|amount| amount.max(0).cast_unsigned());
             return Posting { amount, to_arrears, from_hold }.to_bytes().into();
         }

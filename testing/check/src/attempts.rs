@@ -46,13 +46,15 @@ pub(crate) struct Step<'a> {
     pub partner: Fate<'a>,
     /// Whether a reversal with its ID, in full or in part, has a later position.
     pub is_reversed_later: bool,
+    /// The least that is left by a partial reversal with its ID that found nothing to reverse, and has an earlier position.
+    pub left_by_earlier_part: Option<u64>,
 }
 
 impl<'a> Step<'a> {
     /// A request that was sent once, and whose ID no other has.
     pub fn alone(record: &'a Record) -> Self {
         let placed = Placed::new(record, [].into_iter());
-        Self { placed, partner: Fate::NeverSent, is_reversed_later: false }
+        Self { placed, partner: Fate::NeverSent, is_reversed_later: false, left_by_earlier_part: None }
     }
 }
 
@@ -142,14 +144,24 @@ impl<'a> Account<'a> {
         let steps = &mut self.steps[known..];
         let last =
             steps.iter().filter(|it| it.placed.record.kind.is_reversal()).map(|it| it.placed.position).max();
-        steps.iter_mut().for_each(|step| step.is_reversed_later = last > Some(step.placed.position));
+        parts.retain(|part| part.outcome == Outcome::NOTHING_TO_REVERSE);
+        for step in steps {
+            step.is_reversed_later = last > Some(step.placed.position);
+            let earlier = parts.iter().find(|part| part.position() < step.placed.record.position());
+            step.left_by_earlier_part = earlier.map(|part| part.amount);
+        }
     }
 
     fn add(&mut self, fate: Fate<'a>, partner: Fate<'a>, attempts: impl Iterator<Item = &'a Record> + Clone) {
         match fate {
             Fate::Decided(first) => {
                 let placed = Placed::new(first, attempts);
-                self.steps.push(Step { placed, partner, is_reversed_later: false });
+                self.steps.push(Step {
+                    placed,
+                    partner,
+                    is_reversed_later: false,
+                    left_by_earlier_part: None,
+                });
             }
             Fate::Refused(attempt) if matches!(attempt.kind, Kind::AUTHORIZE | Kind::CREDIT) => {
                 self.refused.push(attempt);

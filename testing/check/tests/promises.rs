@@ -396,6 +396,13 @@ fn reversals_in_part_and_in_full_give_back_no_more_than_was_paid() {
 }
 
 #[test]
+fn a_partial_reversal_that_comes_first_reduces_its_debit() {
+    let early = instruction(Kind::REVERSE_PART, 1, 20, 0).decided(1, Outcome::NOTHING_TO_REVERSE, 100);
+    accepts(&[early, authorize(1, 50).ok(2, 80), reverse(1).ok(3, 100)]);
+    breaks(Promise::EffectsSurvive, &[early, authorize(1, 50).ok(2, 50)]);
+}
+
+#[test]
 fn a_currency_a_blocked_card_and_a_closed_account_decline_payments() {
     let in_euros = instruction(Kind::SET_CURRENCY, 9, 978, 0).ok(1, 100);
     let paid = |phase| Record { phase, ..authorize(1, 5).ok(2, 95) };

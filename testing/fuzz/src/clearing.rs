@@ -77,8 +77,15 @@ impl Command {
                 hold: hold.unwrap_or_default(),
             });
             let (branch, cap_day) = (Some(branch), cap_day.into());
-            request =
-                Late { complete_before_millis, is_reversed, approval, branch, cap_day }.wrap(request, second);
+            request = Late {
+                complete_before_millis,
+                is_reversed,
+                approval,
+                branch,
+                cap_day,
+                follow_ups: Default::default(),
+            }
+            .wrap(request, second);
         }
         let payload = edited(request.payload, self.payload_edit.as_slice());
         Request { payload: &payload, ..request }.sent_by("bank", third).encode(out);

@@ -8,7 +8,7 @@ use client::{Decision, Reply};
 use edge::Order;
 use edge::http::{Batch, Key};
 use edge::iso8583::{Field, Message, Step, receive};
-use types::{AccountId, Kind, NodeId, Outcome, Position, Slot, UnixTime};
+use types::{AccountId, Kind, LinkedCard, NodeId, Outcome, Position, Slot, UnixTime};
 
 /// The last second of 2027.
 const NOW: UnixTime = UnixTime(1_830_297_599_000_000_000);
@@ -22,14 +22,16 @@ pub fn iso8583(input: &[u8]) {
         let response = match receive(input, NOW) {
             Step::Ask(task, draft) => {
                 let ask = |order: Order| {
-                    assert_valid(&order.annotated(&task.annotations.get()));
+                    assert_valid(&order);
                     ready(reply.clone())
                 };
-                let action = pin!(task.action.carry_out(AccountId(task.card), ask));
-                let Poll::Ready(reply) = action.poll(&mut Context::from_waker(Waker::noop())) else {
+                let action = pin!(
+                    task.carry_out(LinkedCard { account: AccountId(task.card), is_blocked: false }, ask)
+                );
+                let Poll::Ready(ending) = action.poll(&mut Context::from_waker(Waker::noop())) else {
                     unreachable!("every reply is ready at once")
                 };
-                draft.complete(&reply)
+                draft.complete(&ending)
             }
             Step::Respond(response) | Step::Object(response) => response,
             Step::Ignore | Step::HangUp => return,
@@ -60,7 +62,7 @@ fn assert_valid(order: &Order) {
     assert!(request.is_valid() || request.kind.base() == Kind::OPEN, "{request:?}");
 }
 
-fn replies() -> [Reply; 6] {
+fn replies() -> [Reply; 7] {
     let decided = |outcome, balance, payload: &[u8]| {
         let position = Position { slot: Slot(u64::MAX), place: u64::MAX };
         Reply::Decided(Decision { outcome, position, balance, payload: payload.into(), node: NodeId(0) })
@@ -71,6 +73,7 @@ fn replies() -> [Reply; 6] {
         Reply::Refused(Outcome::TOO_OLD),
         Reply::Refused(Outcome::ID_CONFLICT),
         decided(Outcome::NOTHING_TO_REVERSE, 0, &[]),
+        decided(Outcome::UNKNOWN_HOLD, 0, &[]),
         Reply::Unknown,
     ]
 }

@@ -13,9 +13,9 @@ use config::{Address, Cluster, Draft, Override};
 use ledger::{Ledger, Memory, Places, Rules, SnapshotStep};
 use storage::Checkpoint;
 use types::{
-    AccountId, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, Grid, HashKey,
-    Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, ShardMap,
-    Slot, UnixTime,
+    AccountId, Advice, Alias, Annotations, CardId, CardRequest, ClusterId, Currency, Entry, Epoch, FollowUp,
+    Grid, HashKey, Instruction, Kind, Point, Position, ReplicaId, Request, RequestId, Results, Settings,
+    ShardId, ShardMap, Slot, UnixTime,
 };
 
 use crate::backup::files::Writer;
@@ -209,7 +209,28 @@ fn life_of(account: AccountId, time: UnixTime, rules: Rules) -> Vec<u8> {
     if rules > Rules::First {
         add_clearing(account, time, &mut commands);
     }
+    if rules > Rules::Second {
+        add_follow_ups(account, time, &mut commands);
+    }
     commands
+}
+
+/// The kinds that came with the third rules. Some follow an earlier command, and some come before their request.
+fn add_follow_ups(account: AccountId, time: UnixTime, commands: &mut Vec<u8>) {
+    let id = |number| RequestId::new(time.millis(), number);
+    let follow_ups = [
+        (id(3), FollowUp::ReversePart { leaving: 60, replaced: 80 }),
+        (id(3), FollowUp::OverruleDebit { amount: 90, hold: None }),
+        (id(4), FollowUp::ReverseRefund),
+        (id(60), FollowUp::CapHold(70)),
+        (id(60), FollowUp::DeductHold { amount: 5, posting: 1 }),
+        (id(60), FollowUp::DeclineHold(1)),
+        (id(60), FollowUp::StandIn { amount: 80, lifetime_millis: 3_600_000, alias: Alias::of(id(61)) }),
+        (id(61), FollowUp::OverruleHold { amount: 80, quoted: Some(id(60)), advice: Advice::Whole }),
+    ];
+    for (id, follow_up) in follow_ups {
+        follow_up.request(account, id, &mut Vec::new()).encode(commands);
+    }
 }
 
 /// The kinds that came after the first rules. They leave the account closed and in arrears, with a refund pending.

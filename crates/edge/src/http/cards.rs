@@ -108,7 +108,10 @@ async fn link_card(caller: Caller, id: Key, Body(body): Body<Link>) -> Result<An
         Reply::Decided(read) if read.is_ok() => {
             ask_about(&caller, card, id.0, CardRequest::Link(account)).await
         }
-        reply => Answer::new(Kind::READ, reply),
+        // The link has not been sent, so it is neither decided nor in doubt.
+        Reply::Decided(read) => Answer::new(Kind::READ, Reply::Refused(read.outcome)),
+        Reply::Unknown => Answer::new(Kind::READ, Reply::Refused(Outcome::UNAVAILABLE)),
+        refused => Answer::new(Kind::READ, refused),
     })
 }
 

@@ -24,8 +24,8 @@ pub struct Problem {
     /// What was wrong, and what to do next.
     detail: String,
     class: Undecided,
-    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, or
-    /// for a lookup `not_found`.
+    /// `unknown`, `unavailable`, `overloaded`, `too_old`, `id_conflict`, `invalid`, `forbidden`, `archive_behind`, for a
+    /// payment with a card `unknown_card`, for a link `unknown_account`, or for a lookup `not_found`.
     outcome: String,
     /// The outcome's number.
     code: u8,
@@ -48,7 +48,7 @@ impl Problem {
             title,
             status: status.as_u16(),
             detail: detail.into(),
-            class: if outcome.class() == Class::Refused { Undecided::Refused } else { Undecided::Unknown },
+            class: if outcome.class() == Class::Unknown { Undecided::Unknown } else { Undecided::Refused },
             outcome: outcome.to_string(),
             code: outcome.0,
         }
@@ -103,6 +103,8 @@ fn wording(outcome: Outcome) -> (StatusCode, &'static str, &'static str) {
             "The key was used for another request",
             "repeat the first request exactly, or use a fresh key",
         ),
+        Outcome::UNKNOWN_CARD => (StatusCode::CONFLICT, "The card is unknown", "link it to an account first"),
+        Outcome::UNKNOWN_ACCOUNT => (StatusCode::CONFLICT, "The account is unknown", "open it first"),
         Outcome::FORBIDDEN => (
             StatusCode::FORBIDDEN,
             "The caller may not do this",

@@ -1,15 +1,10 @@
-//! The requests that one message becomes.
-//!
-//! Most messages are one request. A few take a second, chosen by the first one's answer. Every request has an ID that
-//! comes from the message, and the ledger gives a retry its first answer. So a repeat takes the same way at any edge,
-//! and an edge that dies between two requests leaves nothing that the repeat does not finish.
+//! What one message is to do on an account.
 
-use client::{Outcome, Reply};
-use types::{AccountId, Instruction, Kind, RequestId};
+use types::{AccountId, Advice, Instruction, Kind, RequestId};
 
 use crate::order::Order;
 
-/// What to do on an account.
+/// What to do on an account. An `id` is the message's own, unless it is a reversal's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's documentation names its fields")]
 pub enum Action {
@@ -21,18 +16,46 @@ pub enum Action {
     Credit { id: RequestId, amount: u64 },
     /// Sends an instruction with this ID.
     Instruct(RequestId, Instruction),
-    /// An 0220: posts `amount`, unless the 0200 with the same `id` has been approved.
-    Post { id: RequestId, second_id: RequestId, amount: u64, hold: Option<RequestId>, is_final: bool },
-    /// Gives back all but `leaving` of the request with this `id`, or else of the one with `second_id`.
-    Reverse { id: RequestId, leaving: u64, second_id: Option<RequestId> },
+    /// An 0220: makes `amount` what the purchase costs, whatever became of the 0200 with the same `id`.
+    Post { id: RequestId, amount: u64, hold: Option<RequestId>, is_final: bool },
+    /// Credits `amount`, and ends the `pending` refund.
+    PostRefund { id: RequestId, amount: u64, pending: RequestId },
+    /// An 0120 that approves `amount`: for the request with its `id`, for the `quoted` one, or as an increment of that.
+    StandIn { id: RequestId, amount: u64, quoted: Option<RequestId>, advice: Advice },
+    /// An 0120 that declines one of those three.
+    DeclineHold { id: RequestId, amount: u64, quoted: RequestId },
+    /// An 0120 for a refund, whose `quoted` request is that refund's or else the purchase's.
+    AdviseRefund { id: RequestId, amount: u64, quoted: RequestId, is_declined: bool },
+    /// Gives back the request with this `id`, or a `part` of it.
+    Reverse { id: RequestId, part: Option<Part> },
+    /// Takes back the credit with this `id`, and ends the `pending` refund as that would have.
+    ReverseRefund { id: RequestId, pending: Option<RequestId> },
+    /// Brings a `hold` down to a `total`.
+    ReduceHold { id: RequestId, hold: RequestId, total: u64 },
     /// Gives back all that is left of a `hold` whose ID the ledger may have forgotten.
     CloseHold { id: RequestId, hold: RequestId },
+}
+
+/// What a partial reversal says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// What is to stand.
+    pub leaving: u64,
+    /// What stood before, as far as the reversal knows.
+    pub replaced: u64,
 }
 
 impl Action {
     /// Whether its currency matters.
     pub(super) fn names_an_amount(self) -> bool {
-        !matches!(self, Self::Reverse { leaving: 0, .. } | Self::CloseHold { .. })
+        !matches!(
+            self,
+            Self::Reverse { part: None, .. }
+                | Self::ReverseRefund { .. }
+                | Self::CloseHold { .. }
+                | Self::DeclineHold { .. }
+                | Self::AdviseRefund { is_declined: true, .. }
+        )
     }
 
     /// Whether less than was asked for may be approved.
@@ -43,57 +66,45 @@ impl Action {
         )
     }
 
-    /// Whether the reply to its [first request](Self::first_order) is always the last.
-    pub(super) fn is_one_request(self) -> bool {
-        !matches!(self, Self::Post { .. } | Self::Reverse { second_id: Some(_), .. } | Self::CloseHold { .. })
+    /// Whether a blocked card has it declined.
+    pub(super) fn is_new_payment(self) -> bool {
+        matches!(
+            self,
+            Self::Debit { .. }
+                | Self::Instruct(
+                    _,
+                    Instruction::PlaceHold { .. } | Instruction::IncreaseHold(..) | Instruction::Verify
+                )
+        )
     }
 
-    pub(super) fn first_order(self, account: AccountId) -> Order {
+    /// The ID that a repeat with a new time would change.
+    pub(super) fn id_mut(&mut self) -> Option<&mut RequestId> {
         match self {
-            Self::Inquiry => Order::read(Kind::READ_FULL_SUMMARY, account),
-            Self::Debit { id, amount, up_to } => Order::authorize(account, id, amount, up_to),
-            Self::Credit { id, amount } => Order::new(Kind::CREDIT, account, id, amount),
-            Self::Instruct(id, instruction) => Order::instruct(account, id, instruction),
-            Self::Post { id, amount, hold, is_final, .. } => {
-                Order::instruct(account, id, Instruction::Post { amount, hold, is_final })
-            }
-            Self::Reverse { id, leaving, .. } => Order::reverse(account, id, leaving),
-            Self::CloseHold { id, hold } => Order::instruct(account, id, Instruction::CloseHold(hold)),
+            Self::Inquiry => None,
+            Self::Debit { id, .. }
+            | Self::Credit { id, .. }
+            | Self::Instruct(id, _)
+            | Self::Post { id, .. }
+            | Self::PostRefund { id, .. }
+            | Self::StandIn { id, .. }
+            | Self::DeclineHold { id, .. }
+            | Self::AdviseRefund { id, .. }
+            | Self::Reverse { id, .. }
+            | Self::ReverseRefund { id, .. }
+            | Self::ReduceHold { id, .. }
+            | Self::CloseHold { id, .. } => Some(id),
         }
     }
 
-    /// Makes its requests with `ask`, and returns the reply that the switch is to get.
-    pub async fn carry_out<F: Future<Output = Reply>>(
-        self,
-        account: AccountId,
-        ask: impl Fn(Order) -> F,
-    ) -> Reply {
-        let first = ask(self.first_order(account)).await;
-        match (self, first.outcome()) {
-            (Self::Post { id, second_id, amount, hold, is_final }, Outcome::ID_CONFLICT) => {
-                // The ID is taken, so repeating the 0200 cannot apply it. It only fetches its answer.
-                let debit = Order::authorize(account, id, amount, false);
-                let capture = |hold| Order::instruct(account, id, Instruction::Capture(hold, amount));
-                match ask(hold.map_or(debit, capture)).await {
-                    Reply::Decided(answer)
-                        if ![Outcome::OK, Outcome::ALREADY_REVERSED].contains(&answer.outcome) =>
-                    {
-                        ask(Order::instruct(account, second_id, Instruction::Post { amount, hold, is_final }))
-                            .await
-                    }
-                    reply => reply,
-                }
-            }
-            (Self::Reverse { leaving, second_id: Some(second_id), .. }, Outcome::NOTHING_TO_REVERSE) => {
-                ask(Order::reverse(account, second_id, leaving)).await
-            }
-            (Self::CloseHold { hold, .. }, Outcome::UNKNOWN_HOLD | Outcome::TOO_OLD) => {
-                // The hold may only have been overtaken, or the 0100 may have been an increase.
-                let reversed = ask(Order::reverse(account, hold, 0)).await;
-                // A hold that is too old to be reversed is too old to be placed.
-                if reversed.outcome() == Outcome::TOO_OLD { first } else { reversed }
-            }
-            _ => first,
+    /// Its request, if it never has more than one.
+    pub(super) fn only_order(self, account: AccountId) -> Option<Order> {
+        match self {
+            Self::Inquiry => Some(Order::read(Kind::READ_FULL_SUMMARY, account)),
+            Self::Debit { id, amount, up_to } => Some(Order::authorize(account, id, amount, up_to)),
+            Self::Credit { id, amount } => Some(Order::new(Kind::CREDIT, account, id, amount)),
+            Self::Instruct(id, instruction) => Some(Order::instruct(account, id, instruction)),
+            _ => None,
         }
     }
 }

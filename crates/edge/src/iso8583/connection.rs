@@ -4,14 +4,15 @@ use std::io;
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use client::{Decision, Outcome, Reply};
+use client::Outcome;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use types::{AccountId, Annotations, LinkedCard, UnixTime};
+use types::{AccountId, LinkedCard, UnixTime};
 
-use super::{Action, Message, Step, Task, receive};
+use super::{Ending, Message, Step, Task, receive};
 use crate::caller::Caller;
 use crate::cards::find_card;
 use crate::closing::Closing;
@@ -61,7 +62,7 @@ async fn read_requests(
         bytes.resize(length.into(), 0);
         timeout(MESSAGE_TIMEOUT, input.read_exact(&mut bytes)).await??;
         match receive(&bytes, UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default()) {
-            Step::Ask(task, draft) => begin(task, caller, move |reply| respond(draft.complete(&reply))),
+            Step::Ask(task, draft) => begin(task, caller, move |ending| respond(draft.complete(&ending))),
             Step::Respond(response) => respond(response),
             Step::Object(response) => {
                 caller.count_malformed();
@@ -79,35 +80,33 @@ async fn read_requests(
     Ok(())
 }
 
-/// Calls `done` with the reply. A message that is one request does without a task of its own, which takes processor time.
-fn begin(task: Task, caller: &Caller, done: impl FnOnce(Reply) + Send + 'static) {
-    if caller.card_key().is_none() && task.action.is_one_request() {
-        let order = task.action.first_order(AccountId(task.card));
-        caller.submit(task.annotations.apply(order.request(), &mut Vec::new()), done);
-    } else {
-        let caller = caller.clone();
-        tokio::spawn(async move { done(perform(&task, &caller).await) });
-    }
+/// Calls `done` with the ending. A message that is one request does without a task of its own, which takes processor time.
+fn begin(task: Task, caller: &Caller, done: impl FnOnce(Ending) + Send + 'static) {
+    let (runtime, own_caller) = (Handle::current(), caller.clone());
+    let order = task.only_order().filter(|_| caller.card_key().is_none());
+    let in_full = move |done| _ = runtime.spawn(perform_and_tell(task, own_caller, done));
+    let Some(order) = order else { return in_full(done) };
+    caller.submit(order.request(), move |reply| match reply.outcome() {
+        // These take further requests. The first one is then merely retried.
+        Outcome::RENAMED | Outcome::ALREADY_REVERSED => in_full(done),
+        _ => done(reply.into()),
+    });
+}
+
+async fn perform_and_tell(task: Task, caller: Caller, done: impl FnOnce(Ending)) {
+    done(perform(&task, &caller).await);
 }
 
 /// Finds the card's account, and acts on it. Without a card key, the card's number is the account's.
-async fn perform(task: &Task, caller: &Caller) -> Reply {
+async fn perform(task: &Task, caller: &Caller) -> Ending {
     let card = match caller.card_key() {
         None => LinkedCard { account: AccountId(task.card), is_blocked: false },
         Some(key) => match find_card(caller, key.card_id(task.card)).await {
             Ok(card) => card,
-            Err(reply) => return reply,
+            Err(reply) => return reply.into(),
         },
     };
-    let annotations = Annotations { is_card_blocked: card.is_blocked, ..task.annotations.get() };
-    let ask = |order: Order| caller.send(order.annotated(&annotations).request());
-    match task.action.carry_out(card.account, ask).await {
-        // The ledger never declines a read.
-        Reply::Decided(read) if task.action == Action::Inquiry && card.is_blocked => {
-            Reply::Decided(Decision { outcome: Outcome::CARD_BLOCKED, ..read })
-        }
-        reply => reply,
-    }
+    task.carry_out(card, |order: Order| caller.send(order.request())).await
 }
 
 async fn write_responses(

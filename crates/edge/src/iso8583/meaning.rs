@@ -1,21 +1,26 @@
 //! What a message asks for.
 
-use types::{Annotations, EncodedAnnotations, Instruction, RequestId, UnixTime};
+use types::{Advice, Annotations, EncodedAnnotations, Instruction, RequestId, UnixTime};
 
-use super::action::Action;
+use super::action::{Action, Part};
 use super::allowed::{PARTIAL, Purpose, Stage, Transaction, VERIFICATION};
 use super::field::Field;
 use super::message::{Flaw, Message, MessageType, number};
 use super::origin::Origin;
-use super::price::{Price, Replacement, billing_currency};
+use super::price::{Price, Replacement, billing_currency, refuse_fees};
 use crate::order::HOLD_MILLIS;
 
 /// A reversal this soon after its hold is the ledger's `reverse`. A later one may find the hold's ID forgotten, and
 /// closes the hold instead. Both times are in the message, so a repeat goes the same way.
 const RECENT_MILLIS: u64 = 60_000;
 
-/// The response codes with which a network approves: in full, with identification, in part, and for a VIP.
-const APPROVALS: [&[u8]; 4] = [b"00", b"08", b"10", b"11"];
+/// What an advice says that the network decided.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Approved,
+    ApprovedInPart,
+    Declined,
+}
 
 pub(super) enum Meaning {
     Task(Task),
@@ -30,6 +35,8 @@ pub struct Task {
     pub card: u64,
     /// What to do on the card's account.
     pub action: Action,
+    /// Whether the action's ID is that of a repeat, whose time may not be its original's.
+    pub is_repeat: bool,
     /// The currency and the reference, for each request that the action makes.
     pub annotations: EncodedAnnotations,
 }
@@ -60,7 +67,13 @@ impl Meaning {
         // A full reversal often leaves the billing fields out, and must not be declined for that.
         let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
         let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
-        Ok(Self::Task(Task { card, action, annotations }))
+        let is_repeat = match action {
+            Action::Reverse { .. } | Action::ReverseRefund { .. } if purpose.stage == Stage::Reversal => {
+                Origin::quoted(message, now)?.is_repeat()
+            }
+            _ => message.message_type != message.message_type.without_repeat(),
+        };
+        Ok(Self::Task(Task { card, action, is_repeat, annotations }))
     }
 }
 
@@ -75,11 +88,17 @@ impl Reading<'_> {
     fn action(&self) -> Result<Option<Action>, Objection> {
         let Purpose { stage, transaction, is_advice } = self.purpose;
         Ok(Some(match (stage, transaction) {
-            (_, Transaction::Inquiry) => Action::Inquiry,
+            (_, Transaction::Inquiry) => refuse_fees(self.message).map(|()| Action::Inquiry)?,
             (Stage::Reversal, _) => self.reversal()?,
-            _ if self.is_verification()? && is_advice => return Ok(None),
-            _ if self.is_verification()? => Action::Instruct(self.own()?.id(), Instruction::Verify),
-            _ if self.tells_of_a_decline() => self.undoing_of_request()?,
+            // Some networks send a decline with an amount of 0.
+            _ if self.verdict()? == Verdict::Declined => self.undoing_of_request()?,
+            _ if self.is_verification()? => {
+                refuse_fees(self.message)?;
+                if is_advice {
+                    return Ok(None);
+                }
+                Action::Instruct(self.own()?.id(), Instruction::Verify)
+            }
             (Stage::Authorization, Transaction::Debit) => self.authorization()?,
             (Stage::Financial, Transaction::Debit) => self.financial()?,
             (_, Transaction::Refund) => self.refund()?,
@@ -117,8 +136,20 @@ impl Reading<'_> {
         Ok(amount == Some(Some(0)) && (stage, transaction) == (Stage::Authorization, Transaction::Debit))
     }
 
-    fn tells_of_a_decline(&self) -> bool {
-        self.message.get(Field::RESPONSE_CODE).is_some_and(|code| !APPROVALS.contains(&code))
+    /// What the network decided. A request has no field 39, and an advice without one tells of an approval.
+    fn verdict(&self) -> Result<Verdict, Objection> {
+        match self.message.get(Field::RESPONSE_CODE) {
+            // In full, with identification, for a VIP, and by the card's chip.
+            None | Some(b"00" | b"08" | b"11" | b"Y1" | b"Y3") => Ok(Verdict::Approved),
+            Some(b"10") => Ok(Verdict::ApprovedInPart),
+            Some(b"85") if self.is_verification()? => Ok(Verdict::Approved),
+            // These are neither a plain approval nor a decline.
+            Some(b"09" | b"16" | b"32" | b"85" | b"87") => {
+                Err(Objection::Field(Field::RESPONSE_CODE, "unsupported"))
+            }
+            Some([b'0'..=b'9', b'0'..=b'9'] | b"Z1" | b"Z3") => Ok(Verdict::Declined),
+            Some(_) => Err(Objection::Field(Field::RESPONSE_CODE, "unsupported")),
+        }
     }
 
     fn is_partial(&self) -> bool {
@@ -127,25 +158,31 @@ impl Reading<'_> {
 
     /// The network declined a request for want of our answer, which may have been an approval.
     fn undoing_of_request(&self) -> Result<Action, Objection> {
-        let quoted = match (self.purpose.stage, self.purpose.transaction) {
-            (Stage::Financial, Transaction::Refund) => {
-                return Err(Objection::Field(Field::PROCESSING_CODE, "not reversible"));
-            }
-            (Stage::Authorization, Transaction::Debit) => self.quoted_hold()?,
+        let (id, price) = (self.own()?.id(), || Price::of(self.message));
+        let quoted = match self.purpose.transaction {
+            Transaction::Refund => self.quoted_refund()?,
+            _ if self.message.get(Field::CONDITION) == Some(VERIFICATION) => None,
+            _ if self.purpose.stage == Stage::Authorization => self.quoted_hold()?,
             _ => None,
         };
-        // Its own name is tried first, because the advice of an increment may quote the hold as the increment did.
-        Ok(Action::Reverse { id: self.own()?.id(), leaving: 0, second_id: quoted })
+        Ok(match (self.purpose.stage, self.purpose.transaction, quoted.filter(|&quoted| quoted != id)) {
+            (Stage::Financial, Transaction::Refund, pending) => Action::ReverseRefund { id, pending },
+            (_, _, None) => Action::Reverse { id, part: None },
+            (_, Transaction::Refund, Some(quoted)) => {
+                Action::AdviseRefund { id, amount: price()?.credit()?, quoted, is_declined: true }
+            }
+            (_, _, Some(quoted)) => Action::DeclineHold { id, amount: price()?.debit()?, quoted },
+        })
     }
 
     fn authorization(&self) -> Result<Action, Objection> {
-        let (own, price) = (self.own()?, Price::of(self.message)?);
+        let (id, price) = (self.own()?.id(), Price::of(self.message)?);
         let amount = price.debit()?;
         let quoted = self.quoted_hold()?;
         if self.purpose.is_advice {
-            // It takes the ID of the 0100 that it stands for, so that only one of the two can place the hold.
-            let hold = Instruction::ForceHold { amount, lifetime_millis: HOLD_MILLIS };
-            return Ok(Action::Instruct(quoted.unwrap_or(own.id()), hold));
+            let advice =
+                if self.verdict()? == Verdict::ApprovedInPart { Advice::Part } else { Advice::Whole };
+            return Ok(Action::StandIn { id, amount, quoted: quoted.filter(|&quoted| quoted != id), advice });
         }
         let instruction = match quoted {
             Some(hold) => Instruction::IncreaseHold(hold, amount),
@@ -155,7 +192,7 @@ impl Reading<'_> {
                 up_to: self.may_be_less(price),
             },
         };
-        Ok(Action::Instruct(own.id(), instruction))
+        Ok(Action::Instruct(id, instruction))
     }
 
     fn financial(&self) -> Result<Action, Objection> {
@@ -163,8 +200,7 @@ impl Reading<'_> {
         let (id, amount) = (own.id(), price.debit()?);
         Ok(match hold {
             _ if self.purpose.is_advice => {
-                let is_final = hold.is_none() || !self.is_partial();
-                Action::Post { id, second_id: own.second_id(), amount, hold, is_final }
+                Action::Post { id, amount, hold, is_final: hold.is_none() || !self.is_partial() }
             }
             Some(hold) => Action::Instruct(id, Instruction::Capture(hold, amount)),
             None => Action::Debit { id, amount, up_to: self.may_be_less(price) },
@@ -176,15 +212,21 @@ impl Reading<'_> {
         self.is_partial() && !price.has_fees()
     }
 
-    /// Field 90 may also quote the purchase that is refunded, which changes nothing.
+    /// The pending refund that field 90 may name. It may as well name the purchase that is refunded, which changes nothing.
+    fn quoted_refund(&self) -> Result<Option<RequestId>, Objection> {
+        Ok(self.quoted()?.filter(Origin::is_authorization).map(|quoted| quoted.id()))
+    }
+
     fn refund(&self) -> Result<Action, Objection> {
         let (id, amount) = (self.own()?.id(), Price::of(self.message)?.credit()?);
-        let pending = self.quoted()?.filter(Origin::is_authorization).map(|quoted| quoted.id());
-        Ok(match (self.purpose.stage, pending) {
+        Ok(match (self.purpose.stage, self.quoted_refund()?) {
+            (Stage::Authorization, Some(quoted)) if self.purpose.is_advice && quoted != id => {
+                Action::AdviseRefund { id, amount, quoted, is_declined: false }
+            }
             (Stage::Authorization, _) => {
                 Action::Instruct(id, Instruction::AuthorizeRefund { amount, lifetime_millis: HOLD_MILLIS })
             }
-            (_, Some(_)) => Action::Instruct(id, Instruction::PostRefund { amount, pending }),
+            (_, Some(pending)) => Action::PostRefund { id, amount, pending },
             (_, None) => Action::Credit { id, amount },
         })
     }
@@ -192,29 +234,25 @@ impl Reading<'_> {
     fn reversal(&self) -> Result<Action, Objection> {
         let (original, replacement) =
             (Origin::quoted(self.message, self.now)?, Replacement::of(self.message)?);
-        if self.purpose.transaction == Transaction::Refund {
-            if !original.is_authorization() {
-                return Err(Objection::Field(Field::PROCESSING_CODE, "not reversible"));
-            } else if replacement.is_some() {
-                return Err(Objection::Field(Field::REPLACEMENT, "only for debits"));
-            }
+        let (id, is_refund) = (original.id(), self.purpose.transaction == Transaction::Refund);
+        if is_refund && replacement.is_some() {
+            return Err(Objection::Field(Field::REPLACEMENT, "only for debits"));
         }
-        let leaving = replacement.map_or(Ok(0), |it| Price::of(self.message)?.debit_after(it))?;
-        let id = original.id();
+        let part = replacement.map(|it| Price::of(self.message)?.replaced_by(it)).transpose()?;
         if !original.is_authorization() {
-            return Ok(Action::Reverse {
-                id,
-                leaving,
-                second_id: original.is_advice().then(|| original.second_id()),
+            return Ok(if is_refund {
+                Action::ReverseRefund { id, pending: None }
+            } else {
+                Action::Reverse { id, part }
             });
         }
         let own_id = self.own()?.id();
-        Ok(if leaving > 0 {
-            Action::Instruct(own_id, Instruction::ReduceHold(id, leaving))
-        } else if own_id.millis() > id.millis() + RECENT_MILLIS {
-            Action::CloseHold { id: own_id, hold: id }
-        } else {
-            Action::Reverse { id, leaving: 0, second_id: None }
+        Ok(match part {
+            Some(Part { leaving, .. }) => Action::ReduceHold { id: own_id, hold: id, total: leaving },
+            None if own_id.millis() > id.millis() + RECENT_MILLIS => {
+                Action::CloseHold { id: own_id, hold: id }
+            }
+            None => Action::Reverse { id, part: None },
         })
     }
 }

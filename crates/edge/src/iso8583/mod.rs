@@ -1,8 +1,8 @@
 //! The ISO 8583 listener: the 1987 version in ASCII, each message after a two-byte big-endian length.
 //!
 //! `message` reads the bytes, `allowed` declines what is not fully understood, and `meaning` finds the `action` in the
-//! rest, with its `price` and the IDs that its `origin` gives. `response` turns the reply into fields. None of them does
-//! I/O or reads a clock. That is left to `connection`.
+//! rest, with its `price` and the IDs that its `origin` gives. `steps` makes the action's requests, and `response` turns
+//! the reply into fields. None of them does I/O or reads a clock. That is left to `connection`.
 
 mod action;
 mod allowed;
@@ -12,20 +12,23 @@ mod meaning;
 mod message;
 mod origin;
 mod price;
+#[cfg(test)]
+mod purchase_tests;
 mod response;
+mod steps;
 #[cfg(test)]
 mod tests;
 
 use types::UnixTime;
 
-pub use action::Action;
+pub use action::{Action, Part};
 pub(crate) use connection::converse;
 pub use field::Field;
 use meaning::Meaning;
 pub use meaning::Task;
 pub use message::{Flaw, Message, MessageType};
 pub use origin::{message_id, request_id, sent_at};
-pub use response::Draft;
+pub use response::{Draft, Ending};
 
 /// What to do about one message.
 #[derive(Debug)]

@@ -17,7 +17,6 @@ use super::message::{Flaw, Message, MessageType, number};
 /// What names a message.
 #[derive(Debug)]
 pub(super) struct Origin<'a> {
-    /// Without its repeat digit.
     message_type: MessageType,
     trace: u64,
     sent_millis: u64,
@@ -30,7 +29,7 @@ impl<'a> Origin<'a> {
     pub(super) fn own(message: &'a Message, now: UnixTime) -> Result<Self, Flaw> {
         let sent_at = message.number(Field::SENT_AT)?;
         Ok(Self {
-            message_type: message.message_type.without_repeat(),
+            message_type: message.message_type,
             trace: message.number(Field::TRACE)?,
             sent_millis: nearest_millis(sent_at, now).ok_or(Flaw::NoSuchTime(Field::SENT_AT))?,
             acquirer: message.get(Field::ACQUIRER).map_or(Ok(0), |_| message.number(Field::ACQUIRER))?,
@@ -43,7 +42,7 @@ impl<'a> Origin<'a> {
         let quote = message.get(Field::ORIGINAL).ok_or(Flaw::Missing(Field::ORIGINAL))?;
         let part = |from: usize, to: usize| number(&quote[from..to]).ok_or(Flaw::NotDigits(Field::ORIGINAL));
         Ok(Self {
-            message_type: MessageType(part(0, 4)? as u16).without_repeat(),
+            message_type: MessageType(part(0, 4)? as u16),
             trace: part(4, 10)?,
             sent_millis: nearest_millis(part(10, 20)?, now).ok_or(Flaw::NoSuchTime(Field::ORIGINAL))?,
             acquirer: part(20, 31)?,
@@ -56,21 +55,13 @@ impl<'a> Origin<'a> {
         naming_type(self.message_type) == MessageType(100)
     }
 
-    pub(super) fn is_advice(&self) -> bool {
-        self.message_type.is_payment_advice()
-    }
-
-    pub(super) fn id(&self) -> RequestId {
-        self.id_as(naming_type(self.message_type))
-    }
-
-    /// The ID that an 0220 uses if its request has taken the usual one.
-    pub(super) fn second_id(&self) -> RequestId {
-        self.id_as(self.message_type)
+    pub(super) fn is_repeat(&self) -> bool {
+        self.message_type != self.message_type.without_repeat()
     }
 
     /// Edges of different versions must agree on this, so it can never change.
-    fn id_as(&self, message_type: MessageType) -> RequestId {
+    pub(super) fn id(&self) -> RequestId {
+        let message_type = naming_type(self.message_type);
         let Self { trace, sent_millis, acquirer, terminal, .. } = self;
         let mut name = format!("{:04}{trace:06}{acquirer:011}", message_type.0).into_bytes();
         name.extend_from_slice(terminal);
@@ -105,7 +96,7 @@ pub fn sent_at(time: UnixTime) -> String {
 
 /// A sender that gets no response to a request may send it again as an advice: 0100 as 0120, and so on.
 fn naming_type(message_type: MessageType) -> MessageType {
-    match message_type {
+    match message_type.without_repeat() {
         MessageType(advice @ (120 | 220 | 420)) => MessageType(advice - 20),
         other => other,
     }

@@ -4,6 +4,7 @@
 
 use types::Currency;
 
+use super::action::Part;
 use super::field::Field;
 use super::meaning::Objection;
 use super::message::{Flaw, Message, number};
@@ -59,14 +60,14 @@ impl Price {
         self.fees != 0
     }
 
-    /// What a purchase still takes once a partial reversal has replaced its amount. The fees stand.
-    pub(super) fn debit_after(self, replacement: Replacement) -> Result<u64, Objection> {
+    /// What a purchase takes before and after a partial reversal has replaced its amount. The fees stand.
+    pub(super) fn replaced_by(self, replacement: Replacement) -> Result<Part, Objection> {
         if replacement.amount >= self.amount || replacement.billed.is_some_and(|billed| billed > self.billed)
         {
             return Err(Objection::Amount(Field::REPLACEMENT));
         }
         let billed = replacement.billed.map_or_else(|| self.convert(replacement.amount.into()), i128::from);
-        within_range(billed + self.fees, Field::REPLACEMENT)
+        Ok(Part { leaving: within_range(billed + self.fees, Field::REPLACEMENT)?, replaced: self.debit()? })
     }
 
     /// The amount and the billing amount to report if only `approved` was taken. Rounding never favours the merchant.
@@ -98,6 +99,13 @@ fn transaction_fee(message: &Message) -> Result<i128, Flaw> {
         Some((b'C', Some(fee))) => Ok(-i128::from(fee)),
         Some(_) => Err(Flaw::NotDigits(Field::TRANSACTION_FEE)),
     }
+}
+
+/// For a message that moves no money, and so could not take its fee.
+pub(super) fn refuse_fees(message: &Message) -> Result<(), Objection> {
+    let is_charged = |field: &Field| message.get(*field).is_some_and(|fee| !is_zero(fee));
+    let charged = [Field::BILLING_FEE, Field::TRANSACTION_FEE].into_iter().find(is_charged);
+    charged.map_or(Ok(()), |field| Err(Objection::Field(field, "needs an amount")))
 }
 
 /// Fees have a sign, `C` or `D`, and unused amounts are often left blank.

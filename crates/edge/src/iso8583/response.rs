@@ -13,15 +13,10 @@ const APPROVED: &str = "00";
 const PARTLY_APPROVED: &str = "10";
 const NO_REASON_TO_DECLINE: &str = "85";
 
-/// An advice with one of these outcomes has moved nothing, and nothing is lost by that: it was undone or told of a
-/// decline, or only a hold is missing and its clearing will post without one. The network need not send it again.
-const HARMLESS_TO_ADVICE: [Outcome; 5] = [
-    Outcome::ALREADY_REVERSED,
-    Outcome::NOTHING_TO_REVERSE,
-    Outcome::TOO_MANY_HOLDS,
-    Outcome::ALREADY_EXPIRED,
-    Outcome::LEDGER_FULL,
-];
+/// An advice with one of these outcomes has moved nothing, and had nothing to move: it was undone or told of a decline,
+/// or its hold has ended. The network need not send it again.
+const HARMLESS_TO_ADVICE: [Outcome; 4] =
+    [Outcome::ALREADY_REVERSED, Outcome::NOTHING_TO_REVERSE, Outcome::UNKNOWN_HOLD, Outcome::ALREADY_EXPIRED];
 
 /// The kinds of amount in field 54.
 const POSTED: &str = "01";
@@ -31,14 +26,29 @@ const REQUESTED: &str = "57";
 const NO_CURRENCY: &[u8] = b"999";
 const LARGEST_AMOUNT: u64 = 999_999_999_999;
 
+/// What became of a message's task.
+#[derive(Clone, Debug)]
+pub struct Ending {
+    /// The reply that the switch is to get.
+    pub reply: Reply,
+    /// Whether field 54 must be left out, because whoever has the card may have stolen it.
+    pub hides_balance: bool,
+    /// The account's currency, if it had to be read. Otherwise the ledger has found the message's to be right.
+    pub currency: Option<Currency>,
+}
+
+impl From<Reply> for Ending {
+    fn from(reply: Reply) -> Self {
+        Self { reply, hides_balance: false, currency: None }
+    }
+}
+
 /// A response that has only the fields which it repeats from the request.
 #[derive(Debug)]
 pub struct Draft {
     response: Message,
     /// The response code for `ok`.
     approval: &'static str,
-    /// Whether it is the advice of a hold, whose ID is taken if its request got here after all.
-    is_stand_in: bool,
     /// What was asked for, if less may be approved.
     most: Option<Price>,
 }
@@ -49,23 +59,21 @@ impl Draft {
         let is_verification = matches!(action, Some(Action::Instruct(_, Instruction::Verify)));
         let approval = if is_verification { NO_REASON_TO_DECLINE } else { APPROVED };
         let most = action.filter(|action| action.may_approve_less()).and_then(|_| Price::of(&message).ok());
-        let is_stand_in = matches!(action, Some(Action::Instruct(_, Instruction::ForceHold { .. })));
-        Some(Self { response: message.into_response()?, approval, is_stand_in, most })
+        Some(Self { response: message.into_response()?, approval, most })
     }
 
     /// Adds what became of the request.
-    pub fn complete(mut self, reply: &Reply) -> Message {
-        let outcome = reply.outcome();
-        let is_harmless = (self.response.message_type.is_payment_advice()
-            && HARMLESS_TO_ADVICE.contains(&outcome))
-            || (self.is_stand_in && outcome == Outcome::ID_CONFLICT);
+    pub fn complete(mut self, ending: &Ending) -> Message {
+        let outcome = ending.reply.outcome();
+        let is_harmless =
+            self.response.message_type.is_payment_advice() && HARMLESS_TO_ADVICE.contains(&outcome);
         let code = if outcome == Outcome::OK || is_harmless { self.approval } else { response_code(outcome) };
         self.response.set(Field::RESPONSE_CODE, code);
         if outcome != Outcome::OK {
             self.response.set(Field::REASON, outcome.to_string());
         }
-        if let Reply::Decided(decision) = reply {
-            self.describe(decision);
+        if let Reply::Decided(decision) = &ending.reply {
+            self.describe(decision, ending);
         }
         self.response
     }
@@ -86,24 +94,24 @@ impl Draft {
         self.response
     }
 
-    fn describe(&mut self, decision: &Decision) {
+    fn describe(&mut self, decision: &Decision, ending: &Ending) {
         let Position { slot, place } = decision.position;
         self.response.set(Field::POSITION, format!("{:020}{place:020}", slot.0));
         // There is no balance, or it would be shown in the wrong currency or to whoever has a stolen card.
-        let withheld =
-            [Outcome::UNKNOWN_ACCOUNT, Outcome::UNKNOWN_CARD, Outcome::WRONG_CURRENCY, Outcome::CARD_BLOCKED];
+        let withheld = [Outcome::UNKNOWN_ACCOUNT, Outcome::WRONG_CURRENCY, Outcome::CARD_BLOCKED];
         if withheld.contains(&decision.outcome) {
             return;
         }
         let (statement, mut amounts) = (decision.statement(), Vec::new());
-        let currency = self.currency(statement.as_ref().and_then(|statement| statement.currency));
+        let currency =
+            self.currency(statement.as_ref().and_then(|statement| statement.currency).or(ending.currency));
         self.write_amount(AVAILABLE, &currency, decision.balance, &mut amounts);
         if let Some(statement) = statement {
             self.write_amount(POSTED, &currency, statement.posted, &mut amounts);
         } else if decision.is_ok() && !self.response.message_type.is_reversal() {
             self.approve(decision, &mut amounts);
         }
-        if !amounts.is_empty() {
+        if !amounts.is_empty() && !ending.hides_balance {
             self.response.set(Field::BALANCES, amounts);
         }
     }

@@ -53,9 +53,8 @@ fn a_payment_that_refers_to_an_earlier_one_does_not_debit_again() {
 #[test]
 fn an_advice_of_a_decline_posts_nothing() {
     assert!(matches!(action(220, &[QUOTE, (38, "123456"), (39, "00")]), Action::Post { hold: Some(_), .. }));
-    for message_type in [120, 220] {
-        assert!(matches!(action(message_type, &[QUOTE, (39, "05")]), Action::Reverse { leaving: 0, .. }));
-    }
+    assert!(matches!(action(120, &[QUOTE, (39, "05")]), Action::DeclineHold { .. }));
+    assert!(matches!(action(220, &[QUOTE, (39, "05")]), Action::Reverse { part: None, .. }));
 }
 
 #[test]
@@ -82,7 +81,7 @@ fn an_amount_whose_currency_is_in_doubt_is_not_debited_at_face_value() {
 #[test]
 fn a_partial_reversal_leaves_its_share_of_the_billing_amount_unless_it_names_one() {
     let leaving = |field: &str| match action(400, &[&FOREIGN[..], &[QUOTE_OF_DEBIT, (95, field)]].concat()) {
-        Action::Reverse { leaving, .. } => leaving,
+        Action::Reverse { part: Some(part), .. } => part.leaving,
         other => panic!("{other:?}"),
     };
     assert_eq!(leaving("000000000800000000000000C00000000C00000000"), 500);
@@ -96,8 +95,13 @@ fn a_partial_reversal_leaves_its_share_of_the_billing_amount_unless_it_names_one
 }
 
 #[test]
-fn a_refund_that_has_been_credited_is_not_reversed() {
-    assert_declined(420, &[REFUND, QUOTE_OF_DEBIT], "field 3: not reversible");
+fn a_refund_that_has_been_credited_is_reversed_only_in_full() {
+    assert!(matches!(action(420, &[REFUND, QUOTE_OF_DEBIT]), Action::ReverseRefund { .. }));
+    assert_declined(
+        420,
+        &[REFUND, QUOTE_OF_DEBIT, (95, &format!("{:012}{:030}", 1, 0))],
+        "field 95: only for debits",
+    );
     assert_declined(200, &[REFUND, HOLD, QUOTE], "field 25: only for debits");
 }
 

@@ -13,6 +13,7 @@
 mod buckets;
 mod late;
 mod pages;
+mod repeats;
 mod stored_response;
 
 use types::cache::Address;
@@ -22,6 +23,7 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 use buckets::Buckets;
 pub use buckets::RequestKey;
 use pages::{Pages, Stream};
+pub use repeats::{are_one_message, has_whole_second};
 pub use stored_response::{Detail, Framed, StoredResponse};
 
 use crate::image::Sum;
@@ -38,11 +40,13 @@ const BUCKETS_SHARE: usize = 1;
 /// page that much longer.
 const TIMELY_PART_OF_WINDOW: u64 = 32;
 
-/// What the table has under one account and ID, but for partial reversals, of which there can be several.
+/// What the table has under one account and ID, but for partial reversals and follow-ups, of which there can be several.
 pub struct Recalled {
     /// Of a declined hold and the forced one that [overruled](Kind::overrules) it, this is the latter.
     pub original: Option<Offset>,
     pub reversal: Option<Offset>,
+    /// Whether it has nothing at all.
+    pub is_new: bool,
     vacancy: Option<Vacancy>,
 }
 
@@ -134,16 +138,23 @@ impl IdempotencyTable {
     #[inline(always)]
     pub fn recall(&self, key: &RequestKey) -> Result<Recalled, Outcome> {
         self.check_age(key)?;
-        let (mut original, mut reversal) = (None, None);
+        let (mut original, mut reversal, mut has_others) = (None, None, false);
         let vacancy = self.buckets.visit_candidates(key, |offset| match self.pages.read(offset) {
             stored_response if (stored_response.account, stored_response.id) != (key.account, key.id) => {}
             stored_response if stored_response.kind == Kind::REVERSE => reversal = Some(Offset(offset)),
-            stored_response
-                if stored_response.kind == Kind::REVERSE_PART || stored_response.kind.is_late() => {}
+            StoredResponse { kind, .. } if kind == Kind::REVERSE_PART || kind.is_follow_up() => {
+                has_others = true
+            }
+            stored_response if stored_response.kind.is_late() => {}
             stored_response if original.is_some() && stored_response.kind != Kind::FORCE_HOLD => {}
             _ => original = Some(Offset(offset)),
         });
-        Ok(Recalled { original, reversal, vacancy })
+        Ok(Recalled {
+            original,
+            reversal,
+            is_new: original.is_none() && reversal.is_none() && !has_others,
+            vacancy,
+        })
     }
 
     /// Every stored response under this key, in no particular order.

@@ -57,7 +57,9 @@ pub struct Detail {
     pub amount: u64,
     /// The day against whose cap it counts.
     pub day: Day,
-    /// For an increase, the hold that grew.
+    /// The amount of a follow-up, or the one that a partial reversal replaces. Neither has a day, and this takes its bytes.
+    pub stated: u64,
+    /// For an increase, the hold that it is to add to. For an advice, the hold that it was matched to.
     pub hold: RequestId,
     /// For a request that cannot be declined, as in its [`Posting`](types::Posting).
     pub to_arrears: u64,
@@ -79,7 +81,7 @@ impl Detail {
     /// The sixteen bytes that some kinds add.
     fn extra(self, kind: Kind) -> Option<u128> {
         match kind {
-            Kind::INCREASE_HOLD => Some(self.hold.0),
+            _ if names_hold(kind) => Some(self.hold.0),
             _ if kind.base().is_forced() => {
                 Some(u128::from(self.from_hold) << 64 | u128::from(self.to_arrears))
             }
@@ -88,7 +90,8 @@ impl Detail {
     }
 
     fn encode(self, kind: Kind, outcome: Outcome, out: &mut [u8]) -> usize {
-        let (widths, length) = pack([self.amount, self.day.0], &mut out[3..]);
+        let (widths, length) =
+            pack([self.amount, if states_amount(kind) { self.stated } else { self.day.0 }], &mut out[3..]);
         out[..3].copy_from_slice(&[kind.0, outcome.0, widths as u8]);
         let extra = self.extra(kind).map(u128::to_le_bytes);
         let extra = extra.as_slice().as_flattened();
@@ -106,7 +109,8 @@ impl Detail {
         let (kind, outcome) = (Kind(reader.u8()?), Outcome(reader.u8()?));
         let widths = reader.u8()?;
         let [amount, day] = unpack(widths.into(), reader)?;
-        let hold = RequestId(if kind == Kind::INCREASE_HOLD { reader.u128()? } else { 0 });
+        let (day, stated) = if states_amount(kind) { (0, day) } else { (day, 0) };
+        let hold = RequestId(if names_hold(kind) { reader.u128()? } else { 0 });
         let [to_arrears, from_hold] =
             if kind.base().is_forced() { [reader.u64()?, reader.u64()?] } else { [0; 2] };
         let first_shard = match (widths & HAS_FIRST_SHARD != 0, widths & FIRST_SHARD_IS_WIDE != 0) {
@@ -114,8 +118,20 @@ impl Detail {
             (true, false) => Some(ShardId(reader.u8()?.into())),
             (true, true) => Some(ShardId(reader.u16()?)),
         };
-        Ok((kind, outcome, Some(Self { amount, day: Day(day), hold, to_arrears, from_hold, first_shard })))
+        Ok((
+            kind,
+            outcome,
+            Some(Self { amount, day: Day(day), stated, hold, to_arrears, from_hold, first_shard }),
+        ))
     }
+}
+
+fn names_hold(kind: Kind) -> bool {
+    matches!(kind, Kind::INCREASE_HOLD | Kind::OVERRULE_HOLD)
+}
+
+fn states_amount(kind: Kind) -> bool {
+    kind == Kind::REVERSE_PART || kind.is_follow_up()
 }
 
 /// What a page's stored responses count from. It is in the page's header: `slot u64 | millis u64`.

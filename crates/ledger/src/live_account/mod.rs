@@ -10,6 +10,7 @@
 //! Time acts on an account when the account is next looked at: a [`LiveAccount`] is made only after its expired holds have
 //! been given back and its day has been turned. So no answer depends on how far the shard's sweep has come.
 
+mod follow_ups;
 mod postings;
 
 use types::planted::Bug;
@@ -55,6 +56,10 @@ impl<'a> LiveAccount<'a> {
             live.expire_holds(expired);
         }
         live
+    }
+
+    pub fn arrears(&self) -> u64 {
+        self.account.arrears
     }
 
     pub fn balances(&self) -> Balances {
@@ -113,7 +118,10 @@ impl<'a> LiveAccount<'a> {
     }
 
     /// Carries out the instruction with this `id`, which is not a reversal.
-    pub fn follow(&mut self, id: RequestId, instruction: Instruction) -> Decided {
+    pub fn follow(&mut self, id: RequestId, mut instruction: Instruction) -> Decided {
+        if let Some(name) = instruction.hold_mut() {
+            *name = self.resolve(*name);
+        }
         let (controls, after) = (self.controls(), |lifetime_millis| id.millis() + u64::from(lifetime_millis));
         match instruction {
             Instruction::AuthorizeUpTo(most) => {
@@ -167,7 +175,7 @@ impl<'a> LiveAccount<'a> {
 
     /// Gives back what the approved request `id`, which counted against `day`, still costs. Of a debit it leaves `leaving`.
     pub fn reverse(&mut self, id: RequestId, approval: Approval, day: Day, leaving: u64) -> Decided {
-        let Approval { kind, amount, hold: increased } = approval;
+        let Approval { kind, amount, .. } = approval;
         let given_back = match kind {
             _ if kind.is_debit() && leaving < amount => {
                 self.credit(amount - leaving)?;
@@ -181,8 +189,7 @@ impl<'a> LiveAccount<'a> {
             }
             _ if leaving > 0 => None,
             _ if kind.opens_hold() => self.close_hold(id),
-            Kind::INCREASE_HOLD => (self.hold_with(increased, 0).ok())
-                .map(|hold| self.give_back(increased, hold, amount.min(hold.remaining), day)),
+            Kind::INCREASE_HOLD => self.reverse_increase(id, approval, day),
             _ => None,
         };
         given_back.ok_or(Outcome::NOTHING_TO_REVERSE)

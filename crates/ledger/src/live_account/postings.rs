@@ -63,7 +63,7 @@ impl LiveAccount<'_> {
     }
 
     /// Takes `amount` whatever the limit, unless the account's numbers cannot express the debt.
-    fn overdraw(&mut self, amount: u64) -> Result<(), Outcome> {
+    pub(super) fn overdraw(&mut self, amount: u64) -> Result<(), Outcome> {
         let net = self.account.net().checked_sub_unsigned(amount);
         let net = net.filter(|&net| i128::from(self.account.limit) - i128::from(net) <= i64::MAX.into());
         net.map(|net| self.account.set_net(net)).ok_or(Outcome::OVERFLOW)

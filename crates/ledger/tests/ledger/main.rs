@@ -3,6 +3,7 @@
 mod budgets;
 mod clearing;
 mod collisions;
+mod follow_ups;
 mod forgetting;
 mod holds;
 mod loading;

@@ -179,7 +179,7 @@ impl Model {
 
     fn decide(&mut self, ask: &Ask, currency: Option<Currency>, budget: usize) -> Decided {
         let before = (self.accounts.clone(), self.profiles.clone(), self.cards.clone());
-        let decided = self.decide_with_space(ask, currency)?;
+        let mut decided = self.decide_with_space(ask, currency)?;
         let holds: usize =
             self.accounts.values().map(|account| account.holds.len() + account.refunds.len()).sum();
         let controls = self.accounts.values().filter(|account| account.has_had_controls).count();
@@ -190,7 +190,21 @@ impl Model {
             (self.accounts, self.profiles, self.cards) = before;
             return Err(if is_full { Outcome::LEDGER_FULL } else { Outcome::OVERFLOW });
         }
+        let approved = decided.unwrap_or(ask.amount);
+        let left = self.left_of(ask, approved);
+        if matches!(ask.kind, Kind(1 | 5 | 9 | 40 | 41)) && left < approved {
+            self.accounts.get_mut(&ask.account).unwrap().refund(ask.id, approved - left)?;
+            decided = if ask.kind == Kind::AUTHORIZE_UP_TO { Some(left) } else { decided };
+        }
         Ok(decided)
+    }
+
+    /// What reversals leave of a debit of `amount`. A partial one counts although it found nothing to reverse.
+    fn left_of(&self, ask: &Ask, amount: u64) -> u64 {
+        let counts = |&(left, outcome): &_| {
+            outcome == Outcome::OK || (left > 0 && outcome == Outcome::NOTHING_TO_REVERSE)
+        };
+        self.reversals_of(ask, 0).filter(counts).map(|(left, _)| left).fold(amount, u64::min)
     }
 
     fn decide_with_space(&mut self, ask: &Ask, currency: Option<Currency>) -> Decided {
@@ -224,9 +238,7 @@ impl Model {
             self.answered.get(&(ask.account, ask.id, None)).filter(|(_, reply)| reply.outcome == Outcome::OK);
         let (first, reply) = approved.ok_or(Outcome::NOTHING_TO_REVERSE)?;
         let (amount, leaving) = (reply.amount().unwrap_or(first.amount), key_of(ask).2.unwrap());
-        let left =
-            self.reversals_of(ask, 0).filter(|&(_, outcome)| outcome == Outcome::OK).map(|(left, _)| left);
-        let (standing, account) = (left.fold(amount, u64::min), self.accounts.get_mut(&ask.account).unwrap());
+        let (standing, account) = (self.left_of(ask, amount), self.accounts.get_mut(&ask.account).unwrap());
         match (first.kind, first.instruction()) {
             (Kind(1 | 5 | 9 | 40 | 41), _) if standing > leaving => {
                 let is_plain = (first.kind, ask.kind) == (Kind::AUTHORIZE, Kind::REVERSE);
@@ -487,6 +499,10 @@ impl World {
             Draft::Retry(earlier) => earlier.get(recent).clone(),
             Draft::ReuseId(earlier, kind) => Ask { kind, ..earlier.get(recent).clone() }.with(&[]),
         };
+        // Random bytes can make up a follow-up. The model knows none, and they have tests of their own.
+        if ask.request().unwrapped().is_some_and(|it| types::FollowUp::parse(&it.request).is_some()) {
+            return None;
+        }
         self.sent.push(ask.clone());
         Some(ask)
     }

@@ -65,8 +65,14 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     let mut gateway = Raw::greet_as("gateway", &node);
     // As docs/wire.md lists them.
     let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=45);
-    let late =
-        Late { complete_before_millis: 0, is_reversed: false, approval: None, branch: None, cap_day: 0 };
+    let late = Late {
+        complete_before_millis: 0,
+        is_reversed: false,
+        approval: None,
+        branch: None,
+        cap_day: 0,
+        follow_ups: Default::default(),
+    };
     let mut allowed = Vec::new();
     for kind in (0..Kind::ANNOTATED).map(Kind) {
         let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16), (0, 8)];

@@ -70,7 +70,8 @@ impl Book {
             Fate::Decided(partner) if partner.position() < record.position() => Some(partner),
             _ => None,
         };
-        let decided = match (record.kind, earlier) {
+        let arrears = contents.arrears();
+        let mut decided = match (record.kind, earlier) {
             (kind, Some(_)) if kind.is_reversible() => Err(Outcome::ALREADY_REVERSED),
             (kind, _) if kind != Kind::REVERSE && contents.has_other_currency(record.currency()) => {
                 Err(Outcome::WRONG_CURRENCY)
@@ -86,6 +87,11 @@ impl Book {
             }
             _ if !step.is_reversed_later && record.kind.is_reversal() => contents.forget(record.id()),
             _ => {}
+        }
+        if let (Ok(moved), Some(leaving)) =
+            (&mut decided, step.left_by_earlier_part.filter(|_| record.kind.is_debit()))
+        {
+            *moved = contents.reduce_at_once(record, *moved, leaving.into(), arrears);
         }
         let is_plain =
             earlier.filter(|_| record.kind == Kind::REVERSE).unwrap_or(record).kind == Kind::AUTHORIZE;

@@ -311,6 +311,21 @@ impl Contents {
         self.reversible.insert(record.id(), Approval { amount, counts_today });
     }
 
+    /// Applies a partial reversal that had overtaken this debit, which found `arrears`. Returns what the answer has as `moved`.
+    pub fn reduce_at_once(&mut self, debit: &Record, moved: i128, leaving: i128, arrears: i128) -> i128 {
+        let (is_kept, grown) = (self.reversible.contains_key(&debit.id()), (self.arrears() - arrears).max(0));
+        self.keep_for_reversal(debit, moved);
+        let given_back = self.reverse(debit, leaving).unwrap_or(0);
+        if !is_kept {
+            self.forget(debit.id());
+        }
+        match debit.kind {
+            Kind::AUTHORIZE_UP_TO => moved - given_back,
+            Kind::POST | Kind::POST_PART => moved - grown + (self.arrears() - arrears).max(0),
+            _ => moved,
+        }
+    }
+
     pub fn forget(&mut self, id: u128) {
         self.reversible.remove(&id);
     }

@@ -1,0 +1,308 @@
+//! A listener, a ledger and an archive, joined without I/O.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use crate::Order;
+use crate::iso8583::{Field, Message, MessageType, Step, receive, sent_at};
+use client::{Decision, Reply};
+use ledger::{Ledger, Loader, Memory, SnapshotStep};
+use types::feed::{Block, Change};
+use types::{
+    AccountId, Annotations, Class, Currency, Entry, Epoch, HashKey, Kind, LateStep, LinkedCard, NodeId,
+    Outcome, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, Statement, UnixTime,
+};
+
+pub const OPENING: u64 = 10_000;
+const START: UnixTime = UnixTime(1_830_000_000_000_000_000);
+const HASH_KEY: HashKey = HashKey::new([1; 16]);
+
+/// A message for whichever card is in use.
+#[derive(Clone, Debug)]
+pub struct Wire {
+    pub message_type: u16,
+    /// Field 7, in seconds since the card was opened.
+    pub second: u64,
+    trace: u32,
+    quote: Option<(u16, u32, u64)>,
+    fields: BTreeMap<u8, String>,
+}
+
+impl Wire {
+    pub fn new(message_type: u16, trace: u32, amount: u64) -> Self {
+        Self { message_type, second: 0, trace, quote: None, fields: BTreeMap::new() }
+            .of(amount)
+            .with(49, "978")
+    }
+
+    pub fn with(mut self, field: u8, value: &str) -> Self {
+        self.fields.insert(field, value.into());
+        self
+    }
+
+    pub fn of(self, amount: u64) -> Self {
+        self.with(4, &format!("{amount:012}"))
+    }
+
+    pub fn at(self, second: u64) -> Self {
+        Self { second, ..self }
+    }
+
+    pub fn leaving(self, amount: u64) -> Self {
+        self.with(95, &format!("{amount:012}{:030}", 0))
+    }
+
+    /// The same fields, and so the same name, under another type.
+    pub fn again(&self, message_type: u16) -> Self {
+        Self { message_type, ..self.clone() }
+    }
+
+    /// A message with a name of its own, which quotes this one and has its amount and processing code.
+    pub fn quoted_by(&self, message_type: u16, trace: u32) -> Self {
+        let fields =
+            self.fields.clone().into_iter().filter(|(field, _)| [3, 4, 49].contains(field)).collect();
+        let quote = Some((self.message_type, self.trace, self.second));
+        Self { message_type, second: self.second, trace, quote, fields }
+    }
+
+    pub fn fee(&self) -> u64 {
+        self.fields.get(&28).map_or(0, |fee| fee[1..].parse().unwrap())
+    }
+
+    pub fn has_name_of(&self, other: &Self) -> bool {
+        self.trace == other.trace
+    }
+
+    fn encode(&self, card: AccountId, opened: UnixTime) -> Vec<u8> {
+        let time = |second| sent_at(opened + Duration::from_secs(second));
+        let (mut message, mut bytes) = (Message::new(MessageType(self.message_type)), Vec::new());
+        message.set(Field(2), card.0.to_string());
+        message.set(Field(7), time(self.second));
+        message.set(Field(11), format!("{:06}", self.trace));
+        if let Some((message_type, trace, second)) = self.quote {
+            message.set(Field(90), format!("{message_type:04}{trace:06}{}{:022}", time(second), 0));
+        }
+        self.fields.iter().for_each(|(&field, value)| message.set(Field(field), value.as_str()));
+        message.encode(&mut bytes);
+        bytes.split_off(2)
+    }
+}
+
+/// What a card's purchases have come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Books {
+    pub debited: i64,
+    pub held: u64,
+    pub pending: u64,
+}
+
+pub fn text(response: &Message, field: u8) -> &str {
+    str::from_utf8(response.get(Field(field)).unwrap_or_default()).unwrap()
+}
+
+pub struct Bank {
+    ledger: Ledger,
+    settings: Settings,
+    now: UnixTime,
+    card: LinkedCard,
+    opened: UnixTime,
+    /// The feed of the card that is in use.
+    changes: Vec<Change>,
+    pub has_archive: bool,
+    /// After this many more requests the edge loses the cluster.
+    pub requests_left: usize,
+}
+
+impl Bank {
+    pub fn new() -> Self {
+        let settings = Settings { id_memory: 32 << 10, account_memory: 64 << 20, ..Settings::default() };
+        let mut ledger = Ledger::new(ShardId(0), &settings, HASH_KEY, &Memory::default()).unwrap();
+        ledger.leave_trails();
+        let (card, changes) = (LinkedCard { account: AccountId(0), is_blocked: false }, Vec::new());
+        let mut bank = Self {
+            ledger,
+            settings,
+            now: START,
+            card,
+            opened: START,
+            changes,
+            has_archive: false,
+            requests_left: usize::MAX,
+        };
+        bank.open_next_card();
+        bank
+    }
+
+    pub fn open_next_card(&mut self) {
+        self.wait_for_the_retry_window();
+        (self.card.account.0, self.opened) = (self.card.account.0 + 1, self.now);
+        self.changes.clear();
+        let opening = Order::open(self.card.account, self.new_id(), OPENING as i64, 0, &[]);
+        let euros = Annotations { currency: Currency::new(978), ..Annotations::default() };
+        assert_eq!(self.apply(opening.annotated(&euros).request()).outcome(), Outcome::OK);
+    }
+
+    pub fn block_card(&mut self) {
+        self.card.is_blocked = true;
+    }
+
+    fn new_id(&self) -> RequestId {
+        RequestId::new(self.now.millis(), self.ledger.applied().slot.0.into())
+    }
+
+    /// Sends the ledger a request of an issuer's.
+    pub fn instruct(&mut self, instruction: types::Instruction) {
+        let order = Order::instruct(self.card.account, self.new_id(), instruction);
+        assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
+    }
+
+    fn wait_for_the_retry_window(&mut self) {
+        self.now = UnixTime((self.now.millis() / 1_000 + 200) * 1_000_000_000);
+    }
+
+    /// Lets time and other traffic pass until the ledger has forgotten the next minute's IDs. Returns the card's age in seconds.
+    pub fn forget(&mut self) -> u64 {
+        let last = self.now.millis() + 60_000;
+        while self.ledger.stats().horizon_millis <= last {
+            self.wait_for_the_retry_window();
+            let mut commands = Vec::new();
+            for number in 0..100 {
+                let id = RequestId::new(self.now.millis() + 1, number);
+                Order::authorize(AccountId(0), id, 1, false).request().encode(&mut commands);
+            }
+            self.apply_frame(&commands);
+        }
+        self.wait_for_the_retry_window();
+        (self.now.millis() - self.opened.millis()) / 1_000
+    }
+
+    /// Replaces the ledger with one that is loaded from its checkpoint.
+    pub fn restart(&mut self) {
+        let mut parts = BTreeMap::new();
+        self.ledger.begin_snapshot(1 << 20);
+        let image = loop {
+            match self.ledger.poll_snapshot() {
+                SnapshotStep::Working => {}
+                SnapshotStep::Part(part) => _ = parts.insert(part.key, part.bytes),
+                SnapshotStep::Done(image) => break image,
+            }
+        };
+        let mut loader =
+            Loader::new(ShardId(0), &self.settings, HASH_KEY, &Memory::default(), &image).unwrap();
+        image.parts.iter().for_each(|key| loader.add(*key, &parts[key]).unwrap());
+        self.ledger = loader.finish().unwrap();
+        self.ledger.leave_trails();
+    }
+
+    /// The response code.
+    pub fn code(&mut self, wire: &Wire) -> String {
+        text(&self.ask(wire), 39).into()
+    }
+
+    pub fn ask(&mut self, wire: &Wire) -> Message {
+        let (task, draft) = match receive(&wire.encode(self.card.account, self.opened), self.now) {
+            Step::Ask(task, draft) => (task, draft),
+            Step::Respond(response) | Step::Object(response) => return response,
+            other => panic!("{other:?}"),
+        };
+        let (card, bank) = (self.card, RefCell::new(self));
+        let ending = pin!(task.carry_out(card, |order| ready(bank.borrow_mut().send(&order))));
+        let Poll::Ready(ending) = ending.poll(&mut Context::from_waker(Waker::noop())) else {
+            unreachable!("every reply is ready at once")
+        };
+        draft.complete(&ending)
+    }
+
+    fn send(&mut self, order: &Order) -> Reply {
+        let Some(left) = self.requests_left.checked_sub(1) else {
+            return Reply::Refused(Outcome::UNAVAILABLE);
+        };
+        self.requests_left = left;
+        match self.apply(order.request()) {
+            Reply::Refused(Outcome::TOO_OLD) if self.has_archive => self.settle(order.request()),
+            reply => reply,
+        }
+    }
+
+    fn settle(&mut self, request: Request) -> Reply {
+        // The archive has everything before this moment.
+        self.now = self.now + Duration::from_millis(1);
+        let changes = Vec::from_iter(self.changes.iter().filter(|change| change.id == request.id).cloned());
+        match LateStep::of(&request, &changes, self.now, self.ledger.lineage().newest().unwrap()) {
+            LateStep::Answered { change, payload } => {
+                let position = Position { slot: change.position.slot, place: change.position.place as u64 };
+                Reply::Decided(Decision {
+                    outcome: change.outcome,
+                    position,
+                    balance: change.balance,
+                    payload,
+                    node: NodeId(0),
+                })
+            }
+            LateStep::Conflict => Reply::Refused(Outcome::ID_CONFLICT),
+            LateStep::Send(late) => self.apply(late.wrap(request, &mut Vec::new())),
+        }
+    }
+
+    /// Returns the results.
+    fn apply_frame(&mut self, commands: &[u8]) -> Vec<u8> {
+        let (mut body, mut results) = (Vec::new(), Vec::new());
+        Entry::push_frame(&mut body, ReplicaId(0), commands);
+        let last = self.ledger.applied();
+        let entry = Entry::new(last.digest, Epoch(1), last.slot.next(), self.now, body.into());
+        self.ledger.apply(&entry, |_, bytes| results.extend(bytes));
+        for trail in self.ledger.take_trails(usize::MAX) {
+            let mut block = Vec::new();
+            trail.encode(&mut block);
+            Block::take(&mut block.into()).unwrap().decode(&mut self.changes).unwrap();
+        }
+        results
+    }
+
+    fn apply(&mut self, request: Request) -> Reply {
+        let mut command = Vec::new();
+        request.encode(&mut command);
+        let results = self.apply_frame(&command);
+        let answer =
+            Results::new(Position::new(self.ledger.applied().slot, ShardId(0), ReplicaId(0), 0), &results)
+                .take()
+                .unwrap();
+        assert!(request.encoded_len() + answer.payload.len() <= request.cost() * Request::HEAD_BYTES);
+        let types::Answer { outcome, position, balance, payload } = answer;
+        match outcome.class() {
+            Class::Decided => Reply::Decided(Decision {
+                outcome,
+                position,
+                balance,
+                payload: payload.into(),
+                node: NodeId(0),
+            }),
+            _ => Reply::Refused(outcome),
+        }
+    }
+
+    pub fn statement(&mut self) -> (i64, Statement) {
+        let read = Order::read(Kind::READ_FULL_SUMMARY, self.card.account);
+        let Reply::Decided(read) = self.apply(read.request()) else { panic!("a read is never refused") };
+        (read.balance, read.statement().unwrap())
+    }
+
+    /// The feed must add up to the same.
+    pub fn books(&mut self) -> Books {
+        let (available, Statement { posted, arrears, pending_refunds, .. }) = self.statement();
+        let changes = self.changes.iter().filter(|change| change.account == self.card.account);
+        let sums = changes.fold([0; 3], |[available, posted, arrears], it| {
+            [available + it.available_change, posted + it.posted_change, arrears + it.arrears_change]
+        });
+        assert_eq!(sums, [available, posted, arrears as i64], "the feed");
+        Books {
+            debited: OPENING as i64 - posted,
+            held: (posted - available + arrears as i64) as u64,
+            pending: pending_refunds,
+        }
+    }
+}

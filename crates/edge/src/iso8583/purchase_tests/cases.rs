@@ -1,0 +1,152 @@
+//! Purchases whose right ending depends on more than which messages arrived.
+
+use types::Instruction;
+
+use super::bank::{Bank, Books, Wire, text};
+
+fn codes<const N: usize>(bank: &mut Bank, messages: [&Wire; N]) -> [String; N] {
+    messages.map(|wire| bank.code(wire))
+}
+
+fn books(debited: i64, held: u64) -> Books {
+    Books { debited, held, pending: 0 }
+}
+
+#[test]
+fn a_partial_reversal_that_leaves_out_the_fee_does_not_give_it_back() {
+    let cash = Wire::new(200, 1, 5_000).with(28, "D00000200");
+    let first = cash.quoted_by(420, 2).leaving(3_000);
+    // A second one may name the first amount, or what the first reversal left.
+    for second in [5_000, 3_000].map(|amount| cash.quoted_by(420, 3).of(amount).leaving(2_000)) {
+        let all = [&cash, &first, &second];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let bank = &mut Bank::new();
+            codes(bank, order.map(|index| all[index]));
+            assert_eq!(bank.books(), books(2_200, 0), "{order:?}");
+            assert_eq!(bank.code(&cash.quoted_by(420, 4)), "00");
+            assert_eq!(bank.books(), books(0, 0));
+        }
+    }
+}
+
+#[test]
+fn a_hold_knows_its_advice_after_a_restart_and_when_all_names_are_forgotten() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let advice = stay.quoted_by(120, 2);
+    assert_eq!(codes(bank, [&stay, &advice]), ["00"; 2]);
+    let later = bank.forget();
+    bank.restart();
+    assert_eq!(bank.code(&stay.quoted_by(120, 3).of(2_000).at(later)), "00");
+    assert_eq!(bank.books(), books(0, 5_000));
+    assert_eq!(bank.code(&advice.quoted_by(220, 4).of(4_000).at(later)), "00");
+    assert_eq!(bank.books(), books(4_000, 0));
+}
+
+#[test]
+fn an_increment_for_as_much_as_its_hold_is_known_by_its_request() {
+    for (code, held) in [("00", 12_000), ("91", 6_000)] {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 6_000));
+        let increment = stay.quoted_by(100, 2);
+        assert_eq!(
+            codes(bank, [&stay, &increment, &increment.again(120).with(39, code)]),
+            ["00", "51", "00"]
+        );
+        assert_eq!(bank.books(), books(0, held));
+    }
+}
+
+#[test]
+fn an_advice_may_quote_its_increment() {
+    for (amount, code, held) in [(8_000, "00", 11_000), (2_000, "00", 5_000), (2_000, "91", 3_000)] {
+        let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+        let increment = stay.quoted_by(100, 2).of(amount);
+        codes(bank, [&stay, &increment]);
+        assert_eq!(bank.code(&increment.quoted_by(120, 3).with(39, code)), "00");
+        assert_eq!(bank.books(), books(0, held));
+    }
+}
+
+#[test]
+fn an_advice_without_field_90_waits_for_the_hold_of_its_increment() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let (increment, advice) = (stay.quoted_by(100, 2).of(2_000), Wire::new(120, 2, 2_000));
+    assert_eq!(codes(bank, [&increment, &advice, &stay, &advice]), ["25", "91", "00", "00"]);
+    assert_eq!(bank.books(), books(0, 5_000));
+}
+
+#[test]
+fn an_advice_for_which_there_is_no_room_is_not_acknowledged() {
+    let bank = &mut Bank::new();
+    (1..=100).for_each(|trace| assert_eq!(bank.code(&Wire::new(100, trace, 1)), "00"));
+    let request = Wire::new(100, 101, 9_000);
+    assert_eq!(
+        codes(bank, [&request.again(120), &Wire::new(100, 102, 9_000).quoted_by(120, 103)]),
+        ["65"; 2]
+    );
+}
+
+#[test]
+fn the_reversal_of_a_forgotten_increment_is_refused() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let increment = stay.quoted_by(100, 2).of(2_000);
+    assert_eq!(codes(bank, [&stay, &increment]), ["00"; 2]);
+    let later = bank.forget();
+    assert_eq!(
+        codes(bank, [&increment.quoted_by(420, 3).at(later), &stay.quoted_by(420, 4).at(later)]),
+        ["12", "00"]
+    );
+}
+
+#[test]
+fn no_part_of_a_message_is_ignored() {
+    let (bank, hold) = (&mut Bank::new(), Wire::new(100, 1, 4_000));
+    assert_eq!(codes(bank, [&hold, &hold.again(120).of(0).with(39, "91")]), ["00"; 2]);
+    assert_eq!(bank.code(&Wire::new(220, 2, 700).with(39, "Y1")), "00");
+    assert_eq!(bank.books(), books(700, 0));
+    let inquiry = Wire::new(200, 3, 0).with(3, "310000").with(28, "D00000150");
+    let verification = Wire::new(100, 4, 0).with(8, "00000150");
+    let [odd, cash_back] = ["Q7", "87"].map(|code| Wire::new(220, 5, 700).with(39, code));
+    assert_eq!(codes(bank, [&inquiry, &verification, &odd, &cash_back]), ["12"; 4]);
+}
+
+#[test]
+fn a_balance_has_its_accounts_currency_and_is_kept_from_a_blocked_card() {
+    let bank = &mut Bank::new();
+    let in_yen = Wire::new(200, 1, 2_000).with(49, "392").with(51, "978").with(6, "000000001250");
+    let approval = bank.ask(&in_yen);
+    assert_eq!(text(&bank.ask(&in_yen.quoted_by(420, 2)), 54), "0002978C000000010000");
+    bank.block_card();
+    assert_eq!(bank.ask(&in_yen), approval);
+    let unseen = Wire::new(100, 3, 1);
+    for probe in [unseen.quoted_by(100, 4), unseen.quoted_by(420, 5), Wire::new(100, 6, 1).with(3, "200000")]
+    {
+        assert_eq!(text(&bank.ask(&probe), 54), "");
+    }
+}
+
+#[test]
+fn a_refund_leaves_the_hold_of_the_purchase_that_it_quotes() {
+    let (bank, shoes) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let refund = |message_type, trace| shoes.quoted_by(message_type, trace).with(3, "200000");
+    assert_eq!(codes(bank, [&shoes, &refund(120, 2).with(39, "91"), &refund(220, 3)]), ["00"; 3]);
+    assert_eq!(bank.books(), books(-3_000, 3_000));
+}
+
+#[test]
+fn a_trace_number_may_be_used_again_for_a_new_payment() {
+    let (bank, payment) = (&mut Bank::new(), Wire::new(200, 1, 1_000));
+    let next = payment.clone().at(20);
+    assert_eq!(codes(bank, [&payment, &payment.again(201).at(9), &next, &next.again(201).at(30)]), ["00"; 4]);
+    assert_eq!(bank.books(), books(2_000, 0));
+    assert_eq!(bank.code(&payment.again(201).at(35).quoted_by(420, 2)), "00");
+    assert_eq!(bank.books(), books(1_000, 0));
+}
+
+#[test]
+fn a_debit_that_the_network_raised_is_taken_off_the_daily_cap_when_it_is_reversed() {
+    let (bank, request) = (&mut Bank::new(), Wire::new(200, 1, 5_000).with(60, "PARTIAL"));
+    bank.instruct(Instruction::SetDailyCap { cap: Some(3_000), day_starts: 0 });
+    assert_eq!(codes(bank, [&Wire::new(200, 2, 1_000), &request, &request.again(220)]), ["00", "10", "00"]);
+    assert_eq!(bank.code(&request.quoted_by(420, 3)), "00");
+    assert_eq!(bank.statement().1.spent_today, 1_000);
+}

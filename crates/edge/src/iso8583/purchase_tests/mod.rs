@@ -1,0 +1,6 @@
+//! The ISO 8583 listener's decisions against a real ledger, in one process and with no clock.
+
+mod bank;
+mod cases;
+mod every_order;
+mod network;

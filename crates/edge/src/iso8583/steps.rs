@@ -1,0 +1,314 @@
+//! The requests that one message becomes.
+//!
+//! A purchase's messages come in any order, and any may be lost. So a message that does not find what it is about leaves a
+//! [follow-up](FollowUp) or a reversal under that one's ID, and the ledger applies it when the two meet.
+//!
+//! Most messages are one request. Others take more, each chosen by the answer before. Every request has an ID that comes
+//! from the message, and the ledger gives a retry its first answer. So a repeat takes the same way at any edge, and an edge
+//! that dies between two requests leaves nothing that the repeat does not finish.
+
+use client::{Decision, Outcome, Reply};
+use types::{AccountId, Advice, Alias, Annotations, FollowUp, Instruction, Kind, LinkedCard, RequestId};
+
+use super::action::{Action, Part};
+use super::{Ending, Task};
+use crate::order::{HOLD_MILLIS, Order};
+
+impl Task {
+    /// Its request, if that is usually all and the card's number is the account's.
+    pub(super) fn only_order(&self) -> Option<Order> {
+        let order = self.action.only_order(AccountId(self.card)).filter(|_| !self.is_repeat)?;
+        Some(order.annotated(&self.annotations.get()))
+    }
+
+    /// Makes its requests with `send`, on the account of `card`.
+    pub async fn carry_out<F: Future<Output = Reply>>(
+        &self,
+        card: LinkedCard,
+        send: impl Fn(Order) -> F,
+    ) -> Ending {
+        let annotations = Annotations { is_card_blocked: card.is_blocked, ..self.annotations.get() };
+        let (steps, mut action) = (Steps { account: card.account, annotations, send }, self.action);
+        if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
+            match steps.original_of(*id).await {
+                Ok(original) => *id = original,
+                Err(refusal) => return refusal.into(),
+            }
+        }
+        let reply = match steps.take(action).await {
+            // The ledger never declines a read.
+            Reply::Decided(read) if action == Action::Inquiry && card.is_blocked => {
+                Reply::Decided(Decision { outcome: Outcome::CARD_BLOCKED, ..read })
+            }
+            reply => reply,
+        };
+        let Reply::Decided(Decision { outcome, .. }) = reply else { return reply.into() };
+        // An approval is from before the block, and its repeat gets the same response.
+        if card.is_blocked && !(action.is_new_payment() && outcome == Outcome::OK) {
+            return Ending { hides_balance: true, ..reply.into() };
+        } else if action.names_an_amount() && outcome != Outcome::ALREADY_REVERSED {
+            return reply.into();
+        }
+        // The ledger has not compared the message's currency with the account's.
+        match (steps.send)(Order::read(Kind::READ_FULL_SUMMARY, card.account)).await {
+            Reply::Decided(read) => {
+                Ending { currency: read.statement().and_then(|it| it.currency), ..reply.into() }
+            }
+            _ => Reply::Unknown.into(),
+        }
+    }
+}
+
+/// The way to one account.
+struct Steps<'a, Send> {
+    account: AccountId,
+    annotations: Annotations<'a>,
+    send: Send,
+}
+
+impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
+    /// Returns the reply that the switch is to get.
+    async fn take(&self, action: Action) -> Reply {
+        match action {
+            Action::Post { id, amount, hold, is_final } => self.post(id, amount, hold, is_final).await,
+            Action::PostRefund { id, amount, pending } => {
+                let credited =
+                    self.instruct(id, Instruction::PostRefund { amount, pending: Some(pending) }).await;
+                self.end_refund(credited, Some(pending)).await
+            }
+            Action::StandIn { id, amount, quoted: None, advice } => self.stand_in(id, amount, advice).await,
+            Action::StandIn { id, amount, quoted: Some(quoted), advice } => {
+                self.stand_in_quoting(id, amount, quoted, advice).await
+            }
+            Action::DeclineHold { id, amount, quoted } => self.decline_hold(id, amount, quoted).await,
+            Action::AdviseRefund { id, amount, quoted, is_declined } => {
+                self.advise_refund(id, amount, quoted, is_declined).await
+            }
+            Action::Reverse { id, part: None } => self.reverse(id).await,
+            // Rounding to the cardholder's currency can leave nothing to give back.
+            Action::Reverse { id, part: Some(Part { leaving, replaced }) } if leaving >= replaced => {
+                self.instruct(id, Instruction::ReversePart(leaving)).await
+            }
+            Action::Reverse { id, part: Some(Part { leaving, replaced }) } => {
+                self.follow_up(id, FollowUp::ReversePart { leaving, replaced }).await
+            }
+            Action::ReverseRefund { id, pending } => {
+                self.end_refund(self.follow_up(id, FollowUp::ReverseRefund).await, pending).await
+            }
+            Action::ReduceHold { id, hold, total } => self.reduce_hold(id, hold, total).await,
+            Action::CloseHold { id, hold } => self.close_hold(id, hold).await,
+            Action::Inquiry | Action::Debit { .. } | Action::Credit { .. } | Action::Instruct(..) => {
+                self.ask(action.only_order(self.account).expect("each of these is one request")).await
+            }
+        }
+    }
+
+    async fn post(&self, id: RequestId, amount: u64, hold: Option<RequestId>, is_final: bool) -> Reply {
+        let mut posted = self.instruct(id, Instruction::Post { amount, hold, is_final }).await;
+        let is_overruling = posted.outcome() == Outcome::ID_CONFLICT;
+        if is_overruling {
+            posted = self.follow_up(id, FollowUp::OverruleDebit { amount, hold }).await;
+        }
+        let (Reply::Decided(decision), Some(hold)) = (&posted, hold) else { return posted };
+        let is_reversed = decision.outcome == Outcome::ALREADY_REVERSED;
+        if !(decision.is_ok() || is_reversed) || hold.millis() + u64::from(HOLD_MILLIS) < id.millis() {
+            return posted;
+        }
+        // What is left to do is what the posting would have done to its hold, had it found that open.
+        let posting = decision.posting().unwrap_or_default();
+        let uncovered = if is_reversed && !is_overruling { amount } else { posting.amount };
+        let rest = match is_final {
+            true if is_overruling || is_reversed => self.close_hold(RequestId(id.0 ^ 1), hold).await,
+            true if posting.from_hold == 0 => self.reverse(hold).await,
+            false if posting.from_hold == 0 && uncovered > 0 => {
+                // These bits of its ID are the same in every repeat.
+                self.follow_up(hold, FollowUp::DeductHold { amount: uncovered, posting: id.0 as u64 }).await
+            }
+            _ => return posted,
+        };
+        unless_unfinished(posted, &rest)
+    }
+
+    /// The `pending` refund may have been overtaken. If it is a purchase instead, the ledger leaves that alone.
+    async fn end_refund(&self, credited: Reply, pending: Option<RequestId>) -> Reply {
+        let is_done = matches!(
+            credited.outcome(),
+            Outcome::OK | Outcome::ALREADY_REVERSED | Outcome::NOTHING_TO_REVERSE
+        );
+        let Some(pending) = pending.filter(|_| is_done) else { return credited };
+        unless_unfinished(credited, &self.follow_up(pending, FollowUp::ReverseRefund).await)
+    }
+
+    async fn stand_in(&self, id: RequestId, amount: u64, advice: Advice) -> Reply {
+        match self.instruct(id, Instruction::ForceHold { amount, lifetime_millis: HOLD_MILLIS }).await {
+            Reply::Refused(Outcome::ID_CONFLICT) => self.overrule_hold(id, amount, None, advice).await,
+            placed => placed,
+        }
+    }
+
+    /// The quoted hold is placed first if it is missing, under its own name, so that its 0100 cannot place it again.
+    async fn stand_in_quoting(&self, id: RequestId, amount: u64, quoted: RequestId, advice: Advice) -> Reply {
+        let stand_in = FollowUp::StandIn { amount, lifetime_millis: HOLD_MILLIS, alias: Alias::of(id) };
+        let placed = self.follow_up(quoted, stand_in).await;
+        if !matches!(
+            placed.outcome(),
+            Outcome::OK | Outcome::ALREADY_REVERSED | Outcome::ID_CONFLICT | Outcome::TOO_OLD
+        ) {
+            return placed;
+        }
+        let matched = self.overrule_hold(id, amount, Some(quoted), advice).await;
+        match (placed.outcome(), matched.outcome()) {
+            (Outcome::OK, _) => after_an_effect(matched),
+            (Outcome::TOO_OLD, Outcome::UNKNOWN_HOLD) => placed,
+            // The hold has ended, or else what is quoted is an increment.
+            (Outcome::ID_CONFLICT, Outcome::UNKNOWN_HOLD) => {
+                match self.overrule_hold(quoted, amount, None, advice).await {
+                    ended
+                        if matches!(
+                            ended.outcome(),
+                            Outcome::ID_CONFLICT | Outcome::ALREADY_REVERSED | Outcome::UNKNOWN_HOLD
+                        ) =>
+                    {
+                        matched
+                    }
+                    overruled => overruled,
+                }
+            }
+            _ => matched,
+        }
+    }
+
+    async fn decline_hold(&self, id: RequestId, amount: u64, quoted: RequestId) -> Reply {
+        let own = self.reverse(id).await;
+        if own.outcome() != Outcome::NOTHING_TO_REVERSE {
+            return own;
+        }
+        // Now that its name is reversed, the advice ends the hold if it stands for that, and otherwise does nothing.
+        match self.overrule_hold(id, amount, Some(quoted), Advice::Whole).await {
+            Reply::Refused(Outcome::ID_CONFLICT) => return own,
+            matched if matched.outcome() != Outcome::UNKNOWN_HOLD => return matched,
+            _ => {}
+        }
+        match self.follow_up(quoted, FollowUp::DeclineHold(amount)).await {
+            declined if declined.outcome() == Outcome::OK => self.reverse(quoted).await,
+            declined => declined,
+        }
+    }
+
+    async fn advise_refund(&self, id: RequestId, amount: u64, quoted: RequestId, is_declined: bool) -> Reply {
+        if is_declined {
+            let own = self.reverse(id).await;
+            if own.outcome() != Outcome::NOTHING_TO_REVERSE {
+                return own;
+            }
+        }
+        let pending = Instruction::AuthorizeRefund { amount, lifetime_millis: HOLD_MILLIS };
+        let noted = self.instruct(quoted, pending).await;
+        let is_noted = match noted.outcome() {
+            Outcome::OK | Outcome::ALREADY_REVERSED => true,
+            Outcome::ID_CONFLICT | Outcome::TOO_OLD | Outcome::ALREADY_EXPIRED => false,
+            _ => return noted,
+        };
+        let matched = self.overrule_hold(id, amount, Some(quoted), Advice::Refund).await;
+        match (matched.outcome(), is_noted) {
+            (Outcome::UNKNOWN_HOLD, true) => noted,
+            // Its 0100 had its name, so both quote a purchase that never reached us.
+            (Outcome::ID_CONFLICT, true) => {
+                unless_unfinished(self.instruct(id, pending).await, &self.reverse(quoted).await)
+            }
+            (Outcome::UNKNOWN_HOLD | Outcome::ID_CONFLICT, false) => self.instruct(id, pending).await,
+            _ => after_an_effect(matched),
+        }
+    }
+
+    async fn reduce_hold(&self, id: RequestId, hold: RequestId, total: u64) -> Reply {
+        let reduced = self.instruct(id, Instruction::ReduceHold(hold, total)).await;
+        if reduced.outcome() != Outcome::UNKNOWN_HOLD {
+            return reduced;
+        }
+        match self.follow_up(hold, FollowUp::CapHold(total)).await {
+            // The hold has ended, or is yet to come.
+            capped if matches!(capped.outcome(), Outcome::ID_CONFLICT | Outcome::UNKNOWN_HOLD) => reduced,
+            capped => capped,
+        }
+    }
+
+    async fn close_hold(&self, id: RequestId, hold: RequestId) -> Reply {
+        match self.instruct(id, Instruction::CloseHold(hold)).await {
+            // The hold may only have been overtaken, or the 0100 may have been an increment.
+            closed if matches!(closed.outcome(), Outcome::UNKNOWN_HOLD | Outcome::TOO_OLD) => {
+                self.reverse(hold).await
+            }
+            closed => closed,
+        }
+    }
+
+    async fn overrule_hold(
+        &self,
+        id: RequestId,
+        amount: u64,
+        quoted: Option<RequestId>,
+        advice: Advice,
+    ) -> Reply {
+        self.follow_up(id, FollowUp::OverruleHold { amount, quoted, advice }).await
+    }
+
+    async fn reverse(&self, id: RequestId) -> Reply {
+        self.ask(Order::reverse(self.account, id, 0)).await
+    }
+
+    async fn instruct(&self, id: RequestId, instruction: Instruction) -> Reply {
+        self.ask(Order::instruct(self.account, id, instruction)).await
+    }
+
+    async fn follow_up(&self, id: RequestId, follow_up: FollowUp) -> Reply {
+        self.ask(Order::follow_up(self.account, id, follow_up)).await
+    }
+
+    /// Makes one request, under the ID of its repeat if that has overtaken it.
+    async fn ask(&self, order: Order) -> Reply {
+        let order = order.annotated(&self.annotations);
+        let reply = (self.send)(order.clone()).await;
+        if reply.outcome() != Outcome::RENAMED {
+            return reply;
+        }
+        match self.original_of(order.request().id).await {
+            Ok(winner) => (self.send)(order.renamed(winner)).await,
+            Err(refusal) => refusal,
+        }
+    }
+
+    /// The ID that all copies of a message go by, whatever their times, or else the refusal.
+    async fn original_of(&self, id: RequestId) -> Result<RequestId, Reply> {
+        match (self.send)(Order::follow_up(self.account, id, FollowUp::FindOriginal)).await {
+            Reply::Decided(found) => {
+                Ok(found.payload.try_into().map_or(id, |bytes| RequestId(u128::from_le_bytes(bytes))))
+            }
+            // The search moves no money.
+            Reply::Unknown => Err(Reply::Refused(Outcome::UNAVAILABLE)),
+            refused => Err(refused),
+        }
+    }
+}
+
+/// The reply to a request that follows one which had an effect. A refusal that may pass would say that nothing happened.
+fn after_an_effect(reply: Reply) -> Reply {
+    if is_unfinished(&reply) { Reply::Unknown } else { reply }
+}
+
+/// The reply to a message's main request, unless the message must be repeated for the sake of the `rest`.
+fn unless_unfinished(main: Reply, rest: &Reply) -> Reply {
+    if is_unfinished(rest) { Reply::Unknown } else { main }
+}
+
+/// Whether sending it again may end otherwise. What is too old to be marked is too old to arrive, and a conflict says
+/// that the ID needs no mark.
+fn is_unfinished(reply: &Reply) -> bool {
+    match reply {
+        Reply::Decided(_) => false,
+        Reply::Refused(outcome) => {
+            ![Outcome::TOO_OLD, Outcome::ID_CONFLICT, Outcome::INVALID, Outcome::FORBIDDEN].contains(outcome)
+        }
+        Reply::Unknown => true,
+    }
+}

@@ -1,0 +1,121 @@
+//! What was decided earlier under a request's account and ID, by the word of the idempotency table or of an archive.
+
+use types::planted::Bug;
+use types::{Approval, FollowUps, Kind, Late, Outcome};
+
+use crate::annex::Day;
+use crate::idempotency::{Detail, StoredResponse};
+
+#[derive(Default)]
+pub struct Earlier {
+    pub is_reversed: bool,
+    /// Its amount is what was approved, before any reversal.
+    pub approval: Option<Approval>,
+    /// The day against whose cap the approval counts.
+    pub day: Day,
+    pub follow_ups: FollowUps,
+    reversals: Vec<Reversal>,
+    archived_standing: Option<u64>,
+}
+
+/// A reversal of a debit, in full or in part.
+#[derive(Clone, Copy)]
+pub struct Reversal {
+    pub leaving: u64,
+    /// The amount that `leaving` replaces, which is greater.
+    pub replaced: u64,
+}
+
+impl Reversal {
+    /// One that replaces whatever the debit came to.
+    pub fn leaving(leaving: u64) -> Self {
+        Self { leaving, replaced: u64::MAX }
+    }
+}
+
+impl Earlier {
+    /// `all` are the stored responses under the ID.
+    pub fn stored(original: Option<StoredResponse>, all: &[StoredResponse]) -> Self {
+        let mut earlier = Self::default();
+        for stored in all.iter().filter(|stored| !stored.kind.is_late()) {
+            let Detail { stated, hold, .. } = stored.detail.unwrap_or_default();
+            earlier.is_reversed |= stored.kind == Kind::REVERSE;
+            if !stored.kind.is_reversal() {
+                earlier.follow_ups.add(stored.kind, stored.outcome, stated, Some(hold));
+                continue;
+            }
+            // Before the third rules a partial reversal stated nothing, and had no effect if it came first.
+            let is_kept = stated > 0 && stored.outcome == Outcome::NOTHING_TO_REVERSE;
+            if is_kept || stored.outcome == Outcome::OK {
+                let replaced = if stated > 0 { stated } else { u64::MAX };
+                earlier.reversals.push(Reversal { leaving: stored.terms, replaced });
+            }
+        }
+        let original = original.filter(|original| original.outcome == Outcome::OK);
+        let Detail { amount, day, hold, .. } = original.and_then(|it| it.detail).unwrap_or_default();
+        let approval = original.map(|StoredResponse { kind, terms, .. }| Approval {
+            kind,
+            amount: if matches!(kind, Kind::AUTHORIZE | Kind::CREDIT) { terms } else { amount },
+            hold,
+        });
+        Self { approval: earlier.follow_ups.overruling().or(approval), day, ..earlier }
+    }
+
+    /// An archive gives what stands of a debit, and only the partial reversal that leaves least.
+    pub fn archived(late: &Late) -> Self {
+        let Late { is_reversed, mut approval, follow_ups, cap_day, .. } = *late;
+        let FollowUps { leaving, replaced, .. } = follow_ups;
+        let part =
+            if replaced > leaving { Reversal { leaving, replaced } } else { Reversal::leaving(leaving) };
+        let archived_standing = approval.map(|it| it.amount);
+        let was_reduced = |it: &&mut Approval| {
+            it.kind.is_debit() && (1..it.amount).contains(&leaving) && replaced > leaving
+        };
+        if let Some(debit) = approval.as_mut().filter(was_reduced) {
+            debit.amount = debit.amount.saturating_add(replaced - leaving);
+        }
+        let reversals = Vec::from_iter((leaving > 0).then_some(part));
+        Self { is_reversed, approval, day: Day(cap_day), follow_ups, reversals, archived_standing }
+    }
+
+    /// The approval, less what reversals have given back of a debit.
+    pub fn standing(&self) -> Option<Approval> {
+        let approval @ Approval { kind, amount, .. } = self.approval?;
+        let is_whole = !kind.is_debit() || Bug::ForgetPartialReversal.is_planted();
+        let stored_standing = if is_whole { amount } else { self.left_of(kind, amount) };
+        Some(Approval { amount: self.archived_standing.unwrap_or(stored_standing), ..approval })
+    }
+
+    /// What is to be left of the approval after one more reversal.
+    pub fn left_after(&self, reversal: Reversal) -> u64 {
+        let Some(debit) = self.approval.filter(|it| it.kind.is_debit()) else { return reversal.leaving };
+        let reversals = [&self.reversals[..], &[reversal]].concat();
+        Self { reversals, ..*self }.left_of(debit.kind, debit.amount)
+    }
+
+    /// What the reversals leave of a debit of this kind and amount, in whichever order they came.
+    pub fn left_of(&self, kind: Kind, amount: u64) -> u64 {
+        // A payment that may be approved in part has no fee.
+        let left_by = |it: &Reversal| {
+            if kind == Kind::AUTHORIZE_UP_TO { it.leaving } else { self.left_by(*it, amount) }
+        };
+        self.reversals.iter().map(left_by).fold(amount, u64::min)
+    }
+
+    /// A reversal gives back no more than it says. It replaces the debit's amount, or what another reversal left.
+    fn left_by(&self, reversal: Reversal, amount: u64) -> u64 {
+        let previous =
+            self.reversals.iter().find(|it| it.leaving == reversal.replaced && it.replaced > it.leaving);
+        let before = previous.map_or(amount, |&previous| self.left_by(previous, amount).min(amount));
+        reversal.leaving + before.saturating_sub(reversal.replaced)
+    }
+
+    /// Whether a request of this kind and amount was undone before it arrived.
+    pub fn stops(&self, kind: Kind, amount: u64) -> bool {
+        let FollowUps { is_refund_reversed, declined, .. } = self.follow_ups;
+        (self.is_reversed && kind.is_reversible())
+            || (is_refund_reversed
+                && matches!(kind, Kind::CREDIT | Kind::POST_REFUND | Kind::AUTHORIZE_REFUND))
+            || (declined == amount && (kind.opens_hold() || kind == Kind::INCREASE_HOLD))
+    }
+}

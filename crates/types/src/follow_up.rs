@@ -1,0 +1,243 @@
+//! What a card network says about another request, which may have arrived, may be on its way, or may be lost.
+//!
+//! A follow-up has the ID of the request that it is about, and is remembered beside it, as a reversal is. So the two meet
+//! in whichever order they come: the later one finds what the earlier one left, in the ledger or in an archive.
+
+use crate::{AccountId, Approval, Kind, Outcome, Reader, Request, RequestId};
+
+/// A request that the ISO 8583 listener makes of a network's message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FollowUp {
+    /// The network approved this debit for `amount`, whatever we decided. Only the difference moves.
+    OverruleDebit {
+        /// What is to stand.
+        amount: u64,
+        /// The hold that pays for it first.
+        hold: Option<RequestId>,
+    },
+    /// The same for a hold or an increase. If no request has this ID, the advice stands for the `quoted` hold if it has that
+    /// one's amount, and is an increase of it otherwise.
+    OverruleHold {
+        /// What was approved.
+        amount: u64,
+        /// The hold that the advice quotes.
+        quoted: Option<RequestId>,
+        /// What kind of advice it is.
+        advice: Advice,
+    },
+    /// A `force_hold` for an advice that has another name, by which the hold is found too.
+    StandIn {
+        /// How much.
+        amount: u64,
+        /// It expires this long after the time in its ID.
+        lifetime_millis: u32,
+        /// The advice's name.
+        alias: Alias,
+    },
+    /// A `reverse_part` that says which amount it replaces. What the debit had beyond that, such as a fee, stands too.
+    ReversePart {
+        /// What is to stand in place of `replaced`.
+        leaving: u64,
+        /// The debit's amount, as the reversal knows it.
+        replaced: u64,
+    },
+    /// Takes back this credit or cancels this pending refund. One that has not arrived is declined when it does.
+    ReverseRefund,
+    /// Brings this hold down to a total, now or when it is placed.
+    CapHold(u64),
+    /// Takes what a posting has used of this hold off it, now or when it is placed.
+    DeductHold {
+        /// How much.
+        amount: u64,
+        /// Tells two postings of one amount apart.
+        posting: u64,
+    },
+    /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
+    DeclineHold(u64),
+    /// Returns the ID of the request that this one repeats with a later time, or else its own. It is not in the feed.
+    FindOriginal,
+}
+
+/// What an advice of an authorization says was approved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// All that a purchase asked for.
+    Whole,
+    /// A part of that.
+    Part,
+    /// A refund.
+    Refund,
+}
+
+/// A second name of a hold, in half the bytes of an ID. It need only differ from those of its account's other holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Alias(pub u64);
+
+impl Alias {
+    /// No ID gives this.
+    pub const NONE: Self = Self(0);
+
+    /// The short form of `id`.
+    pub fn of(id: RequestId) -> Self {
+        Self((id.0 as u64 ^ (id.0 >> 64) as u64).max(1))
+    }
+}
+
+impl FollowUp {
+    /// How many one ID may have, besides reversals. They share its place in a hash table.
+    pub const MOST: usize = 8;
+
+    /// The request that carries it, whose payload is kept in `buffer`.
+    pub fn request(self, account: AccountId, id: RequestId, buffer: &mut Vec<u8>) -> Request<'_> {
+        let name = |hold: Option<RequestId>| Vec::from_iter(hold.iter().flat_map(|it| it.0.to_le_bytes()));
+        let (kind, amount, payload) = match self {
+            Self::OverruleDebit { amount, hold } => (Kind::OVERRULE_DEBIT, amount, name(hold)),
+            Self::OverruleHold { amount, quoted, advice } => {
+                (Kind::OVERRULE_HOLD, amount, [vec![advice as u8], name(quoted)].concat())
+            }
+            Self::StandIn { amount, lifetime_millis, alias } => (
+                Kind::FORCE_HOLD,
+                amount,
+                [&lifetime_millis.to_le_bytes()[..], &alias.0.to_le_bytes()].concat(),
+            ),
+            Self::ReversePart { leaving, replaced } => {
+                (Kind::REVERSE_PART, leaving, replaced.to_le_bytes().into())
+            }
+            Self::ReverseRefund => (Kind::REVERSE_REFUND, 0, Vec::new()),
+            Self::CapHold(total) => (Kind::CAP_HOLD, total, Vec::new()),
+            Self::DeductHold { amount, posting } => (Kind::DEDUCT_HOLD, amount, posting.to_le_bytes().into()),
+            Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
+            Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
+        };
+        *buffer = payload;
+        Request { kind, id, account, amount, payload: buffer }
+    }
+
+    /// The follow-up that `request` carries. `None` if it is of another kind, or invalid.
+    pub fn parse(request: &Request) -> Option<Self> {
+        let (money, reader) =
+            (|it: u64| (it.cast_signed() > 0).then_some(it), &mut Reader::new(request.payload));
+        let hold_if_any = |reader: &mut Reader| match reader.rest() {
+            [] => Some(None),
+            _ => reader.u128().ok().map(|hold| Some(RequestId(hold))),
+        };
+        let follow_up = match (request.kind, money(request.amount)) {
+            (Kind::OVERRULE_DEBIT, Some(amount)) => {
+                Self::OverruleDebit { amount, hold: hold_if_any(reader)? }
+            }
+            (Kind::OVERRULE_HOLD, Some(amount)) => {
+                let advice =
+                    *[Advice::Whole, Advice::Part, Advice::Refund].get(usize::from(reader.u8().ok()?))?;
+                Self::OverruleHold { amount, advice, quoted: hold_if_any(reader)? }
+            }
+            (Kind::FORCE_HOLD, Some(amount)) => Self::StandIn {
+                amount,
+                lifetime_millis: reader.u32().ok().filter(|&millis| millis > 0)?,
+                alias: Alias(reader.u64().ok().filter(|&alias| alias > 0)?),
+            },
+            (Kind::REVERSE_PART, Some(leaving)) => {
+                Self::ReversePart { leaving, replaced: money(reader.u64().ok()?).filter(|&it| it > leaving)? }
+            }
+            (Kind::CAP_HOLD, Some(total)) => Self::CapHold(total),
+            (Kind::DEDUCT_HOLD, Some(amount)) => Self::DeductHold { amount, posting: reader.u64().ok()? },
+            (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
+            (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
+            (Kind::FIND_ORIGINAL, _) if request.amount == 0 => Self::FindOriginal,
+            _ => return None,
+        };
+        reader.is_empty().then_some(follow_up)
+    }
+
+    /// The hold that it names besides its own ID.
+    pub fn hold(self) -> Option<RequestId> {
+        match self {
+            Self::OverruleDebit { hold, .. } | Self::OverruleHold { quoted: hold, .. } => hold,
+            _ => None,
+        }
+    }
+}
+
+/// What the follow-ups under one ID come to, with what they need to know of its original. An amount of 0 means none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FollowUps {
+    /// The original's kind, whether it was approved or declined.
+    pub original: Option<Kind>,
+    /// The hold that the original adds to, or else the one that an advice quoted.
+    pub hold: RequestId,
+    /// What the network approved.
+    pub overruled: u64,
+    /// Whether there is a `reverse_refund`.
+    pub is_refund_reversed: bool,
+    /// The least that a partial reversal leaves of a debit, and the amount that it replaces. Only an archive gives these.
+    pub leaving: u64,
+    /// See [`leaving`](Self::leaving).
+    pub replaced: u64,
+    /// The least total that was set for a hold before it was placed.
+    pub cap: u64,
+    /// What postings used of it by then.
+    pub deducted: u64,
+    /// The amount with which it is to be declined.
+    pub declined: u64,
+}
+
+impl FollowUps {
+    /// Takes in one decision, in any order.
+    pub fn add(&mut self, kind: Kind, outcome: Outcome, amount: u64, hold: Option<RequestId>) {
+        let least = |so_far: u64| if so_far == 0 { amount } else { so_far.min(amount) };
+        match (kind, outcome) {
+            (Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD, Outcome::OK) => {
+                self.overruled = amount;
+                self.hold = hold.filter(|_| self.original.is_none()).unwrap_or(self.hold);
+            }
+            (Kind::REVERSE_REFUND, _) => self.is_refund_reversed = true,
+            (Kind::CAP_HOLD, Outcome::UNKNOWN_HOLD) => self.cap = least(self.cap),
+            (Kind::DEDUCT_HOLD, Outcome::UNKNOWN_HOLD) => {
+                self.deducted = self.deducted.saturating_add(amount)
+            }
+            (Kind::DECLINE_HOLD, Outcome::UNKNOWN_HOLD) => self.declined = self.declined.max(amount),
+            _ if kind.is_follow_up() || kind.is_reversal() || self.original == Some(Kind::FORCE_HOLD) => {}
+            _ => {
+                self.original = Some(kind);
+                self.hold = hold.filter(|_| kind == Kind::INCREASE_HOLD).unwrap_or_default();
+            }
+        }
+    }
+
+    /// What the network approved in place of our decision. An advice with no original is reversed as an increase is.
+    pub fn overruling(&self) -> Option<Approval> {
+        let kind = self.original.unwrap_or(Kind::INCREASE_HOLD);
+        (self.overruled > 0 && !kind.opens_hold()).then_some(Approval {
+            kind,
+            amount: self.overruled,
+            hold: self.hold,
+        })
+    }
+
+    /// Whether the ID has nothing but its original, if that.
+    pub fn is_empty(&self) -> bool {
+        *self == Self { original: self.original, hold: self.hold, ..Self::default() }
+    }
+
+    /// `original's kind u8, or 0 | refund reversed u8 | hold u128 | overruled, leaving, replaced, cap, deducted, declined u64`.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([self.original.map_or(0, |kind| kind.0), self.is_refund_reversed.into()]);
+        out.extend(self.hold.0.to_le_bytes());
+        let amounts = [self.overruled, self.leaving, self.replaced, self.cap, self.deducted, self.declined];
+        out.extend(amounts.map(u64::to_le_bytes).as_flattened());
+    }
+
+    pub(crate) fn decode(reader: &mut Reader) -> Option<Self> {
+        let [kind, is_refund_reversed] = reader.array().ok()?;
+        Some(Self {
+            original: (kind != 0).then_some(Kind(kind)),
+            is_refund_reversed: is_refund_reversed != 0,
+            hold: RequestId(reader.u128().ok()?),
+            overruled: reader.u64().ok().filter(|amount| amount.cast_signed() >= 0)?,
+            leaving: reader.u64().ok()?,
+            replaced: reader.u64().ok()?,
+            cap: reader.u64().ok()?,
+            deducted: reader.u64().ok()?,
+            declined: reader.u64().ok()?,
+        })
+    }
+}
