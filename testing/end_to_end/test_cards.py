@@ -83,6 +83,8 @@ def test_python_the_command_line_and_http_agree_on_a_cards_id(cluster, curl, acc
         for answer in shown, found, curl.call("GET", f"/v1/cards/{id.hex()}").body:
             assert (answer["card"], int(answer["account"]), answer["blocked"]) == (id.hex(), account, True)
         assert str(client.with_annotations(card_blocked=True).verify(account, new_id()).outcome) == "card_blocked"
+        blocked = client.with_annotations(card_blocked=True).with_annotations(merchant="CAFE")
+        assert str(blocked.verify(account, new_id()).outcome) == "card_blocked"
         assert client.unblock_card(id, new_id()) and not client.read_card(id).card.blocked
 
 
@@ -139,7 +141,7 @@ def test_no_card_number_is_in_any_log_checkpoint_backup_feed_or_archive(tmp_path
         # The file is gone before the search, but its report and all that the command has printed are not.
         (file := tmp_path / "day.csv").write_text(f"card,amount\n{number},5\n{stranger},5\n5,{number},\n")
         cleared = cluster.start(f"clear day.csv {KEY} --skip-errors", "trace")
-        assert cleared.process.wait() == 0 and "1 posted, 0 done before, 2 wrong" in cleared.output.read_text()
+        assert cleared.process.wait() == 1 and "1 posted, 0 done before, 2 wrong" in cleared.output.read_text()
         file.unlink()
         filler = [{"kind": "credit", "account": account, "amount": 1, "id": new_key()} for _ in range(3_000)]
         for start in range(0, len(filler), 1_000):

@@ -65,6 +65,31 @@ def test_an_edge_without_nodes_is_healthy_but_not_ready(tmp_path):
         eventually("readiness", lambda: page(edge, "/readyz")[0] == 200)
 
 
+def test_an_edge_that_starts_in_an_outage_answers_and_pays_nothing_later(tmp_path):
+    with Cluster(tmp_path, crash_after=30_000) as cluster:
+        card, pids = Curl(cluster.http).open(10_000), [node["pid"] for node in cluster.nodes_once_serving()]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            edge = cluster.start_edge()
+            answer = Curl(edge.http).once("POST", f"/v1/accounts/{card}/authorizations", {"amount": 7}, new_key())
+            assert (answer.status, page(edge, "/readyz")[0]) == (503, 503)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        assert Curl(edge.http).balance(card) == 10_000
+
+
+def test_sigterm_ends_an_edge_whose_archive_is_silent(cluster, card):
+    with socket.create_server(("127.0.0.1", 0)) as bucket:
+        url = f"http://127.0.0.1:{bucket.getsockname()[1]}"
+        keys = ["env", "AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=b", f"AWS_ENDPOINT={url}", "AWS_ALLOW_HTTP=true"]
+        edge = cluster.start_edge("--archive s3://vault/feed", through=keys)
+        assert Curl(edge.http).once("GET", f"/v1/accounts/{card}/authorizations/{new_key()}").status == 503
+        edge.process.terminate()
+        assert edge.process.wait(TIMEOUT) == 0
+
+
 def test_sigterm_finishes_a_call_that_has_begun_and_takes_no_more(cluster, curl, card):
     edge = cluster.start_edge()
     idle, caller = connect(edge.http), half_a_call(edge, card)

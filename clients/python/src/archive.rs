@@ -1,6 +1,8 @@
 //! Lookups in the archive, as plain values from which `_archive.py` makes its own types.
 
-use std::process;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::{mem, process, thread};
 
 use archive::{Change, Coverage, FeedPosition, Place, Query};
 use client::{AccountId, Annotations, Currency, RequestId};
@@ -9,10 +11,11 @@ use pyo3::prelude::*;
 use types::UnixTime;
 
 use crate::ArchiveError;
+use crate::pending::BETWEEN_SIGNAL_CHECKS;
 
 #[pyclass(frozen, module = "clockwork._native")]
 pub struct Archive {
-    archive: archive::Archive,
+    archive: Arc<archive::Archive>,
     /// A forked child has this value but not its threads, and would wait for ever.
     process: u32,
 }
@@ -25,7 +28,7 @@ impl Archive {
     #[new]
     fn at(place: &str) -> PyResult<Self> {
         let place = Place::at(place).map_err(|error| PyValueError::new_err(error.to_string()))?;
-        Ok(Self { archive: archive::Archive::at(place), process: process::id() })
+        Ok(Self { archive: Arc::new(archive::Archive::at(place)), process: process::id() })
     }
 
     /// The request's first decision, and its reversals.
@@ -35,7 +38,7 @@ impl Archive {
         account: u64,
         id: u128,
     ) -> PyResult<(Option<Record>, Vec<Record>, Times)> {
-        let history = self.look(python, |archive| archive.history(AccountId(account), RequestId(id)))?;
+        let history = self.look(python, move |archive| archive.history(AccountId(account), RequestId(id)))?;
         let reversals = history.reversals().map(Record::from).collect();
         Ok((history.original().map(Record::from), reversals, times(history.coverage)))
     }
@@ -53,23 +56,46 @@ impl Archive {
         let before = before.map_err(|_| PyValueError::new_err("before must be the `next` of a page"))?;
         let query = Query::new(within.0.map(UnixTime), within.1.map(UnixTime), before, Some(limit));
         let query = query.map_err(|advice| PyValueError::new_err(format!("limit: {advice}")))?;
-        let page = self.look(python, |archive| archive.transactions(AccountId(account), &query))?;
+        let page = self.look(python, move |archive| archive.transactions(AccountId(account), &query))?;
         let records = page.changes.iter().map(Record::from).collect();
         Ok((records, page.next.map(|position| position.to_string()), times(page.coverage)))
     }
 }
 
 impl Archive {
-    fn look<T: Send>(
+    /// A silent bucket takes minutes, so the lookup has a thread of its own, and a signal's handler can end the wait.
+    fn look<T: Send + 'static>(
         &self,
         python: Python<'_>,
-        lookup: impl FnOnce(&archive::Archive) -> Result<T, archive::ArchiveError> + Send,
+        lookup: impl FnOnce(&archive::Archive) -> Result<T, archive::ArchiveError> + Send + 'static,
     ) -> PyResult<T> {
         if self.process != process::id() {
             return Err(PyRuntimeError::new_err("this archive was opened before a fork; open it after"));
         }
-        python.detach(|| lookup(&self.archive)).map_err(|error| ArchiveError::new_err(error.to_string()))
+        let (archive, (tell, mut told)) = (Arc::clone(&self.archive), mpsc::channel());
+        let work = move || _ = tell.send(lookup(&archive));
+        thread::Builder::new().name("lookup".into()).spawn(work).map_err(unreadable)?;
+        loop {
+            let told = &mut told;
+            match python.detach(move || told.recv_timeout(BETWEEN_SIGNAL_CHECKS)) {
+                Err(RecvTimeoutError::Timeout) => python.check_signals()?,
+                found => return found.map_err(unreadable)?.map_err(unreadable),
+            }
+        }
     }
+}
+
+impl Drop for Archive {
+    /// In a forked child, the locks of the threads that it lacks may be held for ever.
+    fn drop(&mut self) {
+        if self.process != process::id() {
+            mem::forget(Arc::clone(&self.archive));
+        }
+    }
+}
+
+fn unreadable(error: impl ToString) -> PyErr {
+    ArchiveError::new_err(error.to_string())
 }
 
 fn times(coverage: Coverage) -> Times {

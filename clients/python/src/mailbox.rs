@@ -4,7 +4,6 @@
 //! list is not empty. So neither end of the pipe ever blocks, and a batch of replies costs one wake-up.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
-use std::mem;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, Wake};
@@ -42,15 +41,21 @@ impl Mailbox {
         Arc::new(Expected { ticket, pending: Arc::clone(&pending.0), mailbox: Arc::clone(&self.0) }).wake();
     }
 
-    /// All that has come since the last call.
-    fn take(&self) -> io::Result<Vec<(u64, Reply)>> {
+    /// All that has come. It stays here until it is discarded, since a signal's handler may raise while it is handed on.
+    fn peek(&self) -> Vec<(u64, Reply)> {
+        let replies = lock(&self.0.replies).clone();
+        replies.into_iter().map(|(ticket, reply)| (ticket, reply.into())).collect()
+    }
+
+    /// Removes the first `count` replies.
+    fn discard(&self, count: usize) -> io::Result<()> {
         let mut replies = lock(&self.0.replies);
-        if !replies.is_empty() {
+        let count = count.min(replies.len());
+        replies.drain(..count);
+        if count > 0 && replies.is_empty() {
             (&self.0.reader).read_exact(&mut [0])?;
         }
-        let taken = mem::take(&mut *replies);
-        drop(replies);
-        Ok(taken.into_iter().map(|(ticket, reply)| (ticket, reply.into())).collect())
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use crate::reply::Reply;
 
 /// Python runs a signal's handler only when asked, so this is how long Ctrl-C may go unnoticed.
-const BETWEEN_SIGNAL_CHECKS: Duration = Duration::from_millis(50);
+pub const BETWEEN_SIGNAL_CHECKS: Duration = Duration::from_millis(50);
 
 /// A request on its way. Its reply can be taken once.
 #[pyclass(frozen, module = "clockwork._native")]

@@ -30,7 +30,8 @@ pub struct Archive {
     cluster: Option<ClusterId>,
     /// A published name recurs if the archive is written anew or repaired, so each is kept with what its file had then.
     tables: Mutex<HashMap<String, (Extent, Arc<Table>)>>,
-    threads: rayon::ThreadPool,
+    /// A process that cannot start them reads one run after another.
+    threads: Option<rayon::ThreadPool>,
 }
 
 /// All that the archive has under one account and ID.
@@ -127,7 +128,7 @@ impl Archive {
     /// It reads nothing yet, so the writer may start later.
     pub fn at(place: Place) -> Self {
         let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "lookup".into());
-        let threads = threads.build().expect("a few threads can be started");
+        let threads = threads.build().ok();
         Self { place, cluster: None, tables: Mutex::default(), threads }
     }
 
@@ -222,7 +223,10 @@ impl Archive {
     /// What each of `runs` has, in their order.
     fn find(&self, runs: &[Entry], account: AccountId, filter: &Filter) -> Result<Vec<Change>> {
         let find = |run| self.find_in(run, account, filter);
-        let found: Result<Vec<_>> = self.threads.install(|| runs.par_iter().map(find).collect());
+        let found: Result<Vec<_>> = match &self.threads {
+            Some(threads) => threads.install(|| runs.par_iter().map(find).collect()),
+            None => runs.iter().map(find).collect(),
+        };
         Ok(found?.concat())
     }
 

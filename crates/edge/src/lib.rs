@@ -113,5 +113,7 @@ impl Edge {
                 tracing::warn!("hanging up on the callers that are still busy after {DRAIN_TIMEOUT:?}")
             }
         }
+        // Dropping it would wait for each lookup in an archive that has fallen silent, whose caller has long been answered.
+        self.runtime.shutdown_background();
     }
 }

@@ -2,7 +2,6 @@
 
 use std::iter;
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -28,6 +27,16 @@ type AnyError = Box<dyn std::error::Error>;
 pub struct Bucket {
     store: AmazonS3,
     prefix: Key,
+    /// Each bucket has its own, since a process that has forked would have a shared one without its threads. It is only
+    /// taken when the bucket is dropped.
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Bucket {
+    /// The usual drop waits for the threads, which a task of another runtime must not do.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Bucket {
@@ -36,7 +45,12 @@ impl Bucket {
         Ok(Self {
             store: AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
             prefix: Key::parse(prefix)?,
+            runtime: Some(Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?),
         })
+    }
+
+    pub fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
+        self.runtime.as_ref().expect("it is there until the drop").block_on(call)
     }
 
     fn key(&self, name: &str) -> Key {
@@ -144,14 +158,6 @@ fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
         Err(Error::NotFound { .. }) => Ok(None),
         other => other.map(Some),
     }
-}
-
-pub fn block_on<T>(call: impl Future<Output = T>) -> T {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build();
-        runtime.expect("two threads can be started")
-    });
-    RUNTIME.block_on(call)
 }
 
 /// The innermost cause is the one that an operator can act on. It may be lines of the server's XML.

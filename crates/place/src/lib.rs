@@ -175,7 +175,7 @@ impl Place {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.0.clone(), error))
             }
             Kind::Bucket(bucket) => {
-                bucket::block_on(in_bucket(bucket)).map_err(|error| bucket::failed(&self.name)(error.into()))
+                bucket.block_on(in_bucket(bucket)).map_err(|error| bucket::failed(&self.name)(error.into()))
             }
         }
     }

@@ -53,33 +53,44 @@ class AsyncClient(Requests[Coroutine[Any, Any, Decision]]):
 
 
 class _Waiters:
-    """Resolves futures from a mailbox. The loop watches it only while a reply is due, so nothing has to be closed."""
+    """Resolves futures from a mailbox. The loop watches it only while a reply is due, so nothing has to be closed.
+
+    A signal's handler may raise between any two steps here. So a reply stays in the mailbox until all that follows from it
+    is done, and each step can be repeated.
+    """
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self._mailbox = Mailbox()
         self._tickets = itertools.count()
         self._futures: dict[int, asyncio.Future[_Reply]] = {}
-        self._idle = asyncio.Event()
-        self._idle.set()
+        self._draining: list[asyncio.Future[None]] = []
 
     def expect(self, pending: Pending) -> asyncio.Future[_Reply]:
-        if self._idle.is_set():
+        if not self._futures:
             self.loop.add_reader(self._mailbox.fileno(), self._deliver)
-            self._idle.clear()
         ticket = next(self._tickets)
-        future = self._futures[ticket] = self.loop.create_future()
         self._mailbox.expect(ticket, pending)
+        future = self._futures[ticket] = self.loop.create_future()
         return future
 
     async def drain(self) -> None:
-        await self._idle.wait()
+        if self._futures:
+            self._draining.append(drained := self.loop.create_future())
+            await drained
 
     def _deliver(self) -> None:
-        for ticket, reply in self._mailbox.take():
-            future = self._futures.pop(ticket)
-            if not future.cancelled():
+        replies = self._mailbox.peek()
+        for ticket, reply in replies:
+            future = self._futures.get(ticket)
+            if future is not None and not future.done():
                 future.set_result(reply)
+            self._futures.pop(ticket, None)
+        if not self._futures:
+            for drained in self._draining:
+                if not drained.done():
+                    drained.set_result(None)
+            self._draining.clear()
+        self._mailbox.discard(len(replies))
         if not self._futures:
             self.loop.remove_reader(self._mailbox.fileno())
-            self._idle.set()

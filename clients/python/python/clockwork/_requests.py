@@ -33,18 +33,26 @@ class Requests(ABC, Generic[Result]):
         self,
         *,
         currency: int | None = None,
-        retrieval_number: str = "",
-        merchant: str = "",
+        retrieval_number: str | None = None,
+        merchant: str | None = None,
         category: int | None = None,
-        card_blocked: bool = False,
+        card_blocked: bool | None = None,
     ) -> Self:
         """A client on the same connections, whose requests carry this currency and reference to the feed.
 
         `currency` is a number from ISO 4217. `open` gives it to the account, and payments in another are declined.
         Pass on what `read_card` said as `card_blocked`, so that the ledger declines new payments but answers retries.
+        What is not given stays as this client has it.
         """
         other = copy.copy(self)
-        other._annotations = check.annotations(currency, retrieval_number, merchant, category, card_blocked)
+        code, own_number, own_merchant, own_category, is_blocked = self._annotations
+        other._annotations = check.annotations(
+            (code or None) if currency is None else currency,
+            own_number if retrieval_number is None else retrieval_number,
+            own_merchant if merchant is None else merchant,
+            own_category if category is None else category,
+            is_blocked if card_blocked is None else card_blocked,
+        )
         return other
 
     def with_timeout(self, timeout: float) -> Self:

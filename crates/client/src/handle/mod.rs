@@ -32,12 +32,25 @@ impl Client {
     /// Starts a gateway, and waits up to ten seconds for a node that serves. From then on it replaces
     /// connections by itself.
     pub fn connect(endpoints: Endpoints, options: Options) -> Result<Self, Error> {
-        let worker = Worker::start(endpoints, options, CONNECT_LIMIT)?;
-        Ok(Self {
+        Self::connect_within(endpoints, options, CONNECT_LIMIT)
+    }
+
+    /// The same, but waits only up to `limit`.
+    pub fn connect_within(endpoints: Endpoints, options: Options, limit: Duration) -> Result<Self, Error> {
+        Worker::start(endpoints, options, limit, false).map(Self::of)
+    }
+
+    /// The same, but if no node serves by then, it logs why and goes on trying. Requests meanwhile end as in any outage.
+    pub fn start(endpoints: Endpoints, options: Options, limit: Duration) -> Result<Self, Error> {
+        Worker::start(endpoints, options, limit, true).map(Self::of)
+    }
+
+    fn of(worker: Worker) -> Self {
+        Self {
             worker: Arc::new(worker),
             timeout: DEFAULT_TIMEOUT,
             annotations: EncodedAnnotations::default(),
-        })
+        }
     }
 
     /// A handle to the same gateway whose requests are tried for `timeout`, instead of two seconds.

@@ -41,21 +41,32 @@ impl Drop for WakeOnDrop {
 }
 
 impl Worker {
-    pub fn start(endpoints: Endpoints, options: Options, connect_limit: Duration) -> Result<Self, Error> {
+    /// Waits up to `connect_limit` for a node that serves. Without one it fails, unless it `may_wait_on`.
+    pub fn start(
+        endpoints: Endpoints,
+        options: Options,
+        connect_limit: Duration,
+        may_wait_on: bool,
+    ) -> Result<Self, Error> {
         let mut driver = Driver::new(endpoints)?;
         let index = driver.add_gateway(options);
         let (jobs, taken) = crossbeam_channel::bounded(options.max_outstanding);
         let waker = WakeOnDrop(driver.waker());
-        let is_served = Arc::new(AtomicBool::new(true));
+        let is_served = Arc::new(AtomicBool::new(false));
         let worker = Self { jobs, waker, is_served: Arc::clone(&is_served) };
         let (tell, connected) = crossbeam_channel::bounded(1);
         thread::Builder::new().name("gateway".into()).spawn(move || {
             // The first handshake must be this thread's. AWS-LC aborts a process in which a thread asks for its
             // first random bytes after `exit` has begun, and this one may be dialling a dead node just then.
-            let outcome = driver.wait_until_serving(connect_limit);
-            let is_connected = outcome.is_ok();
+            let mut outcome = driver.wait_until_serving(connect_limit);
+            is_served.store(outcome.is_ok(), Ordering::Relaxed);
+            if may_wait_on && let Err(error @ Error::NoNodeServes(_)) = &outcome {
+                tracing::warn!("still trying: {error}");
+                outcome = Ok(());
+            }
+            let goes_on = outcome.is_ok();
             tell.send(outcome).expect("the caller waits for this");
-            if is_connected {
+            if goes_on {
                 run(driver, index, &taken, &is_served);
             }
         })?;

@@ -18,6 +18,8 @@ use crate::output::say;
 use crate::stop::Stop;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
+/// How long it waits for a node before it lets callers in without one.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "SIGTERM or Ctrl-C ends it once the requests in flight are answered, within 15 s.")]
@@ -64,9 +66,6 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         "{holder} may not send requests; use a gateway's or an issuer's certificate"
     );
     net::host::raise_descriptor_limit();
-    let bind = |(listener_kind, address): (_, Option<_>)| Some(Port::bind(listener_kind, address?, args.tls));
-    let listeners = [(ListenerKind::Http, args.http), (ListenerKind::Iso8583, args.iso8583)];
-    let ports = listeners.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
     let mut edge = Edge::new(credentials.clone())?;
     if let Some(place) = &args.archive {
         anyhow::ensure!(
@@ -84,7 +83,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         edge.use_card_key(load_key(file)?);
     }
     let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
-    let client = connect_in_time(&cluster, &credentials, options)?;
+    let client = start_client(&cluster, &credentials, options)?;
+    // Only now, since a port that listens and is not served would collect payments to carry out long after their callers have left.
+    let bind = |(listener_kind, address): (_, Option<_>)| Some(Port::bind(listener_kind, address?, args.tls));
+    let listeners = [(ListenerKind::Http, args.http), (ListenerKind::Iso8583, args.iso8583)];
+    let ports = listeners.into_iter().filter_map(bind).collect::<Result<Vec<_>, _>>()?;
     let stop = Stop::on_signals()?;
     ports.iter().for_each(|port| say!("Serving {port}"));
     edge.open(ports, &client)?;
@@ -94,11 +97,11 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 /// An edge may start before the nodes, or before their names are published.
-fn connect_in_time(cluster: &Cluster, credentials: &Credentials, options: Options) -> anyhow::Result<Client> {
+fn start_client(cluster: &Cluster, credentials: &Credentials, options: Options) -> anyhow::Result<Client> {
     loop {
         let endpoints = Endpoints::follow(credentials.clone(), cluster.follow_gateways());
-        match endpoints.and_then(|endpoints| Client::connect(endpoints, options)) {
-            Err(error @ (client::Error::NoNodeServes(_) | client::Error::Unresolved { .. })) => {
+        match endpoints.and_then(|endpoints| Client::start(endpoints, options, FIRST_WAIT)) {
+            Err(error @ client::Error::Unresolved { .. }) => {
                 tracing::warn!("still trying: {error}");
                 thread::sleep(BETWEEN_ATTEMPTS);
             }

@@ -68,6 +68,15 @@ fn a_refusal_has_an_exit_code_of_its_own_and_says_why() {
 }
 
 #[test]
+fn a_request_whose_deadline_passes_while_it_connects_is_never_sent() {
+    let harness = Harness::serving();
+    let refused =
+        harness.run("authorize --account 1 --amount 1 --deadline-ms 0").says("unavailable").exits(4);
+    assert!(refused.stderr.contains("r0s0"), "{refused:#?}");
+    assert_eq!(harness.balance(), 1_000);
+}
+
+#[test]
 fn a_request_whose_answer_never_came_is_settled_with_the_id_that_it_printed() {
     let mut harness = Harness::serving();
     // Nothing can commit past a hung sync, and with no arbiter nobody can be left out.

@@ -10,7 +10,7 @@ use edge::Order;
 use edge::http::Card;
 use types::{AccountId, CardId, CardRequest, Kind, Outcome};
 
-use super::{Asking, EXIT_CODES, Retry, ask, card_import};
+use super::{Asking, EXIT_CODES, Retry, card_import};
 use crate::output::say;
 
 #[derive(Debug, clap::Subcommand)]
@@ -105,14 +105,14 @@ impl Named {
 
     fn send(&self, retry: &Retry, asked: CardRequest) -> anyhow::Result<ExitCode> {
         let order = Order::about_card(self.card_id(asked)?, retry.id(), asked);
-        let client = self.asking.connect(order.request().kind)?;
+        let connection = self.asking.connect(order.request().kind)?;
         // A link cannot be undone, and the card's shard cannot tell whether the account exists.
         if let CardRequest::Link(account) = asked {
-            let read = ask(client.as_ref(), Order::read(Kind::READ, account));
+            let read = connection.ask(Order::read(Kind::READ, account));
             if read.reply.outcome() != Outcome::OK {
                 return Ok(self.asking.print(read));
             }
         }
-        Ok(self.asking.print(ask(client.as_ref(), order)))
+        Ok(self.asking.print(connection.ask(order)))
     }
 }

@@ -8,7 +8,7 @@ mod receipt;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use client::{Client, Credentials, Endpoints, Options, Reply, Role};
@@ -126,7 +126,7 @@ pub struct Target {
 pub struct Asking {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// With no answer after this long, the outcome is `unknown`
+    /// With no answer after this long, the outcome is `unknown`, or `unavailable` if it has not even connected
     #[arg(long, value_name = "MS", default_value_t = 2_000)]
     deadline_ms: u32,
     /// Print the answer as one JSON object
@@ -234,23 +234,26 @@ pub fn id_text(id: RequestId) -> String {
 
 pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     let (asking, order) = prepare(command)?;
-    let client = asking.connect(order.request().kind)?;
-    Ok(asking.print(ask(client.as_ref(), order)))
+    let connection = asking.connect(order.request().kind)?;
+    Ok(asking.print(connection.ask(order)))
 }
 
 impl Asking {
-    /// A client with the least role that `kind` needs, unless no node serves.
-    fn connect(&self, kind: Kind) -> anyhow::Result<Option<Client>> {
-        let cluster = self.cluster.load()?;
+    /// Connects with the least role that `kind` needs.
+    fn connect(&self, kind: Kind) -> anyhow::Result<Connection> {
+        let limit = Duration::from_millis(self.deadline_ms.into());
+        let (deadline, cluster) = (Instant::now() + limit, self.cluster.load()?);
         let role = if kind.is_for_gateways() { Role::Gateway } else { Role::Issuer };
-        match connect(&cluster, cluster.credentials_for(role)?) {
-            Ok(client) => Ok(Some(client.with_timeout(Duration::from_millis(self.deadline_ms.into())))),
+        let endpoints = Endpoints::follow(cluster.credentials_for(role)?, cluster.follow_gateways())?;
+        let left = deadline.saturating_duration_since(Instant::now());
+        let client = match Client::connect_within(endpoints, Options::default(), left) {
             Err(error @ client::Error::NoNodeServes(_)) => {
                 eprintln!("{error}");
-                Ok(None)
+                None
             }
-            Err(error) => Err(error.into()),
-        }
+            connected => Some(connected?),
+        };
+        Ok(Connection { client, deadline })
     }
 
     fn print(&self, receipt: Receipt) -> ExitCode {
@@ -259,10 +262,21 @@ impl Asking {
     }
 }
 
-fn ask(client: Option<&Client>, order: Order) -> Receipt {
-    let reply =
-        client.map_or(Reply::Refused(Outcome::UNAVAILABLE), |client| client.send(order.request()).wait());
-    Receipt { order, reply }
+/// A command's way to the cluster. Connecting and all its requests share one deadline.
+struct Connection {
+    /// `None` if no node serves.
+    client: Option<Client>,
+    deadline: Instant,
+}
+
+impl Connection {
+    fn ask(&self, order: Order) -> Receipt {
+        let reply = match (&self.client, self.deadline.checked_duration_since(Instant::now())) {
+            (Some(client), Some(left)) => client.with_timeout(left).send(order.request()).wait(),
+            _ => Reply::Refused(Outcome::UNAVAILABLE),
+        };
+        Receipt { order, reply }
+    }
 }
 
 /// A gateway of `cluster`.
