@@ -313,6 +313,8 @@ pub enum Event {
     Checkpointed { slot: Slot, digest: Digest, bytes: u64, written: u64 },
     #[error("found corruption in {what}; a new checkpoint from memory will replace it")]
     Corruption { what: String },
+    #[error("found corruption in {what}, which is written again without loss")]
+    Rewritten { what: &'static str },
     #[error(
         "{reason}; its sound blocks are kept, and the rest of that part of the feed will come from another replica"
     )]

@@ -24,6 +24,8 @@ pub struct Timing {
     pub intolerable_skew: Duration,
     /// While a reader waits, an idle shard commits an empty entry this often (Rule 15).
     pub empty_entry: Duration,
+    /// A member whose log has been idle for this long follows its last entries with an empty batch (10 ms).
+    pub end_mark: Duration,
 
     /// A silence this long marks a replica as crashed, for its peers (50.5 ms).
     pub crash: Duration,
@@ -110,6 +112,7 @@ impl Timing {
             skew_bound,
             intolerable_skew: skew_bound.max(millis(2)),
             empty_entry: millis(100),
+            end_mark: slot * 10,
             crash,
             settle,
             hung: slot * tuning.hung_after,

@@ -76,6 +76,8 @@ pub enum Job {
     },
     /// Check a range of the log for corruption.
     ScrubLog(LogScrub),
+    /// After such a check has failed: replace the log's file, if a recovery would not find in it what the open one has.
+    MendLog(LogScrub),
     /// Check the manifest for corruption.
     ScrubManifest,
     /// Add committed entries to the feed. The next `Publish` makes them durable.
@@ -207,6 +209,11 @@ pub enum Done {
     /// Of `ScrubLog`.
     LogScrubbed {
         /// Whether recovery could read that range.
+        intact: bool,
+    },
+    /// Of `MendLog`.
+    LogMended {
+        /// Whether recovery could now read all that the log keeps. If not, entries are damaged.
         intact: bool,
     },
     /// Of `ScrubManifest`.

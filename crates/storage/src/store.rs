@@ -22,7 +22,7 @@ use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
-    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, PartId, Recovered, Recovery, StoreError,
+    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered, Recovery, StoreError,
     Stretch,
 };
 
@@ -115,7 +115,9 @@ impl<D: Disk> Store<D> {
         let Self { folder, parts, .. } = self;
         Ok(match job {
             Job::Append(batch) => {
-                Done::Synced(self.log().append(batch, &mut self.append_buffer.lock().unwrap())?)
+                // The lock comes first, as whoever holds it may replace the file.
+                let mut buffer = self.append_buffer.lock().unwrap();
+                Done::Synced(self.log().append(batch, &mut buffer)?)
             }
             Job::Recover => Done::Recovered(self.recover()?),
             Job::Clear { keep } => Done::Cleared { present: self.clear(&keep)? },
@@ -162,6 +164,7 @@ impl<D: Disk> Store<D> {
                 let scrubbed = LogFile::open(folder, self.log().ring).and_then(|log| log.scrub(&scrub));
                 Done::LogScrubbed { intact: survive(scrubbed)?.is_ok() }
             }
+            Job::MendLog(scrub) => Done::LogMended { intact: survive(self.mend_log(&scrub))?.is_ok() },
             Job::AppendFeed(trails) => self.feed().append(folder, &trails).map(|()| Done::FeedAppended)?,
             Job::RepairFeed { gap, blocks } => Done::FeedRepaired(self.feed().repair(folder, gap, blocks)?),
             Job::ScrubFeed(slot) => Done::FeedScrubbed(self.feed().scrub(folder, slot)?),
@@ -184,6 +187,19 @@ impl<D: Disk> Store<D> {
 
     fn log(&self) -> Arc<LogFile<D::File>> {
         self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
+    }
+
+    /// A new checkpoint leaves damaged entries behind, but it keeps the file. So that is replaced if it has lost its
+    /// name, its length or its label.
+    fn mend_log(&self, scrub: &LogScrub) -> Result<(), ReadError> {
+        let log = self.log();
+        if survive(LogFile::open(&self.folder, log.ring))?.is_ok() {
+            // If the open file is sound, another one has taken its name.
+            log.scrub(scrub)?;
+        }
+        let _no_append = self.append_buffer.lock().unwrap();
+        *self.log.lock().unwrap() = Some(Arc::new(log.replace(&self.folder, scrub.kept_from)?));
+        Ok(())
     }
 
     fn feed(&self) -> &Feed<D> {
@@ -269,8 +285,8 @@ impl<D: Disk> Store<D> {
 
     fn recover(&self) -> Result<Recovery, StoreError> {
         *self.log.lock().unwrap() = None;
-        // The last process may have died between replacing the manifest and making that durable.
-        self.folder.sync_directory(ROOT)?;
+        // The last process may have died between replacing the manifest, or a corrupt part, and making that durable.
+        [PARTS, ROOT].into_iter().try_for_each(|directory| self.folder.sync_directory(directory))?;
         let published = match survive(Manifest::read(&self.folder))? {
             Ok(manifest) => manifest.and_then(|manifest| manifest.published),
             Err(reason) => return Ok(Recovery::Damaged { reason, configuration: None }),
@@ -302,7 +318,7 @@ impl<D: Disk> Store<D> {
             |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| committed = (entry.point, entry.epoch),
         )?;
-        file.settle(torn)?;
+        file.settle(replay_from..log.head(), torn)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
         Ok(Stretch { base, committed, tail, log, replay_from, configuration, born_in })
     }
@@ -339,7 +355,7 @@ impl<D: Disk> Store<D> {
         if let Some(feed) = &self.feed {
             feed.append(&self.folder, &ledger.take_trails(usize::MAX))?;
         }
-        file.settle(torn)?;
+        file.settle(replay_from..log.head(), torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
         Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in })

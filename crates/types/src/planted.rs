@@ -253,6 +253,12 @@ pub enum Bug {
     RetiredNeverCopies,
     /// A retired replica changes over to a copied checkpoint before it has the feed that this skips.
     CopierSkipsFeed,
+    /// The last entries of an idle log have no batch behind them.
+    NoEndMark,
+    /// The scrub answers a log's file that is missing or has lost its label only with a checkpoint.
+    LogFileNotMended,
+    /// A witness never reads its own files again.
+    WitnessNotScrubbed,
     /// A replica stays with a sealed source that has nothing more to give, although another has.
     FollowShortLog,
     /// A full witness must be in the next epoch even if the retired replica that it keeps the log for has failed.

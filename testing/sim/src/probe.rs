@@ -178,7 +178,9 @@ impl Probe {
             Event::Recovered { undecided: 0, .. } => Self::Recovered,
             Event::Recovered { .. } => Self::RecoveredWithUndecidedEntries,
             Event::Damaged { .. } => Self::FoundDamage,
-            Event::Corruption { .. } | Event::FeedDamaged { .. } => Self::FoundCorruption,
+            Event::Corruption { .. } | Event::Rewritten { .. } | Event::FeedDamaged { .. } => {
+                Self::FoundCorruption
+            }
             Event::Copying { reused: 0, .. } => Self::Copying,
             Event::Copying { .. } => Self::CopyingWithReuse,
             Event::TooFarBehind { .. } => Self::TooFarBehind,

@@ -325,6 +325,9 @@ impl Node {
         self.manage_membership(now);
         self.refresh_report();
         self.serve_routers(is_tick);
+        if let ShardState::Loaded(copy, Role::Open(_)) = &mut self.shard_state {
+            copy.log_mut().mark_end_if_idle(&mut self.cx);
+        }
         match (&mut self.shard_state, &self.configuration) {
             (ShardState::Loaded(LocalCopy::Replica(replica), _), _) => {
                 replica.write(&mut self.cx, self.source.pinned_position())

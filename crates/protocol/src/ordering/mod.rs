@@ -9,3 +9,4 @@ pub(crate) mod replica;
 pub(crate) mod sequencer;
 pub(crate) mod shard_log;
 pub(crate) mod witness;
+mod witness_scrub;

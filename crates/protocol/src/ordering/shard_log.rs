@@ -35,6 +35,8 @@ pub struct ShardLog {
     log_moved: Moment,
     /// When it was last seen not to be waiting for this node's own disk.
     disk_moved: Moment,
+    /// When the last batch was synced.
+    synced_at: Moment,
     /// Whether an entry is waiting for space.
     is_blocked: bool,
     /// Whether the last attempt to write left something behind. What has been appended since has yet to be tried.
@@ -53,6 +55,7 @@ impl ShardLog {
             logged_epoch,
             log_moved: cx.awake,
             disk_moved: cx.awake,
+            synced_at: cx.awake,
             is_blocked: false,
             is_write_refused: false,
         }
@@ -172,6 +175,17 @@ impl ShardLog {
         self.is_write_refused = !self.file.is_writing() && !self.file.is_synced();
     }
 
+    /// Follows the last entries with an empty batch once no others come, so that damage to them cannot pass for a torn write.
+    pub fn mark_end_if_idle(&mut self, cx: &mut Context) {
+        if cx.since(self.synced_at) >= cx.timing.end_mark
+            && !Bug::NoEndMark.is_planted()
+            && let Some(batch) = self.file.poll_end_mark()
+        {
+            (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);
+            cx.run(Job::Append(batch));
+        }
+    }
+
     /// The picture at the top of this file. It is checked before every write, so that a broken node stops before its
     /// disk takes on the damage.
     fn assert_invariants(&self) {
@@ -186,7 +200,7 @@ impl ShardLog {
 
     pub fn handle_synced(&mut self, cx: &Context, synced: Synced) {
         self.file.handle_synced(synced);
-        (self.log_moved, self.disk_moved) = (cx.awake, cx.awake);
+        (self.log_moved, self.disk_moved, self.synced_at) = (cx.awake, cx.awake, cx.awake);
     }
 
     /// For how long the log has had work and made no progress, be it for a sync or for lack of space.

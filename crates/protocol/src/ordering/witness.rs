@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::membership::keep;
 use crate::membership::trim::Mark;
 use crate::ordering::shard_log::ShardLog;
+use crate::ordering::witness_scrub::{Finding, WitnessScrub};
 use crate::{Event, Fatal};
 
 /// From this share of the ring on, a witness wants its base moved.
@@ -44,6 +45,8 @@ pub struct Witness {
     on_every_replica: Option<Point>,
     moving: Option<Move>,
     is_corrupt: bool,
+    is_manifest_corrupt: bool,
+    scrub: WitnessScrub,
     /// It stays so until the base can move, although a seal stops the entries that found no space.
     is_full: bool,
 }
@@ -59,6 +62,8 @@ impl Witness {
             on_every_replica: None,
             moving: None,
             is_corrupt: false,
+            is_manifest_corrupt: false,
+            scrub: WitnessScrub::default(),
             is_full: false,
         }
     }
@@ -122,11 +127,37 @@ impl Witness {
         {
             self.publish(cx, configuration, Move { to, skips: None });
         }
+        self.scrub(cx, configuration);
         let is_short_of_space = self.log.file.fullness() > FULL || self.log.is_out_of_space();
         self.is_full = floor.is_some() && self.moving.is_none() && (self.is_full || is_short_of_space);
         if !self.is_skipping() {
             self.log.write(cx, self.start.position, self.moving.is_some());
         }
+    }
+
+    fn scrub(&mut self, cx: &mut Context, configuration: &Configuration) {
+        if self.moving.is_some() || Bug::WitnessNotScrubbed.is_planted() {
+            return;
+        }
+        if self.is_manifest_corrupt {
+            self.publish(cx, configuration, Move { to: self.start, skips: None });
+        } else if configuration.listed().contains(cx.me()) {
+            self.scrub.advance(cx, &mut self.log.file);
+        }
+    }
+
+    fn handle_scrubbed(&mut self, cx: &mut Context, done: Done) {
+        let what = match self.scrub.handle_disk(cx, done) {
+            None => return,
+            Some(Finding::Entries) => return self.handle_corruption(cx),
+            Some(Finding::MendedFile) => "the log's file",
+            Some(Finding::Manifest) => {
+                self.is_manifest_corrupt = true;
+                "the manifest"
+            }
+        };
+        cx.counters.corruption_found += 1;
+        cx.tell(Event::Rewritten { what });
     }
 
     /// The start for a new `base`, if that is on the disk and frees anything.
@@ -173,6 +204,8 @@ impl Witness {
             born_in: self.born_in,
         });
         (self.moving, self.is_corrupt) = (Some(moving), false);
+        self.is_manifest_corrupt = false;
+        self.scrub.disregard_entries();
     }
 
     /// Returns whether the log was given up. What takes its place has not been trimmed by any later configuration.
@@ -192,7 +225,7 @@ impl Witness {
                     self.log.file.keep_from(to.position);
                 }
             }
-            done => unreachable!("no job of a witness ends in {done:?}"),
+            done => self.handle_scrubbed(cx, done),
         }
         false
     }

@@ -5,13 +5,13 @@
 //! parts that it no longer lists be removed.
 //!
 //! Corruption is repaired from memory: a node that is running has its whole state there, so a new checkpoint that
-//! does not rely on the bad file is all it takes.
+//! does not rely on the bad file is all it takes. Only the log's file outlasts a checkpoint, and so is replaced by a copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledger::{Image, Ledger, PartKey, SnapshotStep};
-use storage::{Checkpoint, Done, Job, Log, LogPosition, PartId};
+use storage::{Checkpoint, Done, Job, Log, LogPosition, LogScrub, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Point, Slot};
 
@@ -76,6 +76,8 @@ pub struct Checkpoints {
 struct Scrub {
     turn: usize,
     is_reading: bool,
+    /// The range of the log that is being read.
+    of_log: Option<LogScrub>,
     pace: Pace,
 }
 
@@ -245,15 +247,15 @@ impl Checkpoints {
         }
         scrub.turn = (scrub.turn + 1) % (2 * self.published.parts.len() + 2);
         let job = match self.published.parts.get(scrub.turn / 2) {
-            _ if scrub.turn % 2 == 1 => log.plan_scrub(tuning.part_bytes as usize).map(Job::ScrubLog),
-            Some(&id) => Some(Job::ReadPart { reader: SCRUB_READER, id }),
-            None => Some(Job::ScrubManifest),
+            _ if scrub.turn % 2 == 1 => {
+                Job::ScrubLog(scrub.of_log.insert(log.plan_scrub_of_file(tuning.part_bytes as usize)).clone())
+            }
+            Some(&id) => Job::ReadPart { reader: SCRUB_READER, id },
+            None => Job::ScrubManifest,
         };
-        if let Some(job) = job {
-            scrub.pace.spend(cx.awake, tuning.part_bytes.into(), tuning.scrub_bytes_per_s);
-            scrub.is_reading = true;
-            cx.run(job);
-        }
+        scrub.pace.spend(cx.awake, tuning.part_bytes.into(), tuning.scrub_bytes_per_s);
+        scrub.is_reading = true;
+        cx.run(job);
     }
 
     pub fn handle_disk(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) {
@@ -272,7 +274,13 @@ impl Checkpoints {
                     self.handle_corrupt_part(cx, ledger, id);
                 }
             }
-            (Done::LogScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the log"),
+            (Done::LogScrubbed { intact: true }, _) => self.scrub.is_reading = false,
+            (Done::LogScrubbed { intact: false }, _) if !Bug::LogFileNotMended.is_planted() => {
+                cx.run(Job::MendLog(self.scrub.of_log.take().expect("a range was being read")));
+            }
+            (Done::LogScrubbed { .. } | Done::LogMended { .. }, _) => {
+                self.handle_scrubbed(cx, false, "the log")
+            }
             (Done::ManifestScrubbed { intact }, _) => self.handle_scrubbed(cx, intact, "the manifest"),
             (done, _) => unreachable!("no job of a replica ends in {done:?} at this stage"),
         }

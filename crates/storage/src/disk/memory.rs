@@ -11,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::io::Errno;
 
 use super::memory_file::Contents;
-use super::{Access, Disk, DiskFile};
+use super::{Access, Disk, DiskFile, SECTOR};
 use crate::PartId;
 use crate::buffer::PAGE;
 use crate::folder::{FEED, Folder, IDENTITY, LOG, MANIFEST, SCRATCH};
@@ -245,6 +245,13 @@ impl MemoryDisk {
         self.state().named(name).corrupt(range, change);
     }
 
+    /// Zeroes the first sector of the log's last batch that has entries. False if there is none.
+    pub fn zero_sector_of_last_entries(&self) -> bool {
+        let Some(offset) = offset_of_last_entries(&Folder::new(self.clone())) else { return false };
+        self.corrupt(LOG, offset..offset + SECTOR, |_| 0);
+        true
+    }
+
     /// Cuts a file short.
     pub fn truncate(&self, name: &str, bytes: usize) {
         self.state().named(name).truncate(bytes);
@@ -290,6 +297,14 @@ fn live_log(folder: &Folder<MemoryDisk>) -> Option<Range<u64>> {
     let file = LogFile::open(folder, published.ring).ok()?;
     let last = Batches::new(&file, published.lap()).flatten().last()?;
     Some(published.replay_from.0..last.place.end.0)
+}
+
+fn offset_of_last_entries(folder: &Folder<MemoryDisk>) -> Option<usize> {
+    let published = Manifest::read(folder).ok()??.published?;
+    let file = LogFile::open(folder, published.ring).ok()?;
+    let batches = Batches::new(&file, published.lap()).flatten();
+    let last = batches.filter(|batch| !batch.contents.entries.is_empty()).last()?;
+    Some((last.place.start.0 % published.ring.bytes()) as usize)
 }
 
 impl Disk for MemoryDisk {

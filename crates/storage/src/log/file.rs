@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use types::Entry;
 
+use super::end::NEAR_BYTES;
 use super::ring::{Found, HEADER, PAYLOAD, Ring, Sector};
 use super::{Batch, Contents, LogPosition, LogRead, LogScrub, Synced};
 use crate::buffer::{Buffer, PAGE};
 use crate::disk::SECTOR;
-use crate::error::ReadError;
-use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES};
+use crate::error::{ReadError, survive};
+use crate::folder::{Folder, LOG, NamedFile, REQUEST_BYTES, ROOT, SCRATCH};
 use crate::{Access, Disk, DiskFile, StoreError};
 
 /// How much of the first lap is written ahead at a time: this part of the ring, up to the most.
@@ -22,6 +23,8 @@ pub(crate) struct LogFile<F> {
     pub ring: Ring,
     /// How far the first lap has been [written ahead](Self::write_ahead).
     zeroed_to: AtomicU64,
+    /// The end of the last batch.
+    head: AtomicU64,
 }
 
 fn label(ring: Ring) -> Buffer {
@@ -36,10 +39,18 @@ impl<F: DiskFile> LogFile<F> {
     /// One page follows the ring, as a label: empty sectors, stamped for position 0. Without it a file that
     /// was zeroed, or another log's, could pass for an empty log.
     pub fn create(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<(), StoreError> {
-        folder.remove(LOG)?;
-        let file = folder.create(LOG, ring.bytes() + PAGE as u64, Access::Direct)?;
+        Self::create_as(folder, LOG, ring)?.sync()
+    }
+
+    fn create_as(
+        folder: &Folder<impl Disk<File = F>>,
+        name: &str,
+        ring: Ring,
+    ) -> Result<NamedFile<F>, StoreError> {
+        folder.remove(name)?;
+        let file = folder.create(name, ring.bytes() + PAGE as u64, Access::Direct)?;
         file.write_at(ring.bytes(), &label(ring))?;
-        file.sync()
+        Ok(file)
     }
 
     pub fn open(folder: &Folder<impl Disk<File = F>>, ring: Ring) -> Result<Self, ReadError> {
@@ -50,7 +61,7 @@ impl<F: DiskFile> LogFile<F> {
         if !found.chunks(SECTOR).zip(label(ring).chunks(SECTOR)).any(|(found, expected)| found == expected) {
             return Err(ReadError::Damage(format!("{} is not the log that the manifest names", file.path)));
         }
-        Ok(Self { file, ring, zeroed_to: AtomicU64::new(0) })
+        Ok(Self { file, ring, zeroed_to: AtomicU64::new(0), head: AtomicU64::new(0) })
     }
 
     pub(super) fn damage(&self, position: LogPosition, what: &str) -> ReadError {
@@ -73,6 +84,7 @@ impl<F: DiskFile> LogFile<F> {
         self.write(batch.place.start, buffer)?;
         self.write_ahead(&batch.place, buffer)?;
         self.file.sync()?;
+        self.head.store(batch.place.end.0, Relaxed);
         Ok(Synced(batch.place))
     }
 
@@ -94,11 +106,91 @@ impl<F: DiskFile> LogFile<F> {
 
     /// Erases what is left of a torn batch, and makes all that was read durable. A new batch in that place
     /// could otherwise be completed, when torn in its turn, by sectors of the old one.
-    pub fn settle(&self, torn: Option<Range<LogPosition>>) -> Result<(), StoreError> {
+    pub fn settle(
+        &self,
+        live: Range<LogPosition>,
+        torn: Option<Range<LogPosition>>,
+    ) -> Result<(), StoreError> {
+        self.head.store(live.end.0, Relaxed);
+        if live.is_empty() {
+            self.erase_zeros_before(live.start)?;
+        }
         if let Some(torn) = torn {
-            self.write(torn.start, &Buffer::zeros((torn.end - torn.start) as usize))?;
+            let mut pages = Buffer::zeros((torn.end - torn.start) as usize);
+            for (page, position) in pages.chunks_mut(PAGE).zip((torn.start.0..).step_by(PAGE)) {
+                self.ring.erase(LogPosition(position), page);
+            }
+            self.write(torn.start, &pages)?;
         }
         self.file.sync()
+    }
+
+    /// A checkpoint may have let the log begin behind a batch whose write was then cut off. The zeros that this leaves in the
+    /// first lap would count as damage in the second.
+    fn erase_zeros_before(&self, start: LogPosition) -> Result<(), StoreError> {
+        let first = self.ring.oldest_beside(start).0.max(start.0.saturating_sub(NEAR_BYTES));
+        let (end, mut pages) = (start.0.min(self.ring.bytes()), Buffer::default());
+        for offset in (first..end).step_by(REQUEST_BYTES) {
+            pages.resize(REQUEST_BYTES.min((end - offset) as usize));
+            if survive(self.file.read_at(offset, &mut pages))?.is_err() {
+                continue;
+            }
+            for (page, offset) in pages.chunks_mut(PAGE).zip((offset..).step_by(PAGE)) {
+                if page.as_chunks().0.contains(&[0; SECTOR]) {
+                    self.ring.erase(LogPosition(offset) + self.ring.bytes(), page);
+                    self.file.write_at(offset, page)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts a copy of this open file in place of whatever has the log's name, and returns that copy. No batch may be
+    /// written meanwhile. It fails if anything from `kept_from` on is damaged, as a copy would hide that.
+    pub fn replace(
+        &self,
+        folder: &Folder<impl Disk<File = F>>,
+        kept_from: LogPosition,
+    ) -> Result<Self, ReadError> {
+        let (ring, head) = (self.ring, LogPosition(self.head.load(Relaxed)));
+        let mut position = ring.oldest_beside(head);
+        self.check(kept_from.max(position)..head)?;
+        let name = format!("{SCRATCH}/{LOG}");
+        let copy = Self::create_as(folder, &name, ring)?;
+        let mut pages = Buffer::default();
+        while position < head {
+            let (offset, bytes) = ring.locate(position, REQUEST_BYTES.min((head - position) as usize));
+            pages.resize(bytes);
+            self.read_sound_pages(position, &mut pages, kept_from)?;
+            copy.write_at(offset, &pages)?;
+            position = position + bytes as u64;
+        }
+        copy.sync()?;
+        folder.rename(&name, LOG)?;
+        folder.sync_directory(ROOT)?;
+        let file = copy.renamed(folder.describe(LOG));
+        Ok(Self { file, ring, zeroed_to: AtomicU64::new(0), head: AtomicU64::new(head.0) })
+    }
+
+    /// Reads `pages` from `start` on, and erases those before `kept_from` that are damaged.
+    fn read_sound_pages(
+        &self,
+        start: LogPosition,
+        pages: &mut [u8],
+        kept_from: LogPosition,
+    ) -> Result<(), ReadError> {
+        for (page, position) in pages.chunks_mut(PAGE).zip((start.0..).step_by(PAGE).map(LogPosition)) {
+            let is_read = survive(self.file.read_at(self.ring.locate(position, PAGE).0, page))?.is_ok();
+            let mut sectors = page.as_chunks().0.iter().zip((position.0..).step_by(SECTOR).map(LogPosition));
+            if is_read && sectors.all(|(it, at)| matches!(self.ring.examine(at, it), Found::Current(_))) {
+                continue;
+            }
+            if position >= kept_from {
+                return Err(self.damage(position, "a corrupt sector"));
+            }
+            self.ring.erase(position + self.ring.bytes(), page);
+        }
+        Ok(())
     }
 
     pub fn read_entries(&self, read: &LogRead) -> Result<Vec<Entry>, ReadError> {
@@ -126,7 +218,11 @@ impl<F: DiskFile> LogFile<F> {
 
     /// The log may have come round since the scrub was planned, and what it overwrote is no loss.
     pub fn scrub(&self, scrub: &LogScrub) -> Result<(), ReadError> {
-        let mut sectors = Sectors::new(self, scrub.0.clone());
+        self.check(scrub.range.clone())
+    }
+
+    fn check(&self, range: Range<LogPosition>) -> Result<(), ReadError> {
+        let mut sectors = Sectors::new(self, range);
         while let Some((position, found, _)) = sectors.next()? {
             if matches!(found, Found::Stale | Found::Garbled) {
                 return Err(self.damage(position, "a corrupt sector"));

@@ -47,6 +47,8 @@ pub struct Log {
     committed: Slot,
     kept_from: LogPosition,
     scrubbed_to: LogPosition,
+    /// Whether a batch with entries may be the last one.
+    ends_with_entries: bool,
 }
 
 /// Where to find some entries. Made by [`Log::plan_read`].
@@ -73,12 +75,16 @@ impl LogRead {
 
 /// A range of the log to check. Made by [`Log::plan_scrub`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LogScrub(pub(crate) Range<LogPosition>);
+pub struct LogScrub {
+    pub(crate) range: Range<LogPosition>,
+    /// Nothing before this position is needed.
+    pub(crate) kept_from: LogPosition,
+}
 
 impl LogScrub {
     /// How much it reads.
     pub fn bytes(&self) -> u64 {
-        self.0.end - self.0.start
+        self.range.end - self.range.start
     }
 }
 
@@ -98,6 +104,7 @@ impl Log {
             committed,
             kept_from: live.start,
             scrubbed_to: live.start,
+            ends_with_entries: false,
         }
     }
 
@@ -174,6 +181,30 @@ impl Log {
         if bytes > self.free_bytes() {
             return None;
         }
+        self.ends_with_entries = !self.pending.entries.is_empty();
+        let place = self.take_place(bytes);
+        if !self.pending.entries.is_empty() {
+            self.index.push(place.clone(), &self.pending.entries);
+        }
+        self.pending_bytes = 0;
+        let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
+        Some(Batch { place, contents })
+    }
+
+    /// An empty batch to follow the last entries, if they are synced and nothing else is to be written.
+    ///
+    /// A last batch that has lost a sector looks torn, and is dropped. One with another behind it is known to be damaged.
+    pub fn poll_end_mark(&mut self) -> Option<Batch> {
+        if !(self.ends_with_entries && self.is_synced() && self.has_space_for(0)) {
+            return None;
+        }
+        self.ends_with_entries = false;
+        let contents = Contents::default();
+        Some(Batch { place: self.take_place(batch::bytes_on_disk(contents.notes.bytes(), 0)), contents })
+    }
+
+    /// Moves the head over the pending batch, which takes so many `bytes`.
+    fn take_place(&mut self, bytes: u64) -> Range<LogPosition> {
         let place = self.head..self.head + bytes;
         self.written = self.end();
         self.head = place.end;
@@ -182,12 +213,7 @@ impl Log {
             "a batch overwrites nothing that is kept"
         );
         self.index.forget_before(self.ring.oldest_beside(self.head));
-        if !self.pending.entries.is_empty() {
-            self.index.push(place.clone(), &self.pending.entries);
-        }
-        self.pending_bytes = 0;
-        let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
-        Some(Batch { place, contents })
+        place
     }
 
     fn assert_invariants(&self) {
@@ -303,6 +329,12 @@ impl Log {
         let start = if kept.contains(&self.scrubbed_to) { self.scrubbed_to } else { kept.start };
         let bytes = ring::whole_pages(self.ring.bytes().min(max_bytes as u64));
         self.scrubbed_to = kept.end.min(start + bytes);
-        (!kept.is_empty()).then_some(LogScrub(start..self.scrubbed_to))
+        (!kept.is_empty()).then_some(LogScrub { range: start..self.scrubbed_to, kept_from: kept.start })
+    }
+
+    /// The same, but an empty log gets a check of its file alone.
+    pub fn plan_scrub_of_file(&mut self, max_bytes: usize) -> LogScrub {
+        let kept_from = self.kept_from;
+        self.plan_scrub(max_bytes).unwrap_or(LogScrub { range: kept_from..kept_from, kept_from })
     }
 }

@@ -117,9 +117,18 @@ impl Ring {
         }
     }
 
+    /// Makes `page` one that has nothing, and that is stale when it is read for `position`.
+    pub(super) fn erase(self, position: LogPosition, page: &mut [u8]) {
+        let Some(lap_before) = position.0.checked_sub(self.bytes) else { return page.fill(0) };
+        // No batch has these bytes, so a read of that earlier lap fails, and does not take the page for an empty batch.
+        page.fill(u8::MAX);
+        self.stamp(LogPosition(lap_before), page.as_chunks_mut().0);
+    }
+
     pub(super) fn examine(self, position: LogPosition, sector: &Sector) -> Found {
+        // Once the ring has come round, no torn write can leave zeros.
         if *sector == [0; SECTOR] {
-            return Found::Stale;
+            return if position.0 < self.bytes { Found::Stale } else { Found::Garbled };
         }
         match self.claim(sector) {
             Some((own, batch)) if own == position => Found::Current(batch),

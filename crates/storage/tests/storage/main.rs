@@ -5,6 +5,7 @@ mod damage;
 mod feed;
 mod folders;
 mod log;
+mod mending;
 mod model;
 mod rig;
 mod stretch;

@@ -183,6 +183,8 @@ pub enum DiskEvent {
     DeleteLog { nodes: Vec<String> },
     /// Flips every bit of their logs' files.
     CorruptLog { nodes: Vec<String> },
+    /// Zeroes one sector of the last entries in their logs.
+    ZeroLastEntries { nodes: Vec<String> },
 }
 
 /// Something that can be seen from outside a node.

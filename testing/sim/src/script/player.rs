@@ -227,7 +227,7 @@ impl<'a> Player<'a> {
         let nodes = match event {
             HangDisk { node } | SlowDisk { node, .. } | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
-            DeleteLog { nodes } | CorruptLog { nodes } => self.nodes(nodes),
+            DeleteLog { nodes } | CorruptLog { nodes } | ZeroLastEntries { nodes } => self.nodes(nodes),
         };
         let world = &mut *self.world;
         let log_bytes = world.parameters.tuning.log_bytes as usize;
@@ -248,6 +248,9 @@ impl<'a> Player<'a> {
                 RollBackDisk { .. } => world.disk(node).restore(&self.saved_disks[&node]),
                 WipeDisk { .. } => world.disk(node).wipe(),
                 DeleteLog { .. } => assert!(world.disk_to_damage(node)[folder].remove_file(FileKind::Log)),
+                ZeroLastEntries { .. } => {
+                    assert!(world.disk_to_damage(node)[folder].zero_sector_of_last_entries())
+                }
                 CorruptLog { .. } => {
                     world.disk_to_damage(node)[folder].corrupt("log", 0..log_bytes, |byte| !byte)
                 }

@@ -38,7 +38,7 @@ fn describe_roles(grid: Grid, roles: &Roles) -> String {
 fn describe(event: &Event) -> Option<String> {
     Some(match event {
         Event::Damaged { .. } => "finds its data folder damaged".to_owned(),
-        Event::Corruption { .. } => "finds corruption on its disk".to_owned(),
+        Event::Corruption { .. } | Event::Rewritten { .. } => "finds corruption on its disk".to_owned(),
         Event::Stuck(why) => format!("cannot change epoch: {why}"),
         Event::Unhealthy(why) => format!("is unhealthy: {why}"),
         Event::TooFarBehind { .. } => "gives up its disk, as it is too far behind".to_owned(),
