@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use client::feed::{Reach, Refusal, Sources};
+use client::feed::{Ranges, Reach, Refusal, Sources};
 use config::Cluster;
 use types::{NodeId, NodeSet, ShardId};
 
@@ -16,6 +16,7 @@ pub struct FeedSurvey {
     /// In the order of the grid.
     pub reaches: Vec<(NodeId, Result<Reach, Refusal>)>,
     shards: BTreeMap<NodeId, ShardId>,
+    ranges: BTreeMap<NodeId, Ranges>,
 }
 
 impl FeedSurvey {
@@ -37,8 +38,13 @@ impl FeedSurvey {
     fn ask(sources: &Sources) -> Self {
         let mut reaches = sources.reaches();
         reaches.sort_by_key(|(_, node, _)| *node);
+        let shards: BTreeMap<_, _> = reaches.iter().map(|&(shard, node, _)| (node, shard)).collect();
+        let answered =
+            reaches.iter().filter(|(_, _, reach)| reach.is_ok()).map(|(_, node, _)| *node).collect();
+        let ranges = survey(answered, |node| sources.ranges(shards[&node], node));
         Self {
-            shards: reaches.iter().map(|&(shard, node, _)| (node, shard)).collect(),
+            ranges: ranges.into_iter().filter_map(|(node, ranges)| Some((node, ranges.ok()?))).collect(),
+            shards,
             reaches: reaches.into_iter().map(|(_, node, reach)| (node, reach)).collect(),
         }
     }
@@ -60,6 +66,11 @@ impl FeedSurvey {
             .iter()
             .filter(move |(node, _)| nodes.contains(*node))
             .filter_map(|(_, reach)| reach.as_ref().ok())
+    }
+
+    /// Whether `ours` has every change that `theirs` has, but for those that its `feed_bytes` have no space for.
+    pub fn covers(&self, ours: NodeId, theirs: NodeId) -> bool {
+        self.ranges.get(&ours).zip(self.ranges.get(&theirs)).is_some_and(|(ours, theirs)| ours.covers(theirs))
     }
 
     /// Whether changes are missing from the middle of `node`'s feed. In the oldest part of a full feed that counts

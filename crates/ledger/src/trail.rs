@@ -81,9 +81,14 @@ impl Trail {
         self.entry.point.slot
     }
 
+    /// The entry's slot and digest.
+    pub fn point(&self) -> Point {
+        self.entry.point
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.entry.body.len() + self.results.len()
+        self.entry.body.len() + self.results.len() + size_of_val(&self.notes.expiries[..])
     }
 
     /// Appends the entry's block of the feed to `out`.

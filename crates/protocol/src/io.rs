@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ledger::Ledger;
 use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, Job, PartId};
+use types::feed::Ranges;
 use types::{
     ArbiterRequest, ClusterId, Entry, Epoch, Grid, HashKey, Moment, NodeId, Place, Point, ReplicaId,
     Settings, ShardId, Slot, Tuning, UnixTime,
@@ -116,6 +117,15 @@ pub enum TransferRequest {
     Feed(Slot),
     /// The oldest blocks of the feed that come after this slot, as a `Part`. It is `Gone` if there are none.
     FeedAfter(Slot),
+    /// The next piece of a block that is too long for one `Part`.
+    FeedOn {
+        /// The slot that the block follows.
+        after: Slot,
+        /// How much of it the caller has.
+        offset: u64,
+    },
+    /// Which entries the feed has, once the source knows this epoch.
+    FeedRanges(Epoch),
 }
 
 /// What a backup asks of a member.
@@ -162,6 +172,8 @@ pub enum TransferReply {
     HashKey(HashKey),
     /// The cluster's settings, for a backup.
     Settings(Settings),
+    /// Which entries the feed has.
+    FeedRanges(Ranges),
 }
 
 /// A range of a source's log, and where that log stood when it was read.

@@ -42,7 +42,7 @@ pub use io::{
 };
 pub use membership::peers::Heard;
 pub use membership::{keep, plan, recover, trim};
-pub use node::Node;
+pub use node::{FeedService, Node};
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::sequencer::{Batch, Reply};
 pub use status::{CheckpointStatus, Counters, Holdup, Progress, Stage, State, Status};

@@ -83,6 +83,10 @@ pub struct Status {
     pub checkpoint: Option<CheckpointStatus>,
     /// Whether its feed lacks changes that it has space for, with older ones before them.
     pub feed_has_gap: bool,
+    /// Whether it is a member that lacks changes which another replica has, or may have. Its shard is then short of a copy.
+    pub feed_is_short: bool,
+    /// Whether it has lost its place, and keeps its folder because the members lack some of its feed.
+    pub keeps_feed_for_members: bool,
     /// Its accounts and idempotency table.
     pub ledger: Option<ledger::Stats>,
     /// Totals since the process started.

@@ -256,12 +256,9 @@ impl Driver {
                 responder.respond(());
             }
             Input::Encryptor(peer, encryptor) => self.outside.datagrams.set_encryptor(peer, *encryptor),
-            Input::Frontier(shard, needed, responder) => {
+            Input::Frontier(shard, call, responder) => {
                 let store = self.replica_of(shard).and_then(|member| self.members().store(member).cloned());
-                responder.respond(store.map(|store| {
-                    self.replica().want_entry(needed);
-                    (store, self.replica().frontier())
-                }));
+                responder.respond(store.map(|store| (store, self.replica().handle_reader(call))));
             }
             Input::Barrier(shard, responder) if self.replica_of(shard).is_none() => responder.respond(None),
             Input::Barrier(_, responder) => {

@@ -4,7 +4,9 @@
 use std::collections::VecDeque;
 
 use net::{Server, Terms};
-use types::feed::{Call, Reply};
+use protocol::FeedService;
+use storage::{FileDisk, Store};
+use types::feed::{Call, Frontier, Reply};
 use types::{Answer, Class, ShardId, Slot, Ticket};
 
 use crate::inbox::{Inbox, Input, Responder};
@@ -14,10 +16,14 @@ const MAX_CONNECTIONS: usize = 32;
 
 pub(crate) fn add_to(server: Server, inbox: Inbox) -> Server {
     server.also(Terms::FEED, MAX_CONNECTIONS, move |_, (shard, call): (ShardId, Call)| {
-        let needed = if let Call::Read { needed, .. } = call { needed } else { Slot(0) };
-        let found = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(shard, needed, responder))?;
-        let Some((store, frontier)) = found else { return Some(Reply::NoReplica) };
+        let found = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(shard, call, responder))?;
+        let Some((store, service)) = found else { return Some(Reply::NoReplica) };
         let Some(store) = store.get() else { return Some(Reply::NotServing) };
+        let frontier = match service {
+            FeedService::Member(frontier) => Some(frontier),
+            FeedService::NotNow => None,
+            FeedService::Displaced(frontier) => return Some(blocks_of_displaced(store, call, frontier)),
+        };
         if call == Call::Lineage && store.has_feed() {
             let lineage = inbox.ask(Terms::FEED.timeout, |responder| Input::Lineage(shard, responder))?;
             return Some(lineage.map_or(Reply::NotServing, Reply::Lineage));
@@ -31,6 +37,15 @@ pub(crate) fn add_to(server: Server, inbox: Inbox) -> Server {
             Reply::NotServing
         }))
     })
+}
+
+/// A replica that has lost its place gives the blocks that it has, and for all else sends the reader to the members.
+fn blocks_of_displaced(store: &Store<FileDisk>, call: Call, frontier: Frontier) -> Reply {
+    let is_read = matches!(call, Call::Read { .. } | Call::ReadOn { .. });
+    match is_read.then(|| store.answer_reader(call, Some(frontier))) {
+        Some(Ok(Reply::Page(page))) if !page.blocks.is_empty() => Reply::Page(page),
+        _ => Reply::NoReplica,
+    }
 }
 
 /// The readers whose barriers are on their way through the log, and any operator whose command is.

@@ -7,11 +7,11 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use net::Wakeup;
 use protocol::recover::{Consent, Testimonies};
-use protocol::{BackupReadRequest, CallId, DrainBlocker, PeerRequest, TransferReply};
+use protocol::{BackupReadRequest, CallId, DrainBlocker, FeedService, PeerRequest, TransferReply};
 use storage::Done;
 use tls::{Decryptor, Encryptor};
 use types::fault_injection::Faults;
-use types::feed::Frontier;
+use types::feed::Call;
 use types::{ArbiterReply, Budgets, Configuration, Grid, NodeId, ShardId, Slot};
 
 use crate::NodeError;
@@ -48,9 +48,9 @@ pub(crate) enum Input {
     Decryptor(NodeId, Box<Decryptor>, Responder<()>),
     /// The key for frames to a peer from now on.
     Encryptor(NodeId, Box<Encryptor>),
-    /// Where the replica stands, for a reader of the feed that needs an entry at or after this slot (Rule 15).
+    /// What the replica may do for this call of a reader of the feed, which may need a new entry (Rule 15).
     /// It is answered with `None` if this process has no replica of the shard.
-    Frontier(ShardId, Slot, Responder<Option<(SharedStore, Option<Frontier>)>>),
+    Frontier(ShardId, Call, Responder<Option<(SharedStore, FeedService)>>),
     /// The slot of a read that is put through the log for such a reader, or `None` if that is not decided.
     Barrier(ShardId, Responder<Option<Slot>>),
     /// A reader of the feed asks which history the shard has.

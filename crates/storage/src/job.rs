@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledger::{Part, PartKey, Trail};
-use types::feed::Scrubbed;
-use types::{Configuration, Entry, Epoch, Slot};
+use types::feed::{Ranges, Scrubbed};
+use types::{Configuration, Ended, Entry, Epoch, Slot};
 
 use crate::{Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
 
@@ -84,7 +84,7 @@ pub enum Job {
     AppendFeed(Vec<Trail>),
     /// Check the feed's newest file that has entries up to this slot for corruption. `RepairFeed` tells what it found.
     ScrubFeed(Slot),
-    /// Replace the feed's damaged files, fill part of a gap, and look for the next older one.
+    /// Replace the feed's damaged files, fill part of a gap, and say what the files then have.
     RepairFeed {
         /// The last entry that the gap lacks.
         gap: Slot,
@@ -111,6 +111,22 @@ pub enum Job {
         reader: u64,
         /// The last entry that it has.
         after: Slot,
+    },
+    /// Read the next piece of a block that is too long for one message.
+    ReadFeedOn {
+        /// Comes back with the result.
+        reader: u64,
+        /// The slot that the block follows.
+        after: Slot,
+        /// How much of it the other replica has.
+        offset: u64,
+    },
+    /// Say which entries the feed has. It needs no recovered folder.
+    ListFeed {
+        /// Comes back with the result.
+        reader: u64,
+        /// The newest configuration's. Blocks that lie past those cuts are set aside first.
+        ended: Vec<Ended>,
     },
 }
 
@@ -199,7 +215,14 @@ pub enum Done {
         /// The last entry that the feed now has.
         end: Slot,
     },
-    /// Of `ReadFeed` and `ReadFeedAfter`.
+    /// Of `ListFeed`.
+    FeedListed {
+        /// As in the job.
+        reader: u64,
+        /// What the files have.
+        ranges: Ranges,
+    },
+    /// Of `ReadFeed`, `ReadFeedAfter` and `ReadFeedOn`.
     FeedRead {
         /// As in the job.
         reader: u64,

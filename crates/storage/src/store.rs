@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledger::Memory;
-use types::feed::{Call, Frontier, Reply};
+use types::feed::{Call, Frontier, Ranges, Reply};
 use types::planted::Bug;
 use types::{Configuration, Digest, Requests, Settings, Slot, Tuning};
 
@@ -22,8 +22,8 @@ use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
 use crate::recovery::{self, LedgerTerms, Replayed};
 use crate::{
-    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered, Recovery, StoreError,
-    Stretch,
+    Access, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId, Recovered, Recovery,
+    StoreError, Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -179,6 +179,14 @@ impl<D: Disk> Store<D> {
                 let read = self.feed.as_ref().map(|feed| feed.read_segment_after(folder, after));
                 Done::FeedRead { reader, blocks: read.transpose()?.flatten() }
             }
+            Job::ReadFeedOn { reader, after, offset } => {
+                let read = self.feed.as_ref().map(|feed| feed.read_piece(folder, after, offset));
+                Done::FeedRead { reader, blocks: read.transpose()?.flatten() }
+            }
+            Job::ListFeed { reader, ended } => {
+                let listed = self.feed.as_ref().map(|feed| feed.list(folder, &ended)).transpose()?;
+                Done::FeedListed { reader, ranges: listed.unwrap_or_else(Ranges::without_space) }
+            }
             Job::ScrubManifest => {
                 Done::ManifestScrubbed { intact: matches!(survive(Manifest::read(folder))?, Ok(Some(_))) }
             }
@@ -329,7 +337,7 @@ impl<D: Disk> Store<D> {
         let mut ledger =
             recovery::load(&self.folder, &self.parts, &self.terms, configuration.hash_key, &checkpoint)?;
         if let Some(feed) = &self.feed {
-            feed.begin(&self.folder, ledger.applied().slot)?;
+            feed.begin(&self.folder, ledger.applied().slot, &configuration.ended)?;
             ledger.leave_trails();
         }
         let mut fed = Ok(());

@@ -253,6 +253,12 @@ pub enum Bug {
     RetiredNeverCopies,
     /// A retired replica changes over to a copied checkpoint before it has the feed that this skips.
     CopierSkipsFeed,
+    /// A retired replica asks for ever for a part of the feed that its source lacks.
+    CopierWaitsForLostFeed,
+    /// A displaced replica erases its feed without a look at what the members have.
+    EraseLastFeed,
+    /// The feed keeps the blocks of entries that an accepted loss gave up.
+    FeedKeepsWhatWasGivenUp,
     /// The last entries of an idle log have no batch behind them.
     NoEndMark,
     /// The scrub answers a log's file that is missing or has lost its label only with a checkpoint.

@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 
 use tls::Credentials;
 use types::feed::{Call, Reply};
-pub use types::feed::{Change, FeedPosition, Reach};
+pub use types::feed::{Change, FeedPosition, Ranges, Reach};
 use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
 pub use self::history::Followed;
@@ -217,6 +217,12 @@ impl Sources {
         };
         let Ok(reaches) = self.of_each_shard(of_shard);
         reaches.into_iter().flatten().collect()
+    }
+
+    /// Exactly which entries of `shard` the feed of `node` has.
+    pub fn ranges(&self, shard: ShardId, node: NodeId) -> Result<Ranges, Refusal> {
+        let open = |reply| if let Reply::Ranges(ranges) = reply { Ok(ranges) } else { Err(UNFITTING) };
+        Replicas::new(self, shard).ask_replica(node, Call::Ranges, open)
     }
 
     /// Has `node` read every file of its feed of `shard` from its disk, at about `bytes_per_s`. Whatever is damaged then shows in

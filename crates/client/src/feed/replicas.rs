@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use net::{Link, NetError, Terms};
 use tls::Identity;
-use types::feed::{Call, Reply};
+use types::feed::{Block, Call, Page, Reply};
 use types::{Malformed, NodeId, ShardId, Slot};
 
-use super::{FeedError, Sources};
+use super::{FeedError, Sources, UNFITTING};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 /// A failover is over sooner. Until then the other processes are not asked, as each that is down costs a timeout.
@@ -166,12 +166,32 @@ impl Replicas {
 
 impl Source {
     fn ask<T>(&mut self, call: Call, open: impl FnOnce(Reply) -> Result<T, Malformed>) -> Result<T, Refusal> {
+        let reply = match self.call(call)? {
+            Reply::Page(page) if Block::unfinished(&page.blocks).is_some() => self.finish_block(page)?,
+            reply => reply,
+        };
+        open(reply).map_err(Refusal::Malformed)
+    }
+
+    /// Fetches the other pieces of a block that is too long for one page.
+    fn finish_block(&mut self, first: Page) -> Result<Reply, Refusal> {
+        let mut block = Vec::from(first.blocks);
+        while let Some(after) = Block::unfinished(&block) {
+            match self.call(Call::ReadOn { after, offset: block.len() as u64 })? {
+                Reply::Page(next) if !next.blocks.is_empty() => block.extend_from_slice(&next.blocks),
+                _ => return Err(Refusal::Malformed(UNFITTING)),
+            }
+        }
+        Ok(Reply::Page(Page { blocks: block.into() }))
+    }
+
+    fn call(&mut self, call: Call) -> Result<Reply, Refusal> {
         match self.link.call(&(self.shard, call)).map_err(Refusal::Unreachable)? {
             Reply::NotServing => Err(Refusal::NotServing),
             Reply::NoReplica => Err(Refusal::NoReplica),
             Reply::Off => Err(Refusal::Off),
             Reply::Gone(oldest) => Err(Refusal::Gone(oldest)),
-            reply => open(reply).map_err(Refusal::Malformed),
+            reply => Ok(reply),
         }
     }
 }

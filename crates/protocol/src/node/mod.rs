@@ -2,6 +2,7 @@
 
 mod alarms;
 mod drain;
+mod feed;
 mod frames;
 mod holdups;
 mod membership;
@@ -26,6 +27,7 @@ use types::{
 
 use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
 use crate::context::Context;
+use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Peers;
@@ -43,6 +45,7 @@ use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
+pub use feed::FeedService;
 use holdups::Holdups;
 use routers::RouterPeer;
 use standby::Leaving;
@@ -120,6 +123,8 @@ pub struct Node {
     reconfiguration: Reconfiguration,
     source: Source,
     backup_source: BackupSource,
+    /// How far a displaced replica is from giving up its feed.
+    handover: Handover,
     /// What it tells the others, as of the last `advance`.
     report: Report,
     /// Whether it is a member of an epoch that has enough replicas to answer.
@@ -186,6 +191,7 @@ impl Node {
             reconfiguration: Reconfiguration::default(),
             source: Source::default(),
             backup_source: BackupSource::default(),
+            handover: Handover::default(),
             report: Report::default(),
             takes_requests: false,
             has_diverged: false,
@@ -254,6 +260,7 @@ impl Node {
                 }
                 Source::handle_part_read(cx, CallId(reader), bytes);
             }
+            (Done::FeedListed { reader, ranges }, _) => self.handle_feed_listed(reader, ranges),
             (Done::FeedRead { reader, blocks }, _) => Source::handle_part_read(cx, CallId(reader), blocks),
             (done, ShardState::Loaded(LocalCopy::Replica(replica), _)) => replica.handle_disk(cx, done),
             (done, ShardState::Loaded(LocalCopy::Witness(witness), _)) => {

@@ -5,7 +5,6 @@ use types::planted::Bug;
 use types::{Configuration, Epoch, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
-use crate::feed::Feed;
 use crate::membership::failure_detector::Evidence;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, Standing};
@@ -235,7 +234,9 @@ impl Node {
             log_fullness: log.map_or(0.0, |log| log.file.fullness()),
             throttle: self.report.throttle,
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
-            feed_has_gap: replica.and_then(|replica| replica.feed.as_ref()).is_some_and(Feed::has_gap),
+            feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
+            feed_is_short: self.is_short_of_feed(),
+            keeps_feed_for_members: self.is_displaced() && self.handover.is_needed(),
             ledger: replica.map(|replica| replica.ledger.stats()),
             counters: crate::Counters {
                 id_refusals: replica.map_or(0, |it| it.ledger.id_refusals()),

@@ -5,7 +5,6 @@ use types::{NodeId, ReplicaId, ReplicaSet};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
-use crate::ordering::replica::Replica;
 use crate::recovery::join::{Rebuild, Sources};
 use crate::transport::datagram::{Report, Standing};
 use crate::{Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply};
@@ -15,10 +14,12 @@ impl Node {
     pub fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: PeerRequest) {
         self.observe(now);
         let is_its_name = self.cx.grid().replica_id(from, self.shard()) == Some(request.from.as_replica());
+        let is_known = is_its_name && self.cx.known().contains(request.from);
+        if let Some(job) = self.job_for_feed(call, &request.request).filter(|_| is_known) {
+            return self.cx.run(job);
+        }
         match (&self.shard_state, &self.configuration) {
-            (ShardState::Loaded(copy, _), Some(configuration))
-                if is_its_name && self.cx.known().contains(request.from) =>
-            {
+            (ShardState::Loaded(copy, _), Some(configuration)) if is_known => {
                 self.source.handle_call(
                     &mut self.cx,
                     (copy, configuration),
@@ -48,9 +49,7 @@ impl Node {
     /// Takes the reply to an [`Action::Call`], or `None` if the call failed.
     pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<TransferReply>) {
         self.observe(now);
-        if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {
-            feed.handle_reply(&mut self.cx, call, reply.as_ref());
-        }
+        self.handle_reply_for_feed(call, reply.as_ref());
         match &mut self.shard_state {
             ShardState::Empty(rebuild) => rebuild.handle_reply(&mut self.cx, call, reply),
             ShardState::Loaded(_, Role::Joiner(catch_up)) => catch_up.handle_reply(&self.cx, call, reply),
@@ -183,23 +182,9 @@ impl Node {
         })
     }
 
-    fn shard_peers_such_that(&self, test: impl Fn(&Report) -> bool) -> ReplicaSet {
+    pub(super) fn shard_peers_such_that(&self, test: impl Fn(&Report) -> bool) -> ReplicaSet {
         let me = self.cx.me();
         self.peers
             .such_that(self.cx.known(), self.epoch(), |report| report.hears.contains(me) && test(report))
-    }
-
-    /// Once a slot: writes and scrubs the feed, and fills its gaps from other members.
-    pub(super) fn maintain_feed(&mut self) {
-        let sources = if self.report.standing == Standing::Open {
-            self.member_sources().replicas()
-        } else {
-            ReplicaSet::EMPTY
-        };
-        if let Some(Replica { feed: Some(feed), ledger, .. }) = self.shard_state.replica_mut() {
-            feed.write(&mut self.cx, ledger);
-            feed.scrub(&mut self.cx);
-            feed.repair(&mut self.cx, sources);
-        }
     }
 }

@@ -147,7 +147,7 @@ impl Replica {
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
         match (done, &mut self.feed) {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
-            (Done::FeedRepaired(retransmit), Some(feed)) => feed.handle_repaired(cx, retransmit),
+            (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
             (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
             (Done::Synced(synced), _) => self.log.handle_synced(cx, synced),
             (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),

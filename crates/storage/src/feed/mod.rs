@@ -6,7 +6,9 @@
 //! Blocks are the same on every replica and never change. So the files are kept when the rest of a folder is given
 //! up, and a gap, which a copied checkpoint or corruption leaves, is filled with another replica's segments. For the same reason
 //! they may run ahead of the log, when a replica has extended them for a checkpoint that it then did not take.
+//! Only an accepted loss can make a block untrue, and [`history`] deals with that.
 
+mod history;
 mod reading;
 mod repair;
 mod segment;
@@ -16,11 +18,11 @@ use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use ledger::Trail;
-use types::Slot;
 use types::feed::Block;
+use types::{Ended, Epoch, Slot};
 
 pub use self::repair::FeedRepair;
-use self::segment::{Mark, Segment, read_window, sound_runs};
+use self::segment::{Mark, Segment, read_sound_pages, sound_runs};
 use self::segment_set::SegmentSet;
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, Folder, NamedFile, REQUEST_BYTES};
@@ -29,7 +31,7 @@ use crate::{Access, Disk, DiskFile, StoreError};
 /// The oldest segment goes as a whole, so there are at least this many.
 const LEAST_SEGMENTS: u64 = 16;
 /// A segment travels between replicas as one message.
-const MOST_SEGMENT_BYTES: u64 = 16 << 20;
+const MOST_SEGMENT_BYTES: u64 = Block::PIECE_BYTES as u64;
 /// More than this is never left to one sync, which the log's syncs would have to wait for.
 const MOST_UNSYNCED_BYTES: u64 = REQUEST_BYTES as u64;
 
@@ -40,44 +42,55 @@ struct Tip<F> {
     /// Blocks that `segment` counts through, and that are yet to be written.
     pending: Vec<u8>,
     synced: u64,
+    /// False if a part of the file could not be read. A write there might fail at every start, so it takes no more blocks.
+    is_readable: bool,
 }
 
 pub(crate) struct Feed<D: Disk> {
     budget: u64,
     /// The only lock that readers take. Nobody holds it while reading or writing a file's contents.
     segment_set: Mutex<SegmentSet>,
-    /// Taken first by whoever needs both.
+    /// Taken before that by whoever needs both.
     tip: Mutex<Option<Tip<D::File>>>,
+    /// Taken first of all, by whoever stores or replaces closed segments. It has the last ended epoch by whose cut the
+    /// files have been checked.
+    mending: Mutex<Option<Epoch>>,
 }
 
 impl<D: Disk> Feed<D> {
     /// Finds the segments in `folder`, which may take `budget` bytes.
     pub fn open(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
-        let mut segment_set = SegmentSet::default();
+        let (mut segment_set, mut tip) = (SegmentSet::default(), None);
         for named in folder.list(FEED)?.iter().filter_map(|name| Segment::named(name)) {
             match survive(Self::examine(folder, named))? {
-                Ok(segment) => segment_set.insert(segment),
+                Ok(found) => {
+                    segment_set.insert(found.segment);
+                    tip = Some(found).filter(|it| it.segment.is_open).or(tip);
+                }
                 Err(_) => folder.remove(&named.name())?,
             }
         }
-        let tip = match segment_set.open().last() {
-            Some(segment) => survive(folder.open(&segment.name(), Access::Buffered))?
-                .map(|file| Tip { file, segment, pending: Vec::new(), synced: 0 })
-                .ok(),
-            None => None,
-        };
-        Ok(Self { budget, segment_set: Mutex::new(segment_set), tip: Mutex::new(tip) })
+        Ok(Self {
+            budget,
+            segment_set: Mutex::new(segment_set),
+            tip: Mutex::new(tip),
+            mending: Mutex::default(),
+        })
     }
 
-    fn examine(folder: &Folder<D>, named: Segment) -> Result<Segment, ReadError> {
+    fn examine(folder: &Folder<D>, named: Segment) -> Result<Tip<D::File>, ReadError> {
         let file = folder.open(&named.name(), Access::Buffered)?;
         let bytes = file.bytes()?;
         if !named.is_open {
-            return Ok(Segment { filled: bytes, bytes, ..named });
+            return Ok(Tip::new(file, Segment { filled: bytes, bytes, ..named }));
         }
+        // After a failed sync, the page cache shows blocks that the disk never got, and no later sync writes them.
+        file.sync()?;
+        let (mut contents, is_readable) = read_sound_pages(&file, bytes)?;
         let mut end = Mark { slot: named.after, offset: 0 };
-        end.pass(&mut read_window(&file, 0..bytes, bytes)?, Slot::NEVER);
-        Ok(Segment { through: end.slot, filled: end.offset, bytes, ..named })
+        end.pass(&mut contents, Slot::NEVER);
+        let segment = Segment { through: end.slot, filled: end.offset, bytes, ..named };
+        Ok(Tip { is_readable, ..Tip::new(file, segment) })
     }
 
     fn segment_set(&self) -> MutexGuard<'_, SegmentSet> {
@@ -88,19 +101,26 @@ impl<D: Disk> Feed<D> {
         (self.budget / LEAST_SEGMENTS).min(MOST_SEGMENT_BYTES)
     }
 
-    /// Takes note that the ledger starts at `slot`, so that whatever is missing before it shows as a gap.
-    pub fn begin(&self, folder: &Folder<D>, slot: Slot) -> Result<(), StoreError> {
-        let mut tip = self.tip.lock().unwrap();
+    /// Takes note that the ledger starts at `slot`, so that whatever is missing before it shows as a gap. Its epochs have `ended` so.
+    pub fn begin(&self, folder: &Folder<D>, slot: Slot, ended: &[Ended]) -> Result<(), StoreError> {
+        let _mending = self.mending.lock().unwrap();
         // A segment is synced before the next is opened, and before a checkpoint is published.
-        self.salvage_open_segments(folder, tip.as_ref().map_or(slot, |tip| tip.segment.after.max(slot)))?;
-        if tip.as_ref().is_none_or(|tip| tip.segment.through < slot) {
-            *tip = Some(self.roll(folder, tip.take(), slot, 0)?);
+        let durable = self.tip.lock().unwrap().as_ref().map_or(slot, |tip| tip.segment.after.max(slot));
+        self.salvage_open_segments(folder, durable)?;
+        self.segment_set().vouched = Slot(0);
+        self.set_aside_given_up(folder, ended)?;
+        let (mut tip, end) = (self.tip.lock().unwrap(), self.segment_set().end().max(slot));
+        if tip.as_ref().is_none_or(|tip| tip.segment.through < end) {
+            *tip = Some(self.roll(folder, tip.take(), end, 0)?);
         }
+        self.segment_set().vouched = slot;
         Ok(())
     }
 
     /// Adds the entries that it does not have yet.
     pub fn append(&self, folder: &Folder<D>, trails: &[Trail]) -> Result<(), StoreError> {
+        let Some(last) = trails.last() else { return Ok(()) };
+        self.reconcile(folder, trails)?;
         self.grow(|mut tip| {
             let mut block = Vec::new();
             for trail in trails {
@@ -111,8 +131,9 @@ impl<D: Disk> Feed<D> {
                 }
             }
             Ok(tip)
-        })
-        .map(drop)
+        })?;
+        self.segment_set().vouched = last.slot();
+        Ok(())
     }
 
     /// Adds the sound blocks in another replica's `contents` that it does not have yet, up to the entry of slot `through`.
@@ -153,7 +174,7 @@ impl<D: Disk> Feed<D> {
         block: &[u8],
     ) -> Result<Tip<D::File>, StoreError> {
         let end = tip.segment.filled + (tip.pending.len() + block.len()) as u64;
-        if after != tip.segment.through || end > tip.segment.bytes {
+        if after != tip.segment.through || end > tip.segment.bytes || !tip.is_readable {
             tip = self.roll(folder, Some(tip), after, block.len() as u64)?;
         }
         tip.pending.extend_from_slice(block);
@@ -191,7 +212,7 @@ impl<D: Disk> Feed<D> {
         // Recovery goes on from the newest segment, so a power cut must not keep that and lose one before it.
         folder.sync_directory(FEED)?;
         self.segment_set().insert(segment);
-        Ok(Tip { file, segment, pending: Vec::new(), synced: 0 })
+        Ok(Tip::new(file, segment))
     }
 
     /// Names a segment as ending for good, or removes it if it is empty.
@@ -219,6 +240,7 @@ impl<D: Disk> Feed<D> {
                 return Ok(());
             };
             segment_set.remove(&oldest);
+            segment_set.removed_through = segment_set.removed_through.max(oldest.through);
             drop(segment_set);
             folder.remove(&oldest.name())?;
         }
@@ -226,6 +248,10 @@ impl<D: Disk> Feed<D> {
 }
 
 impl<F: DiskFile> Tip<F> {
+    fn new(file: NamedFile<F>, segment: Segment) -> Self {
+        Self { file, segment, pending: Vec::new(), synced: 0, is_readable: true }
+    }
+
     fn write(&mut self) -> Result<(), StoreError> {
         if !self.pending.is_empty() {
             self.file.write_at(self.segment.filled, &self.pending)?;

@@ -5,8 +5,8 @@
 //! still have the whole feed between them, and what is left is an ordinary gap for another replica to fill.
 
 use bytes::Bytes;
-use types::Slot;
-use types::feed::Scrubbed;
+use types::feed::{Ranges, Scrubbed};
+use types::{Ended, Slot};
 
 use super::Feed;
 use super::segment::{Segment, read_from_disk, sound_runs};
@@ -18,8 +18,8 @@ use crate::{Access, Disk, StoreError};
 /// What one step of repairing the feed found.
 #[derive(Debug)]
 pub struct FeedRepair {
-    /// The last entry that the next older gap lacks, unless there is none that the budget has space for.
-    pub next_gap: Option<Slot>,
+    /// What the files now have.
+    pub ranges: Ranges,
     /// What was wrong with each damaged file that it replaced.
     pub damage: Vec<String>,
     /// Whether the feed still lacks entries that it has space for, with older ones before them.
@@ -57,26 +57,57 @@ impl<D: Disk> Feed<D> {
     /// Replaces the damaged files, and stores what another replica's `blocks` have of the gap that ends with the
     /// entry of slot `gap`.
     pub fn repair(&self, folder: &Folder<D>, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError> {
-        let noted: Vec<Slot> = self.segment_set().damage.keys().copied().collect();
-        let mut damage = Vec::new();
-        for after in noted {
-            self.salvage(folder, after)?;
-            damage.extend(self.segment_set().damage.remove(&after));
+        let _mending = self.mending.lock().unwrap();
+        self.salvage_all(folder)?;
+        if let Some((_, blocks)) = sound_runs(&blocks, Slot(0), gap).pop().filter(|(it, _)| it.through == gap)
+        {
+            self.set_aside_passed_over(folder, gap, &blocks)?;
+            if let Some((segment, blocks)) = sound_runs(&blocks, self.end_before(gap), gap).pop() {
+                self.store_within_budget(folder, segment, &blocks)?;
+            }
         }
-        let before_gap =
-            self.segment_set().with_entries().map(|it| it.through).filter(|&end| end < gap).max();
-        let fetched = sound_runs(&blocks, before_gap.unwrap_or_default(), gap).pop();
-        if let Some((segment, blocks)) = fetched.filter(|(segment, _)| segment.through == gap) {
-            self.store(folder, segment, &blocks)?;
-            let tip = self.tip.lock().unwrap();
-            self.make_space(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))?;
+        let (ranges, mut segment_set) = (self.ranges(), self.segment_set());
+        let damage = std::mem::take(&mut segment_set.salvaged);
+        Ok(FeedRepair { ranges, damage, has_gap: segment_set.has_gap(self.budget) })
+    }
+
+    /// What another replica may count on or fetch, without what is damaged or was given up when the epochs `ended`.
+    pub fn list(&self, folder: &Folder<D>, ended: &[Ended]) -> Result<Ranges, StoreError> {
+        let (mut checked, last) = (self.mending.lock().unwrap(), ended.last().map(|it| it.epoch));
+        if std::mem::replace(&mut *checked, last) != last {
+            self.set_aside_given_up(folder, ended)?;
         }
-        // A gap ends where a run begins. What lies before the oldest run is wanted only while there is space for it.
+        self.salvage_all(folder)?;
+        Ok(self.ranges())
+    }
+
+    pub(super) fn ranges(&self) -> Ranges {
         let segment_set = self.segment_set();
         let is_full = segment_set.bytes() + self.segment_bytes() > self.budget;
-        let next_gap =
-            segment_set.runs().skip(is_full.into()).filter(|&end| end > Slot(0) && end < gap).last();
-        Ok(FeedRepair { next_gap, damage, has_gap: segment_set.has_gap(self.budget) })
+        let oldest = segment_set.oldest().filter(|_| is_full).map_or(Slot(0), |oldest| oldest.after);
+        let (runs, is_damaged) = (segment_set.runs(), !segment_set.damage.is_empty());
+        Ranges { runs, dropped_through: oldest.max(segment_set.removed_through), is_damaged }
+    }
+
+    /// The last entry of the newest segment that ends before `slot`.
+    pub(super) fn end_before(&self, slot: Slot) -> Slot {
+        self.segment_set()
+            .with_entries()
+            .map(|it| it.through)
+            .filter(|&end| end < slot)
+            .max()
+            .unwrap_or_default()
+    }
+
+    fn salvage_all(&self, folder: &Folder<D>) -> Result<(), StoreError> {
+        let noted: Vec<Slot> = self.segment_set().damage.keys().copied().collect();
+        for after in noted {
+            self.salvage(folder, after)?;
+            let mut segment_set = self.segment_set();
+            let reason = segment_set.damage.remove(&after);
+            segment_set.salvaged.extend(reason);
+        }
+        Ok(())
     }
 
     /// Replaces each damaged segment that begins `after` this slot with files of its sound blocks.
@@ -117,8 +148,25 @@ impl<D: Disk> Feed<D> {
         Ok(())
     }
 
+    /// Durably adds a closed segment, and removes the oldest if they are then too many.
+    pub(super) fn store_within_budget(
+        &self,
+        folder: &Folder<D>,
+        segment: Segment,
+        blocks: &[u8],
+    ) -> Result<(), StoreError> {
+        self.store(folder, segment, blocks)?;
+        let tip = self.tip.lock().unwrap();
+        self.make_space(folder, 0, tip.as_ref().map(|tip| tip.segment.name()))
+    }
+
     /// Durably adds a closed segment.
-    fn store(&self, folder: &Folder<D>, segment: Segment, blocks: &[u8]) -> Result<(), StoreError> {
+    pub(super) fn store(
+        &self,
+        folder: &Folder<D>,
+        segment: Segment,
+        blocks: &[u8],
+    ) -> Result<(), StoreError> {
         let temporary = format!("{SCRATCH}/{FEED}");
         folder.remove(&temporary)?;
         folder.create(&temporary, segment.bytes, Access::Buffered)?.write_whole(blocks)?;

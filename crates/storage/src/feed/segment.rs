@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use types::Slot;
-use types::feed::Block;
+use types::feed::{Block, BlockHeader};
 
+use crate::buffer::PAGE;
 use crate::error::{ReadError, survive};
 use crate::folder::{FEED, NamedFile, REQUEST_BYTES};
 use crate::{DiskFile, StoreError};
@@ -47,6 +48,11 @@ impl Segment {
         let mut end = Mark { slot: self.after, offset: 0 };
         end.pass(&mut contents.clone(), self.through);
         end.slot == self.through
+    }
+
+    /// Whether it is one block that is too long for a message.
+    pub fn is_in_pieces(&self) -> bool {
+        self.filled > Block::PIECE_BYTES as u64
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,14 +105,34 @@ pub(super) fn read_window<F: DiskFile>(
 
 /// Reads up to `most_bytes` of a file from the disk itself. What cannot be read comes as zeros, or not at all.
 pub(super) fn read_from_disk<F: DiskFile>(file: &NamedFile<F>, most_bytes: u64) -> Result<Bytes, StoreError> {
-    let length = survive(file.drop_cached_pages().and_then(|()| file.bytes()))?.unwrap_or(0);
-    let mut contents = vec![0; length.min(most_bytes) as usize];
+    Ok(read_sound_pages(file, most_bytes)?.0)
+}
+
+/// The same, and whether every read succeeded.
+pub(super) fn read_sound_pages<F: DiskFile>(
+    file: &NamedFile<F>,
+    most_bytes: u64,
+) -> Result<(Bytes, bool), StoreError> {
+    let length = survive(file.drop_cached_pages().and_then(|()| file.bytes()))?;
+    let mut is_readable = length.is_ok();
+    let mut contents = vec![0; length.unwrap_or(0).min(most_bytes) as usize];
     for (request, offset) in contents.chunks_mut(REQUEST_BYTES).zip((0..).step_by(REQUEST_BYTES)) {
-        if survive(file.read_at(offset, request))?.is_err() {
-            request.fill(0);
+        if survive(file.read_at(offset, request))?.is_ok() {
+            continue;
+        }
+        is_readable = false;
+        for (page, offset) in request.chunks_mut(PAGE).zip((offset..).step_by(PAGE)) {
+            if survive(file.read_at(offset, page))?.is_err() {
+                page.fill(0);
+            }
         }
     }
-    Ok(contents.into())
+    Ok((contents.into(), is_readable))
+}
+
+/// The headers of the sound blocks at the start of `blocks`.
+pub(super) fn headers(mut blocks: Bytes) -> impl Iterator<Item = BlockHeader> {
+    std::iter::from_fn(move || Some(Block::take(&mut blocks).ok()?.head))
 }
 
 /// Each unbroken run of sound blocks in `contents`, of the entries `after` one slot and `through` another, as a closed

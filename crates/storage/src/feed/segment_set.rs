@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use types::Slot;
+use types::feed::Run;
 
 use super::segment::{Mark, Segment};
 
@@ -18,6 +19,12 @@ pub(super) struct SegmentSet {
     bookmarks: VecDeque<(Slot, Mark)>,
     /// The damage that awaits repair, by the `after` of its segment. That outlasts the renaming of an open one.
     pub damage: BTreeMap<Slot, String>,
+    /// The damage that has been repaired, and is yet to be reported.
+    pub salvaged: Vec<String>,
+    /// The last entry of any segment that was removed to make space.
+    pub removed_through: Slot,
+    /// The blocks up to this slot are known to be the ledger's. Later ones may be of a history that was given up.
+    pub vouched: Slot,
 }
 
 impl SegmentSet {
@@ -47,20 +54,32 @@ impl SegmentSet {
         self.segments.values().rfind(|segment| segment.follows(slot)).copied()
     }
 
-    /// The slot after which each unbroken run of entries begins, oldest first.
-    pub fn runs(&self) -> impl Iterator<Item = Slot> {
-        let mut reached = None;
-        self.segments.values().filter_map(move |segment| {
-            let begins_run = reached < Some(segment.after);
-            reached = reached.max(Some(segment.through));
-            begins_run.then_some(segment.after)
-        })
+    /// Each unbroken run of entries, oldest first.
+    pub fn runs(&self) -> Vec<Run> {
+        let mut runs: Vec<Run> = Vec::new();
+        for &Segment { after, through, .. } in self.segments.values() {
+            match runs.last_mut().filter(|run| after <= run.through) {
+                Some(run) => run.through = run.through.max(through),
+                None => runs.push(Run { after, through }),
+            }
+        }
+        runs
+    }
+
+    /// Every segment, oldest first.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = Segment> {
+        self.segments.values().copied()
+    }
+
+    /// The last entry that any segment has or follows.
+    pub fn end(&self) -> Slot {
+        self.all().map(|segment| segment.through).max().unwrap_or_default()
     }
 
     /// The slot after which every entry is there, in files that are not known to be damaged.
     pub fn whole_after(&self) -> Option<Slot> {
         let damaged = self.segments.values().filter(|segment| self.damage.contains_key(&segment.after));
-        self.runs().last().max(damaged.map(|segment| segment.through).max())
+        self.runs().last().map(|run| run.after).max(damaged.map(|segment| segment.through).max())
     }
 
     /// The size of the files that lie before that.
@@ -96,6 +115,11 @@ impl SegmentSet {
             self.bookmarks.iter().filter(|(after, mark)| *after == segment.after && mark.slot <= slot);
         let nearest = marks.map(|&(_, mark)| mark).max_by_key(|mark| mark.slot);
         nearest.unwrap_or(Mark { slot: segment.after, offset: 0 })
+    }
+
+    /// Other blocks may come to lie where those were.
+    pub fn forget_bookmarks(&mut self) {
+        self.bookmarks.clear();
     }
 
     pub fn bookmark(&mut self, segment: &Segment, mark: Mark) {

@@ -115,12 +115,13 @@ fn repair(rig: &Rig, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError>
 
 /// One round of repair, as a node does it. Returns how many damaged files it replaced.
 fn repair_from(rig: &Rig, peer: &Rig) -> Result<usize, StoreError> {
-    let FeedRepair { mut next_gap, damage, .. } = repair(rig, Slot::NEVER, Bytes::new())?;
-    while let Some(gap) = next_gap {
+    let FeedRepair { mut ranges, damage, .. } = repair(rig, Slot::NEVER, Bytes::new())?;
+    let mut asked_for = Slot::NEVER;
+    while let Some(gap) = ranges.gaps().map(|gap| gap.through).filter(|&end| end < asked_for).last() {
         let Done::FeedRead { blocks, .. } = peer.store.run(Job::ReadFeed { reader: 0, gap })? else {
             panic!("it reads")
         };
-        next_gap = repair(rig, gap, blocks.unwrap_or_default())?.next_gap;
+        (ranges, asked_for) = (repair(rig, gap, blocks.unwrap_or_default())?.ranges, gap);
     }
     Ok(damage.len())
 }

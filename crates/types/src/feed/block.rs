@@ -156,6 +156,16 @@ pub struct Block {
 }
 
 impl Block {
+    /// The most of the feed that travels in one message. A longer block is alone in its file, and travels in such pieces.
+    pub const PIECE_BYTES: usize = 16 << 20;
+
+    /// If `bytes` are the first pieces of a longer block, the slot that it follows. This checks nothing.
+    pub fn unfinished(bytes: &[u8]) -> Option<Slot> {
+        let is_cut =
+            bytes.len().is_multiple_of(Self::PIECE_BYTES) && Self::claimed_bytes(bytes)? > bytes.len();
+        Some(Self::claimed_slots(bytes).filter(|_| is_cut)?.0)
+    }
+
     /// How long the block at the start of `bytes` says that it is.
     pub fn claimed_bytes(bytes: &[u8]) -> Option<usize> {
         Some(PREFIX_BYTES + Reader::new(bytes).u32().ok()? as usize)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Lineage, Slot, UnixTime};
+use super::Ranges;
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,12 +62,21 @@ pub enum Call {
     Scrub(Slot),
     /// Which history does your log have?
     Lineage,
+    /// Exactly which entries do you have?
+    Ranges,
+    /// Send the next piece of a block that is too long for one page.
+    ReadOn {
+        /// The slot that the block follows.
+        after: Slot,
+        /// How much of it the reader has.
+        offset: u64,
+    },
 }
 
 /// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// Whole blocks, in order. There may be none.
+    /// Whole blocks, in order, or [a piece](super::Block::PIECE_BYTES) of one. There may be none.
     pub blocks: Bytes,
 }
 
@@ -91,4 +101,6 @@ pub enum Reply {
     NoReplica,
     /// To [`Call::Lineage`].
     Lineage(Box<Lineage>),
+    /// To [`Call::Ranges`].
+    Ranges(Ranges),
 }

@@ -3,7 +3,9 @@
 mod block;
 mod call;
 mod change;
+mod ranges;
 
 pub use block::{Block, BlockHeader, BlockWriter};
 pub use call::{Call, Frontier, Page, Reach, Reply, Scrubbed};
 pub use change::{Change, FeedPosition};
+pub use ranges::{Ranges, Run};

@@ -6,12 +6,15 @@
 use anyhow::{Context, ensure};
 use client::feed::{Reach, Refusal, Sources};
 use config::Cluster;
+use server::admin;
 use tls::Role;
 use types::NodeSet;
 
 use super::wait::Timeout;
+use crate::cluster_file::names;
 use crate::feed_survey::FeedSurvey;
 use crate::output::one_sentence;
+use crate::survey::survey;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct OlderFeed {
@@ -51,6 +54,14 @@ impl OlderFeed {
                  nothing was changed, so run `clockwork wait` first, or add --lose-older-feed",
                 reach.oldest
             );
+            let short =
+                (staying_with(*node) & survey.answered()).filter(|other| !survey.covers(other, *node));
+            ensure!(
+                short.is_empty(),
+                "{name} has changes that are missing from the feed of {}; nothing was changed, so run `clockwork wait` \
+                 first, or add --lose-older-feed",
+                names(cluster, short)
+            );
         }
         Ok(())
     }
@@ -63,17 +74,33 @@ impl OlderFeed {
         let sources = match sources(cluster) {
             Ok(sources) => sources,
             Err(error) => {
-                eprintln!("warning: a new node may still lack the older feed: {}", one_sentence(&error));
-                return Ok(());
+                eprintln!(
+                    "warning: the feed is not read for damage, and a new node may still lack the older feed: {}",
+                    one_sentence(&error)
+                );
+                return timeout.until(|| expect_none_short(cluster));
             }
         };
         let mut scrubbed = NodeSet::EMPTY;
         timeout.until(|| {
             let survey = FeedSurvey::take(cluster, &sources, |_, node| !scrubbed.contains(node));
             scrubbed = survey.answered();
-            expect_whole(cluster, &survey)
+            expect_whole(cluster, &survey)?;
+            expect_none_short(cluster)
         })
     }
+}
+
+/// Only the members know of a replica that has lost its place, or is down, and has changes that they lack.
+fn expect_none_short(cluster: &Cluster) -> anyhow::Result<()> {
+    for (node, report) in survey(cluster.grid.with_disks(), |node| admin::process_status(cluster, node)) {
+        ensure!(
+            report?.status.is_none_or(|status| !status.feed_is_short),
+            "every node serves, but {} has yet to fetch a part of the feed; erase no disk yet",
+            cluster.grid.name(node)
+        );
+    }
+    Ok(())
 }
 
 fn expect_whole(cluster: &Cluster, survey: &FeedSurvey) -> anyhow::Result<()> {
@@ -100,6 +127,13 @@ fn expect_whole(cluster: &Cluster, survey: &FeedSurvey) -> anyhow::Result<()> {
                 other.oldest
             );
         }
+        let ahead =
+            (survey.replicas_with(*node) & survey.answered()).filter(|other| !survey.covers(*node, other));
+        ensure!(
+            ahead.is_empty(),
+            "every node serves, but {name} lacks changes that are in the feed of {}; erase no disk yet",
+            names(cluster, ahead)
+        );
     }
     Ok(())
 }

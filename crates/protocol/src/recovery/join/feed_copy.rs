@@ -7,81 +7,114 @@
 //! files, and no later attempt has to fetch them again.
 
 use storage::Job;
-use types::{Moment, ReplicaId, Slot};
+use types::feed::{Ranges, Run};
+use types::planted::Bug;
+use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::{Context, Pace};
+use crate::feed::{Fetch, Fetched, Survey};
 use crate::{CallId, TransferReply, TransferRequest};
+
+/// A source finds the damage in a file by reading it, and keeps only the sound blocks. So a second try is worth it, and many are not.
+const MOST_TRIES_IN_VAIN: u8 = 3;
 
 enum Step {
     Resting,
-    Asking {
-        call: CallId,
-        made: Moment,
-    },
+    Fetching(Fetch),
     OnDisk,
-    /// The source has nothing newer.
-    Exhausted,
+    /// The last file brought nothing, so the source is to be asked what it has.
+    Stopped,
+    Surveying(Survey),
+    Done,
 }
 
 /// One attempt, from one source.
 pub struct FeedCopy {
-    /// This replica's feed goes at least this far.
-    end: Slot,
-    /// The last entry of the checkpoint on offer.
-    through: Slot,
+    /// This replica's feed goes at least to its start, and the checkpoint on offer has its last entry.
+    wanted: Run,
+    tries_in_vain: u8,
     step: Step,
     pace: Pace,
 }
 
 impl FeedCopy {
     pub fn new(end: Slot, through: Slot) -> Self {
-        Self { end, through, step: Step::Resting, pace: Pace::default() }
+        Self {
+            wanted: Run { after: end, through },
+            tries_in_vain: 0,
+            step: Step::Resting,
+            pace: Pace::default(),
+        }
     }
 
     /// Whether the files have all that the source can give, up to the checkpoint.
     pub fn is_done(&self) -> bool {
-        self.end >= self.through || matches!(self.step, Step::Exhausted)
+        self.wanted.after >= self.wanted.through || matches!(self.step, Step::Done)
     }
 
-    /// When the call in flight was made.
+    /// When the call for a file was made, if one is in flight.
     pub fn waiting_since(&self) -> Option<Moment> {
-        if let Step::Asking { made, .. } = self.step { Some(made) } else { None }
+        if let Step::Fetching(fetch) = &self.step { Some(fetch.made) } else { None }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, source: ReplicaId) {
-        if matches!(self.step, Step::Resting) && self.pace.allows(cx.awake) {
-            let call = cx.call(source, TransferRequest::FeedAfter(self.end));
-            self.step = Step::Asking { call, made: cx.awake };
+    pub fn advance(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch) {
+        match &self.step {
+            Step::Resting if self.pace.allows(cx.awake) => {
+                self.step =
+                    Step::Fetching(Fetch::new(cx, source, TransferRequest::FeedAfter(self.wanted.after)));
+            }
+            Step::Stopped if self.pace.allows(cx.awake) => {
+                self.step = Step::Surveying(Survey::new(cx, ReplicaSet::only(source), epoch));
+            }
+            Step::Surveying(survey) if survey.is_over(cx, ReplicaSet::only(source)) => {
+                self.step =
+                    survey.answers.get(&source).map_or(Step::Stopped, |theirs| self.step_after(theirs));
+                self.rest(cx);
+            }
+            _ => {}
         }
+    }
+
+    fn step_after(&self, theirs: &Ranges) -> Step {
+        let has_more = theirs.runs.iter().any(|run| run.within(self.wanted).is_some());
+        let is_worth_it = has_more && self.tries_in_vain < MOST_TRIES_IN_VAIN;
+        if is_worth_it || Bug::CopierWaitsForLostFeed.is_planted() { Step::Resting } else { Step::Done }
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
-        if !matches!(self.step, Step::Asking { call: awaited, .. } if awaited == call) {
-            return;
-        }
-        match reply {
-            Some(TransferReply::Part(blocks)) => {
-                self.pace.spend(cx.awake, blocks.len() as u64, cx.config.tuning.copy_bytes_per_s);
-                cx.run(Job::ExtendFeed { blocks, through: self.through });
-                self.step = Step::OnDisk;
-            }
-            Some(TransferReply::Gone) => self.step = Step::Exhausted,
-            _ => self.rest(cx),
+        match &mut self.step {
+            Step::Surveying(survey) => survey.handle_reply(call, reply.as_ref()),
+            Step::Fetching(fetch) => match fetch.handle_reply(cx, call, reply.as_ref()) {
+                Some(Fetched::Blocks(blocks)) => {
+                    self.pace.spend(cx.awake, blocks.len() as u64, cx.config.tuning.copy_bytes_per_s);
+                    cx.run(Job::ExtendFeed { blocks, through: self.wanted.through });
+                    self.step = Step::OnDisk;
+                }
+                Some(Fetched::Gone) => self.stop(),
+                Some(Fetched::Failed) => {
+                    self.step = Step::Resting;
+                    self.rest(cx);
+                }
+                None => {}
+            },
+            _ => {}
         }
     }
 
     /// The files now go as far as `end`.
-    pub fn handle_extended(&mut self, cx: &Context, end: Slot) {
-        if end > self.end {
-            (self.end, self.step) = (end, Step::Resting);
+    pub fn handle_extended(&mut self, end: Slot) {
+        if end > self.wanted.after {
+            (self.wanted.after, self.tries_in_vain, self.step) = (end, 0, Step::Resting);
         } else {
-            // The source's file is damaged. It has noticed that in reading it, and will keep only the sound blocks.
-            self.rest(cx);
+            self.stop();
         }
     }
 
+    fn stop(&mut self) {
+        (self.tries_in_vain, self.step) = (self.tries_in_vain.saturating_add(1), Step::Stopped);
+    }
+
     fn rest(&mut self, cx: &Context) {
-        self.step = Step::Resting;
         self.pace.rest_until(cx.awake + cx.timing.slot * 10);
     }
 }

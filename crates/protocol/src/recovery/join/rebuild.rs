@@ -131,6 +131,11 @@ impl Rebuild {
         self.replicas_lost.saturating_sub(1).min(MAX_THROTTLE)
     }
 
+    /// Whether the disk has a job that no other may overlap, or is about to get one.
+    pub fn is_replacing_folder(&self) -> bool {
+        matches!(self.step, Step::Clearing(_) | Step::Loading)
+    }
+
     /// Whether something has long been on its way to the disk.
     pub fn disk_is_hung(&self, cx: &Context) -> bool {
         matches!(self.step, Step::Feeding(..) | Step::Copying(_))
@@ -191,7 +196,11 @@ impl Rebuild {
                 self.clear_for(cx, checkpoint)
             }
             Step::Feeding(_, feed) if feed.waiting_since().is_some_and(is_overdue) => self.start_over(cx),
-            Step::Feeding(_, feed) if has_source => feed.advance(cx, self.source.expect("it has a source")),
+            Step::Feeding(_, feed) if has_source => {
+                feed.advance(cx, self.source.expect("it has a source"), configuration.epoch)
+            }
+            // It may be serving its feed, and what comes next runs alone.
+            Step::Copying(copying) if copying.missing.is_empty() && cx.jobs_in_flight > 0 => {}
             Step::Copying(copying) if copying.missing.is_empty() => {
                 let (checkpoint, configuration) = (copying.checkpoint.clone(), configuration.clone());
                 cx.run(match self.kept {
@@ -292,7 +301,7 @@ impl Rebuild {
         };
         match (done, &mut self.step) {
             (Done::Published, Step::Loading) => cx.run(Job::Recover),
-            (Done::FeedExtended { end }, Step::Feeding(_, feed)) => feed.handle_extended(cx, end),
+            (Done::FeedExtended { end }, Step::Feeding(_, feed)) => feed.handle_extended(end),
             (Done::Cleared { present }, Step::Clearing(checkpoint)) => {
                 let mut missing: BTreeSet<PartId> = checkpoint.parts.iter().copied().collect();
                 let reused = present.iter().filter(|id| missing.remove(id)).map(|id| id.bytes()).sum();

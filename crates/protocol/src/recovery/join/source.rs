@@ -89,10 +89,6 @@ impl Source {
                 TransferReply::Checkpoint(checkpoint)
             }
             (TransferRequest::Part(id), Some(_)) => return cx.run(Job::ReadPart { reader: call.0, id }),
-            (TransferRequest::Feed(gap), Some(_)) => return cx.run(Job::ReadFeed { reader: call.0, gap }),
-            (TransferRequest::FeedAfter(after), Some(_)) => {
-                return cx.run(Job::ReadFeedAfter { reader: call.0, after });
-            }
             (TransferRequest::Entries { epoch, has, after }, replica) if epoch == configuration.epoch => {
                 let log = copy.log();
                 let read =

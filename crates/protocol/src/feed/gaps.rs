@@ -1,0 +1,163 @@
+//! Filling the feed's gaps from whichever replica has the entries, and knowing whether any has.
+//!
+//! In each round a member replaces its damaged files, asks every replica that it hears for its exact ranges, and fetches what
+//! it lacks, from the newest to the oldest. A replica that has lost its place is asked too, as it may have the only copy.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use storage::{FeedRepair, Job};
+use types::feed::Ranges;
+use types::{Epoch, ReplicaId, ReplicaSet, Slot};
+
+use super::fetch::{Fetch, Fetched};
+use super::survey::Survey;
+use super::{BETWEEN_SEARCHES, repair_bytes_per_s};
+use crate::context::{Context, Pace};
+use crate::{CallId, Event, TransferReply, TransferRequest};
+
+/// What a node knows of the others, for one slot.
+#[derive(Clone, Copy)]
+pub struct Holders {
+    pub epoch: Epoch,
+    /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch.
+    pub heard: Option<ReplicaSet>,
+    /// Those that have no folder any more, or no place in the cluster file.
+    pub gone: ReplicaSet,
+}
+
+enum Step {
+    Resting,
+    /// The round's first look at the files.
+    Looking,
+    Looked,
+    Surveying(Survey),
+    Choosing,
+    Fetching(Fetch),
+    Storing,
+}
+
+pub struct Gaps {
+    step: Step,
+    pace: Pace,
+    own: Ranges,
+    /// What each other replica last said. That of one which has fallen silent still counts, as its disk may be intact.
+    theirs: BTreeMap<ReplicaId, Ranges>,
+    /// Those that have answered in this round, and have not failed it since.
+    sources: ReplicaSet,
+    /// The last entry that this round has asked for. It goes on with older ones.
+    asked_for: Slot,
+    /// Whether every replica that it heard answered the last survey, if there has been one.
+    is_informed: Option<bool>,
+    has_gap: bool,
+}
+
+impl Gaps {
+    pub fn new() -> Self {
+        Self {
+            step: Step::Resting,
+            pace: Pace::default(),
+            own: Ranges::default(),
+            theirs: BTreeMap::new(),
+            sources: ReplicaSet::EMPTY,
+            asked_for: Slot::NEVER,
+            is_informed: None,
+            has_gap: false,
+        }
+    }
+
+    /// Whether the files lacked entries that they have space for, with older ones before them, when last looked at.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
+    /// The replicas whose ranges it remembers.
+    pub fn holders(&self) -> ReplicaSet {
+        self.theirs.keys().copied().collect()
+    }
+
+    /// Whether another replica has entries that this one lacks and has space for, or may have.
+    pub fn is_short(&self) -> bool {
+        let may_lack = self.own.runs.is_empty() || self.own.gaps().next().is_some();
+        (may_lack && self.is_informed != Some(true))
+            || self.theirs.values().any(|theirs| self.own.lacking_of(theirs).next().is_some())
+    }
+
+    /// Whether a reader should wait for what follows the slot `after`, or ask elsewhere, as the older feed is on its way.
+    /// It is then not told that the changes are gone, nor given old blocks that have yet to be joined to the ledger's.
+    pub fn is_awaited(&self, after: Slot) -> bool {
+        let is_older = self.own.runs.last().is_some_and(|newest| after < newest.after);
+        let mut all = self.theirs.values().chain([&self.own]).flat_map(|ranges| &ranges.runs);
+        is_older && self.is_short() && (self.is_informed != Some(true) || all.any(|run| run.after <= after))
+    }
+
+    /// Once a slot.
+    pub fn advance(&mut self, cx: &mut Context, Holders { epoch, heard, gone }: Holders) {
+        self.theirs.retain(|&peer, _| !gone.contains(peer));
+        let is_new_member = self.is_informed.is_none() && heard.is_some();
+        match (&mut self.step, heard) {
+            (Step::Resting, _) if self.pace.allows(cx.awake) || is_new_member => {
+                (self.step, self.asked_for) = (Step::Looking, Slot::NEVER);
+                cx.run(Job::RepairFeed { gap: Slot::NEVER, blocks: Bytes::new() });
+            }
+            (Step::Looked, Some(heard)) => self.step = Step::Surveying(Survey::new(cx, heard, epoch)),
+            (Step::Surveying(survey), Some(heard)) if survey.is_over(cx, heard) => {
+                self.is_informed = Some(survey.has_every_answer());
+                self.sources = survey.answers.keys().copied().collect();
+                self.theirs.append(&mut survey.answers);
+                self.step = Step::Choosing;
+            }
+            (Step::Choosing, Some(heard)) => self.fetch_next(cx, heard),
+            (Step::Looked | Step::Choosing, None) => self.rest(cx),
+            (Step::Fetching(fetch), _) if cx.since(fetch.made) > cx.timing.hung * 5 => self.rest(cx),
+            _ => {}
+        }
+    }
+
+    fn fetch_next(&mut self, cx: &mut Context, heard: ReplicaSet) {
+        let offers = self.theirs.iter().filter(|&(&peer, _)| (self.sources & heard).contains(peer));
+        let ends =
+            offers.flat_map(|(&peer, theirs)| self.own.lacking_of(theirs).map(move |it| (it.through, peer)));
+        match ends.filter(|&(end, _)| end < self.asked_for).max() {
+            Some((end, source)) if self.pace.allows(cx.awake) => {
+                self.asked_for = end;
+                self.step = Step::Fetching(Fetch::new(cx, source, TransferRequest::Feed(end)));
+            }
+            Some(_) => {}
+            None => self.rest(cx),
+        }
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&TransferReply>) {
+        match &mut self.step {
+            Step::Surveying(survey) => survey.handle_reply(call, reply),
+            Step::Fetching(fetch) => match fetch.handle_reply(cx, call, reply) {
+                Some(Fetched::Blocks(blocks)) => {
+                    self.pace.spend(cx.awake, blocks.len() as u64, repair_bytes_per_s(cx));
+                    self.step = Step::Storing;
+                    cx.run(Job::RepairFeed { gap: self.asked_for, blocks });
+                }
+                Some(Fetched::Gone | Fetched::Failed) => {
+                    self.sources = self.sources.without(fetch.source);
+                    (self.step, self.asked_for) = (Step::Choosing, self.asked_for.next());
+                }
+                None => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub fn handle_repaired(&mut self, cx: &mut Context, FeedRepair { ranges, damage, has_gap }: FeedRepair) {
+        for reason in damage {
+            cx.counters.corruption_found += 1;
+            cx.tell(Event::FeedDamaged { reason });
+        }
+        (self.own, self.has_gap) = (ranges, has_gap);
+        self.step = if matches!(self.step, Step::Looking) { Step::Looked } else { Step::Choosing };
+    }
+
+    fn rest(&mut self, cx: &Context) {
+        self.step = Step::Resting;
+        self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
+    }
+}

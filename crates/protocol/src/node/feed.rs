@@ -1,0 +1,132 @@
+//! The feed between replicas: whom this node asks for what it lacks, what it gives the others, and when it may let go.
+
+use storage::Job;
+use types::ReplicaId;
+use types::feed::{Call, Frontier, Ranges};
+use types::planted::Bug;
+
+use super::{Node, ShardState};
+use crate::feed::{Feed, HANDOVER_READER, Holders};
+use crate::ordering::replica::Replica;
+use crate::transport::datagram::{Report, Standing};
+use crate::{Action, CallId, TransferReply, TransferRequest, Unhealthy};
+
+/// What a replica may do for a reader of the feed.
+#[derive(Clone, Copy, Debug)]
+pub enum FeedService {
+    /// It answers every call.
+    Member(Frontier),
+    /// It has lost its place, and gives only blocks that it has. Of anything newer it knows nothing.
+    Displaced(Frontier),
+    /// The reader must wait, or ask another.
+    NotNow,
+}
+
+impl Node {
+    /// Takes note of what a reader's call needs of the log, and says what the files may do for it.
+    pub fn handle_reader(&mut self, call: Call) -> FeedService {
+        let mut is_awaited = false;
+        if let Call::Read { after, needed } = call {
+            self.want_entry(needed);
+            is_awaited = self.feed().is_some_and(|feed| feed.gaps.is_awaited(after));
+        }
+        match self.frontier() {
+            _ if self.is_displaced() => FeedService::Displaced(self.last_frontier()),
+            Some(frontier) if !is_awaited => FeedService::Member(frontier),
+            _ => FeedService::NotNow,
+        }
+    }
+
+    fn last_frontier(&self) -> Frontier {
+        Frontier { applied: self.ledger().map(|ledger| ledger.applied().slot).unwrap_or_default() }
+    }
+
+    pub(super) fn feed(&self) -> Option<&Feed> {
+        self.shard_state.replica()?.feed.as_ref()
+    }
+
+    /// Whether it is a member that has yet to fetch a part of the feed.
+    pub(super) fn is_short_of_feed(&self) -> bool {
+        self.is_member() && self.feed().is_some_and(|feed| feed.gaps.is_short())
+    }
+
+    /// Once a slot: writes and scrubs the feed, and fills its gaps from other replicas.
+    pub(super) fn maintain_feed(&mut self) {
+        let holders = self.feed().map(|_| self.holders());
+        if let (Some(Replica { feed: Some(feed), ledger, .. }), Some(holders)) =
+            (self.shard_state.replica_mut(), holders)
+        {
+            feed.write(&mut self.cx, ledger);
+            feed.scrub(&mut self.cx);
+            feed.gaps.advance(&mut self.cx, holders);
+        }
+        self.hand_over_feed();
+    }
+
+    fn holders(&self) -> Holders {
+        let has_disk =
+            |it: &Report| it.standing != Standing::Recovering && it.unhealthy != Some(Unhealthy::Disk);
+        let heard = self.shard_peers_such_that(has_disk).replicas();
+        let (alive, known) = (self.peers.alive(), self.cx.known());
+        let is_gone =
+            |it: ReplicaId| !known.contains(it) || alive.contains(it.as_witness()) && !alive.contains(it);
+        let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
+        let heard = (self.report.standing == Standing::Open).then_some(heard);
+        Holders { epoch: self.epoch(), heard, gone: asked.filter(is_gone) }
+    }
+
+    fn hand_over_feed(&mut self) {
+        if self.cx.config.tuning.feed_bytes == 0 || !self.is_displaced() || !self.may_read_feed() {
+            return;
+        }
+        let machine = |member| Some((member, self.peers.heard(member)?.report.place.machine));
+        let members = self.member_sources().replicas().iter().filter_map(machine).collect();
+        if let Some(configuration) = &self.configuration {
+            self.handover.advance(&mut self.cx, configuration, &members);
+        }
+    }
+
+    /// Whether a displaced replica's feed may go with its folder.
+    pub(super) fn has_handed_over_feed(&self) -> bool {
+        self.cx.config.tuning.feed_bytes == 0
+            || self.handover.is_done(self.epoch())
+            || Bug::EraseLastFeed.is_planted()
+    }
+
+    /// The feed's files outlast the rest of a folder, so they are served even beside a damaged log.
+    fn may_read_feed(&self) -> bool {
+        match &self.shard_state {
+            ShardState::Loaded(copy, _) => copy.replica().is_some(),
+            ShardState::Empty(rebuild) => !self.cx.is_witness() && !rebuild.is_replacing_folder(),
+            ShardState::Recovering | ShardState::Leaving(_) => false,
+        }
+    }
+
+    /// The job that answers `request`, if that is for the feed and can be answered now.
+    pub(super) fn job_for_feed(&self, CallId(reader): CallId, request: &TransferRequest) -> Option<Job> {
+        let configuration = self.configuration.as_ref().filter(|_| self.may_read_feed())?;
+        Some(match *request {
+            TransferRequest::Feed(gap) => Job::ReadFeed { reader, gap },
+            TransferRequest::FeedAfter(after) => Job::ReadFeedAfter { reader, after },
+            TransferRequest::FeedOn { after, offset } => Job::ReadFeedOn { reader, after, offset },
+            TransferRequest::FeedRanges(epoch) if epoch <= configuration.epoch => {
+                Job::ListFeed { reader, ended: configuration.ended.clone() }
+            }
+            _ => return None,
+        })
+    }
+
+    pub(super) fn handle_feed_listed(&mut self, reader: u64, ranges: Ranges) {
+        if reader == HANDOVER_READER {
+            return self.handover.handle_listed(ranges);
+        }
+        self.cx.act(Action::Reply { call: CallId(reader), reply: TransferReply::FeedRanges(ranges) });
+    }
+
+    pub(super) fn handle_reply_for_feed(&mut self, call: CallId, reply: Option<&TransferReply>) {
+        self.handover.handle_reply(call, reply);
+        if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {
+            feed.gaps.handle_reply(&mut self.cx, call, reply);
+        }
+    }
+}
