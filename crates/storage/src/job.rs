@@ -7,7 +7,9 @@ use ledger::{Part, PartKey, Trail};
 use types::feed::{Ranges, Scrubbed};
 use types::{Configuration, Ended, Entry, Epoch, Slot};
 
-use crate::{Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Synced};
+use crate::{
+    Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery, Remake, Synced,
+};
 
 /// Work for [`Store::run`](crate::Store::run).
 ///
@@ -121,6 +123,15 @@ pub enum Job {
         /// How much of it the other replica has.
         offset: u64,
     },
+    /// Keep the published checkpoint and its log, from which a gap in the feed can be made again once another has replaced them.
+    KeepForRemake {
+        /// The log's last entry that is known to be committed.
+        committed: Slot,
+        /// The last entry of the other checkpoint.
+        through: Slot,
+    },
+    /// Add committed entries to what was kept, or without any, fill what it can of the gap.
+    Remake(Vec<Entry>),
     /// Say which entries the feed has. It needs no recovered folder.
     ListFeed {
         /// Comes back with the result.
@@ -215,6 +226,10 @@ pub enum Done {
         /// The last entry that the feed now has.
         end: Slot,
     },
+    /// Of `KeepForRemake`.
+    KeptForRemake,
+    /// Of `Remake`: what is left to do.
+    Remade(Option<Remake>),
     /// Of `ListFeed`.
     FeedListed {
         /// As in the job.

@@ -29,7 +29,7 @@ pub use disk::{Access, Device, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
 #[cfg(feature = "simulated")]
 pub use disk::{DiskSnapshot, FileKind, MemoryDisk};
 pub use error::StoreError;
-pub use feed::FeedRepair;
+pub use feed::{FeedRepair, Remake};
 pub use identity::Identity;
 pub use job::{Done, Job, Queue};
 pub use log::{Batch, Log, LogPosition, LogRead, LogScrub, Synced};

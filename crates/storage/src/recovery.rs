@@ -14,7 +14,7 @@ use crate::log::{Batches, LogFile, Replay, Stored, examine_end};
 use crate::manifest::Published;
 use crate::parts::Parts;
 use crate::read_ahead::read_ahead;
-use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition};
+use crate::{Checkpoint, Disk, DiskFile, Log, LogPosition, Remake};
 
 /// What a data folder turned out to contain.
 #[derive(Debug)]
@@ -69,6 +69,8 @@ pub struct Recovered {
     pub configuration: Configuration,
     /// The epoch in which the folder was installed.
     pub born_in: Epoch,
+    /// What it has of an earlier state, if it keeps one for a gap in its feed.
+    pub remake: Option<Remake>,
 }
 
 impl fmt::Debug for Recovered {

@@ -183,6 +183,11 @@ impl<D: Disk> Store<D> {
                 let read = self.feed.as_ref().map(|feed| feed.read_piece(folder, after, offset));
                 Done::FeedRead { reader, blocks: read.transpose()?.flatten() }
             }
+            Job::KeepForRemake { committed, through } => {
+                // What is damaged cannot be kept.
+                survive(self.keep_for_remake(committed, through)).map(|_| Done::KeptForRemake)?
+            }
+            Job::Remake(entries) => Done::Remade(self.feed().remake(folder, &self.terms, &entries)?),
             Job::ListFeed { reader, ended } => {
                 let listed = self.feed.as_ref().map(|feed| feed.list(folder, &ended)).transpose()?;
                 Done::FeedListed { reader, ranges: listed.unwrap_or_else(Ranges::without_space) }
@@ -212,6 +217,13 @@ impl<D: Disk> Store<D> {
 
     fn feed(&self) -> &Feed<D> {
         self.feed.as_ref().expect("this job needs a folder with a feed")
+    }
+
+    fn keep_for_remake(&self, committed: Slot, through: Slot) -> Result<(), ReadError> {
+        let Some(published) = Manifest::read(&self.folder)?.and_then(|it| it.published) else {
+            return Ok(());
+        };
+        self.feed().keep_for_remake(&self.folder, (&published, &self.log()), (committed, through))
     }
 
     fn publish(&self, published: Published) -> Result<(), StoreError> {
@@ -334,10 +346,14 @@ impl<D: Disk> Store<D> {
     fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
         let Published { checkpoint, replay_from, mut configuration, born_in, ring } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
+        let mut remake = None;
+        if let Some(feed) = &self.feed {
+            feed.begin(&self.folder, checkpoint.image.applied.slot, &configuration.ended)?;
+            remake = feed.resume_remake(&self.folder, &self.terms, &checkpoint.parts)?;
+        }
         let mut ledger =
             recovery::load(&self.folder, &self.parts, &self.terms, configuration.hash_key, &checkpoint)?;
-        if let Some(feed) = &self.feed {
-            feed.begin(&self.folder, ledger.applied().slot, &configuration.ended)?;
+        if self.feed.is_some() {
             ledger.leave_trails();
         }
         let mut fed = Ok(());
@@ -366,6 +382,6 @@ impl<D: Disk> Store<D> {
         file.settle(replay_from..log.head(), torn)?;
         self.parts.keep_only(&self.folder, &checkpoint.parts)?;
         *self.log.lock().unwrap() = Some(Arc::new(file));
-        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in })
+        Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake })
     }
 }

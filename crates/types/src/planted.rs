@@ -255,6 +255,10 @@ pub enum Bug {
     CopierSkipsFeed,
     /// A retired replica asks for ever for a part of the feed that its source lacks.
     CopierWaitsForLostFeed,
+    /// A retired replica gives up its old state, although its source's feed has a gap that only this could fill.
+    CopierKeepsNoOldState,
+    /// A witness that is no longer listed gives up entries from which a replica could fill a gap in the feed.
+    WitnessDropsWhatTheFeedNeeds,
     /// A displaced replica erases its feed without a look at what the members have.
     EraseLastFeed,
     /// The feed keeps the blocks of entries that an accepted loss gave up.

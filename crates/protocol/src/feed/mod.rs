@@ -6,12 +6,13 @@
 mod fetch;
 mod gaps;
 mod handover;
+mod remake;
 mod survey;
 
 use std::time::Duration;
 
 use ledger::Ledger;
-use storage::Job;
+use storage::{Job, Remake};
 use types::feed::Scrubbed;
 use types::planted::Bug;
 use types::{Moment, Slot};
@@ -20,6 +21,7 @@ pub use self::fetch::{Fetch, Fetched};
 use self::gaps::Gaps;
 pub use self::gaps::Holders;
 pub use self::handover::{HANDOVER_READER, Handover};
+use self::remake::Remaking;
 pub use self::survey::Survey;
 use crate::context::{Context, Pace};
 
@@ -50,23 +52,37 @@ pub struct Feed {
     next_write: Moment,
     scrub: Scrub,
     pub gaps: Gaps,
+    pub remaking: Option<Remaking>,
 }
 
 impl Feed {
     /// For a ledger that recovery has just left, if the node keeps a feed.
-    pub fn new(cx: &Context, ledger: &Ledger) -> Option<Self> {
+    pub fn new(cx: &Context, ledger: &Ledger, remake: Option<Remake>) -> Option<Self> {
         (cx.config.tuning.feed_bytes > 0).then(|| Self {
             written: ledger.applied().slot,
             writing: None,
             next_write: cx.awake,
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
             gaps: Gaps::new(),
+            remaking: remake.map(|left| Remaking::new(cx, left)),
         })
     }
 
     /// A checkpoint may not be published beyond this: only the log behind it could make the missing blocks again.
     pub fn written(&self) -> Slot {
         self.written
+    }
+
+    /// The slot after which it needs the witnesses' entries, to make a gap's blocks again.
+    pub fn needs_entries_after(&self) -> Option<Slot> {
+        self.remaking.as_ref()?.needs_after()
+    }
+
+    pub fn handle_remade(&mut self, left: Option<Remake>) {
+        match self.remaking.as_mut().zip(left) {
+            Some((remaking, left)) => remaking.handle_remade(left),
+            None => self.remaking = None,
+        }
     }
 
     pub fn is_backed_up(ledger: &Ledger) -> bool {

@@ -60,7 +60,34 @@ impl Node {
             feed.scrub(&mut self.cx);
             feed.gaps.advance(&mut self.cx, holders);
         }
+        self.remake_feed();
         self.hand_over_feed();
+    }
+
+    fn remake_feed(&mut self) {
+        let (epoch, after) = (self.epoch(), self.feed().and_then(Feed::needs_entries_after));
+        let has_next =
+            |it: &Report| after.is_some_and(|after| it.log_from <= after && after < it.committed.slot);
+        let witnesses = after.map(|_| self.peers.such_that(self.cx.known().witnesses(), epoch, has_next));
+        if let Some(remaking) =
+            self.shard_state.replica_mut().and_then(|it| it.feed.as_mut()?.remaking.as_mut())
+        {
+            remaking.advance(&mut self.cx, epoch, witnesses.unwrap_or_default());
+        }
+    }
+
+    /// Whether this witness, which the shard neither lists nor calls, keeps its stretch, as a replica may need it for the feed.
+    pub(super) fn keeps_stretch_for_feed(&self) -> bool {
+        let Some(configuration) = &self.configuration else { return false };
+        let replicas = configuration.member_set().replicas();
+        let content = self
+            .peers
+            .such_that(replicas, configuration.epoch, |it| it.standing.is_member() && !it.needs_stretches);
+        self.cx.config.tuning.feed_bytes > 0
+            && content != replicas
+            && !configuration.listed().contains(self.cx.me())
+            && self.callers().is_empty()
+            && !Bug::WitnessDropsWhatTheFeedNeeds.is_planted()
     }
 
     fn holders(&self) -> Holders {
@@ -127,6 +154,7 @@ impl Node {
         self.handover.handle_reply(call, reply);
         if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {
             feed.gaps.handle_reply(&mut self.cx, call, reply);
+            feed.remaking.iter_mut().for_each(|it| it.handle_reply(&mut self.cx, call, reply));
         }
     }
 }

@@ -332,6 +332,7 @@ impl Node {
         self.manage_membership(now);
         self.refresh_report();
         self.serve_routers(is_tick);
+        let keeps_stretch = self.cx.is_witness() && self.keeps_stretch_for_feed();
         if let ShardState::Loaded(copy, Role::Open(_)) = &mut self.shard_state {
             copy.log_mut().mark_end_if_idle(&mut self.cx);
         }
@@ -340,6 +341,7 @@ impl Node {
                 replica.write(&mut self.cx, self.source.pinned_position())
             }
             (ShardState::Loaded(LocalCopy::Witness(witness), role), Some(configuration)) => {
+                witness.keeps_stretch = keeps_stretch;
                 witness.write(&mut self.cx, configuration, matches!(role, Role::Open(_)));
                 self.send_urgent();
                 return if has_more_to_log { now.monotonic } else { self.next_tick };

@@ -51,6 +51,7 @@ impl Node {
                 (report.committed, report.log_from) = (log.committed(), copy.log_from());
                 report.is_half_full = copy.witness().is_some_and(Witness::is_half_full);
                 report.on_every_replica = copy.witness().and_then(Witness::on_every_replica);
+                report.needs_stretches = self.feed().is_some_and(|it| it.needs_entries_after().is_some());
                 report.awaits_commit_for_space = replica.is_some_and(|it| it.awaits_commit_for_space(cx));
                 match role {
                     // No epoch can name a node that says nothing of its log.
@@ -236,6 +237,7 @@ impl Node {
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_is_short: self.is_short_of_feed(),
+            can_remake_feed: self.feed().and_then(|it| it.remaking.as_ref()).is_some_and(|it| it.can_fill()),
             keeps_feed_for_members: self.is_displaced() && self.handover.is_needed(),
             ledger: replica.map(|replica| replica.ledger.stats()),
             counters: crate::Counters {

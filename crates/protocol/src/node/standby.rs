@@ -55,7 +55,7 @@ impl Node {
     }
 
     /// The nodes that call the standbys. One that is an epoch ahead counts, so that a standby hurries to learn of it.
-    fn callers(&self) -> ReplicaSet {
+    pub(super) fn callers(&self) -> ReplicaSet {
         let calls = |node| {
             self.peers.heard(node).is_some_and(|it| it.report.needs_copies && it.epoch >= self.epoch())
         };
@@ -92,6 +92,9 @@ impl Node {
     /// Lets a witness that the shard does not count on leave out what is committed already, rather than fetch it: when it
     /// has just been called, when no source reaches back to its end, and when its ring needs the space.
     pub(super) fn skip_ahead(&mut self, sources: ReplicaSet) {
+        if self.cx.is_witness() && self.keeps_stretch_for_feed() {
+            return;
+        }
         let reports = || sources.iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let Some(committed): Option<Point> = reports().map(|report| report.committed).max() else { return };
         let reach = reports().map(|report| report.log_from).min().unwrap_or_default();

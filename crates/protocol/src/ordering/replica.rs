@@ -37,12 +37,13 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(cx: &Context, recovered: Recovered) -> Self {
-        let Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in } = recovered;
+        let Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake } =
+            recovered;
         let applied = Mark { epoch: ledger.applied_epoch(), point: ledger.applied() };
         Self {
             log: ShardLog::new(cx, log, applied, tail, configuration.epoch),
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in),
-            feed: Feed::new(cx, &ledger),
+            feed: Feed::new(cx, &ledger, remake),
             ledger,
         }
     }
@@ -148,6 +149,7 @@ impl Replica {
         match (done, &mut self.feed) {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
             (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
+            (Done::Remade(left), Some(feed)) => feed.handle_remade(left),
             (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
             (Done::Synced(synced), _) => self.log.handle_synced(cx, synced),
             (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),

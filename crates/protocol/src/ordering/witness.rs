@@ -40,6 +40,8 @@ struct Move {
 
 pub struct Witness {
     pub log: ShardLog,
+    /// Whether a replica may need the stretch for its feed, although the configuration does not count on it.
+    pub keeps_stretch: bool,
     start: Start,
     born_in: Epoch,
     on_every_replica: Option<Point>,
@@ -57,6 +59,7 @@ impl Witness {
             stretch;
         Self {
             log: ShardLog::new(cx, log, Mark { epoch, point }, tail, configuration.epoch),
+            keeps_stretch: false,
             start: Start { base, position: replay_from },
             born_in,
             on_every_replica: None,
@@ -120,7 +123,7 @@ impl Witness {
         let floor = keep::floor(configuration, cx.me());
         let latest = keep::latest_base(configuration, cx.me(), self.log.settled().point, is_open);
         // Each move costs a few syncs. The floor moves once in an epoch, but the last committed entry in every slot.
-        let latest = latest.filter(|_| floor.is_some() || self.is_half_full());
+        let latest = latest.filter(|_| floor.is_some() || self.is_half_full() && !self.keeps_stretch);
         if self.moving.is_none()
             && let Some(to) =
                 self.start_after(if self.is_corrupt { Some(self.log.settled().point) } else { latest })

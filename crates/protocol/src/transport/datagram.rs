@@ -115,6 +115,8 @@ pub struct Report {
     pub is_half_full: bool,
     /// Whether it is a replica whose log has no space, and gets none before more of its entries are committed.
     pub awaits_commit_for_space: bool,
+    /// Whether it is a replica that needs the witnesses' old entries, to make a part of its feed again.
+    pub needs_stretches: bool,
     /// Whether it is a witness whose process could be a replica of this shard.
     pub can_replace: bool,
 }
@@ -263,6 +265,7 @@ mod tests {
             is_half_full: true,
             on_every_replica: None,
             awaits_commit_for_space: true,
+            needs_stretches: true,
             can_replace: true,
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));

@@ -10,6 +10,7 @@
 
 mod history;
 mod reading;
+mod remake;
 mod repair;
 mod segment;
 mod segment_set;
@@ -21,6 +22,7 @@ use ledger::Trail;
 use types::feed::Block;
 use types::{Ended, Epoch, Slot};
 
+pub use self::remake::Remake;
 pub use self::repair::FeedRepair;
 use self::segment::{Mark, Segment, read_sound_pages, sound_runs};
 use self::segment_set::SegmentSet;

@@ -13,9 +13,13 @@ use crate::rig::{IDENTITY, Rig, configuration, intact, recovery, settings};
 /// A file is a sixteenth of it, and holds about a dozen small blocks.
 const FEED_BYTES: u64 = 19 << 10;
 
-fn start(disk: &MemoryDisk, job: Job) -> Rig {
+pub fn open(disk: &MemoryDisk) -> Store<MemoryDisk> {
     let tuning = Tuning { log_bytes: 1 << 20, feed_bytes: FEED_BYTES, ..Tuning::default() };
-    let store = Store::open(disk.clone(), IDENTITY, settings(), tuning, Memory::default()).unwrap();
+    Store::open(disk.clone(), IDENTITY, settings(), tuning, Memory::default()).unwrap()
+}
+
+pub fn start(disk: &MemoryDisk, job: Job) -> Rig {
+    let store = open(disk);
     Rig { state: intact(recovery(store.run(job).unwrap())), store }
 }
 
@@ -23,12 +27,12 @@ fn log_entries(rig: &mut Rig, count: usize) {
     (0..count).for_each(|_| drop(rig.write(10)));
 }
 
-fn feed_and_checkpoint(rig: &mut Rig) -> Result<(), StoreError> {
+pub fn feed_and_checkpoint(rig: &mut Rig) -> Result<(), StoreError> {
     rig.store.run(Job::AppendFeed(rig.state.ledger.take_trails(usize::MAX)))?;
     rig.checkpoint()
 }
 
-fn ask(rig: &Rig, call: Call) -> Reply {
+pub fn ask(rig: &Rig, call: Call) -> Reply {
     let frontier = Frontier { applied: rig.state.ledger.applied().slot };
     rig.store.answer_reader(call, Some(frontier)).unwrap()
 }
@@ -114,7 +118,7 @@ fn repair(rig: &Rig, gap: Slot, blocks: Bytes) -> Result<FeedRepair, StoreError>
 }
 
 /// One round of repair, as a node does it. Returns how many damaged files it replaced.
-fn repair_from(rig: &Rig, peer: &Rig) -> Result<usize, StoreError> {
+pub fn repair_from(rig: &Rig, peer: &Rig) -> Result<usize, StoreError> {
     let FeedRepair { mut ranges, damage, .. } = repair(rig, Slot::NEVER, Bytes::new())?;
     let mut asked_for = Slot::NEVER;
     while let Some(gap) = ranges.gaps().map(|gap| gap.through).filter(|&end| end < asked_for).last() {

@@ -3,6 +3,8 @@
 mod crashes;
 mod damage;
 mod feed;
+mod feed_history;
+mod feed_reads;
 mod folders;
 mod log;
 mod mending;

@@ -185,6 +185,8 @@ pub enum DiskEvent {
     CorruptLog { nodes: Vec<String> },
     /// Zeroes one sector of the last entries in their logs.
     ZeroLastEntries { nodes: Vec<String> },
+    /// Removes every file of their feeds.
+    DeleteFeed { nodes: Vec<String> },
 }
 
 /// Something that can be seen from outside a node.
@@ -206,6 +208,8 @@ pub enum Condition {
     Erased { node: String },
     /// Every shard decides a new payment.
     Payment,
+    /// Every member replica has the feed from its start, and says that it lacks nothing.
+    WholeFeed,
     /// Every request so far has its answer.
     Answers,
     /// The node says that no next epoch can be proposed.

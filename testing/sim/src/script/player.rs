@@ -227,7 +227,9 @@ impl<'a> Player<'a> {
         let nodes = match event {
             HangDisk { node } | SlowDisk { node, .. } | RepairDisk { node } => self.named(node),
             SaveDisk { nodes } | RollBackDisk { nodes } | WipeDisk { nodes } => self.nodes(nodes),
-            DeleteLog { nodes } | CorruptLog { nodes } | ZeroLastEntries { nodes } => self.nodes(nodes),
+            DeleteLog { nodes } | CorruptLog { nodes } | ZeroLastEntries { nodes } | DeleteFeed { nodes } => {
+                self.nodes(nodes)
+            }
         };
         let world = &mut *self.world;
         let log_bytes = world.parameters.tuning.log_bytes as usize;
@@ -251,6 +253,7 @@ impl<'a> Player<'a> {
                 ZeroLastEntries { .. } => {
                     assert!(world.disk_to_damage(node)[folder].zero_sector_of_last_entries())
                 }
+                DeleteFeed { .. } => while world.disk_to_damage(node)[folder].remove_file(FileKind::Feed) {},
                 CorruptLog { .. } => {
                     world.disk_to_damage(node)[folder].corrupt("log", 0..log_bytes, |byte| !byte)
                 }
@@ -299,6 +302,7 @@ impl<'a> Player<'a> {
                 .any(|(witness, base)| self.bases.get(witness).is_some_and(|was| was < base)),
             Condition::Erased { node } => self.named(node).iter().all(|node| self.is_erased(node)),
             Condition::Payment => world.unfinished(Purpose::Proof) == 0,
+            Condition::WholeFeed => world.members().iter().all(|node| world.has_whole_feed(node)),
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
             Condition::Stalled { node } => status(node).is_some_and(|status| status.state == State::Stalled),

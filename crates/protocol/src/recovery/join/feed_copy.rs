@@ -4,7 +4,8 @@
 //! takes the source's blocks first, and the write of the manifest that changes over syncs them (Rule 18).
 //!
 //! The blocks go on the end of its own feed, oldest first. They are committed, so they are as good if it goes back to its own
-//! files, and no later attempt has to fetch them again.
+//! files, and no later attempt has to fetch them again. If the source has a gap there, the replica keeps its old state too, to
+//! make those blocks itself once the witnesses are back.
 
 use storage::Job;
 use types::feed::{Ranges, Run};
@@ -22,34 +23,40 @@ enum Step {
     Resting,
     Fetching(Fetch),
     OnDisk,
-    /// The last file brought nothing, so the source is to be asked what it has.
+    /// The last file brought nothing or all the rest, so the source is to be asked what it has.
     Stopped,
     Surveying(Survey),
-    Done,
+    Done {
+        leaves_gap: bool,
+    },
 }
 
 /// One attempt, from one source.
 pub struct FeedCopy {
     /// This replica's feed goes at least to its start, and the checkpoint on offer has its last entry.
     wanted: Run,
+    /// The last entry that it has made the block of itself.
+    made: Slot,
     tries_in_vain: u8,
     step: Step,
     pace: Pace,
 }
 
 impl FeedCopy {
-    pub fn new(end: Slot, through: Slot) -> Self {
-        Self {
-            wanted: Run { after: end, through },
-            tries_in_vain: 0,
-            step: Step::Resting,
-            pace: Pace::default(),
-        }
+    /// For a replica that has `made` its feed up to one slot, and has fetched it up to the slot `end`.
+    pub fn new(made: Slot, end: Slot, through: Slot) -> Self {
+        let step = if end < through { Step::Resting } else { Step::Stopped };
+        Self { wanted: Run { after: end, through }, made, tries_in_vain: 0, step, pace: Pace::default() }
     }
 
     /// Whether the files have all that the source can give, up to the checkpoint.
     pub fn is_done(&self) -> bool {
-        self.wanted.after >= self.wanted.through || matches!(self.step, Step::Done)
+        matches!(self.step, Step::Done { .. })
+    }
+
+    /// Whether the source has lost some of that, and not for lack of space.
+    pub fn leaves_gap(&self) -> bool {
+        matches!(self.step, Step::Done { leaves_gap: true }) && !Bug::CopierKeepsNoOldState.is_planted()
     }
 
     /// When the call for a file was made, if one is in flight.
@@ -78,7 +85,12 @@ impl FeedCopy {
     fn step_after(&self, theirs: &Ranges) -> Step {
         let has_more = theirs.runs.iter().any(|run| run.within(self.wanted).is_some());
         let is_worth_it = has_more && self.tries_in_vain < MOST_TRIES_IN_VAIN;
-        if is_worth_it || Bug::CopierWaitsForLostFeed.is_planted() { Step::Resting } else { Step::Done }
+        let is_short = self.wanted.after < self.wanted.through;
+        if is_worth_it || is_short && Bug::CopierWaitsForLostFeed.is_planted() {
+            return Step::Resting;
+        }
+        let skipped = Run { after: self.made, ..self.wanted };
+        Step::Done { leaves_gap: has_more || theirs.gaps().any(|gap| gap.within(skipped).is_some()) }
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
@@ -104,7 +116,8 @@ impl FeedCopy {
     /// The files now go as far as `end`.
     pub fn handle_extended(&mut self, end: Slot) {
         if end > self.wanted.after {
-            (self.wanted.after, self.tries_in_vain, self.step) = (end, 0, Step::Resting);
+            (self.wanted.after, self.tries_in_vain) = (end, 0);
+            self.step = if end < self.wanted.through { Step::Resting } else { Step::Stopped };
         } else {
             self.stop();
         }

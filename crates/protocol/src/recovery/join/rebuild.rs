@@ -18,7 +18,6 @@ use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 use super::feed_copy::FeedCopy;
 use super::{choose_source, time_left};
 use crate::context::{Context, Pace};
-use crate::feed::Feed;
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
 use crate::transport::datagram::Standing;
 use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
@@ -32,6 +31,8 @@ enum Step {
     Offered(Arc<Checkpoint>),
     /// Fetching the feed up to this checkpoint, before its parts.
     Feeding(Arc<Checkpoint>, FeedCopy),
+    /// Keeping its own state, from which it can make what the source's feed lacks.
+    Keeping(Arc<Checkpoint>),
     Clearing(Arc<Checkpoint>),
     Copying(Copying),
     Loading,
@@ -52,8 +53,10 @@ struct Kept {
     checkpoint: Arc<Checkpoint>,
     /// Where its log ends, in slots and in the ring.
     end: (Slot, LogPosition),
-    /// How far its feed is known to go, if it keeps one.
-    feed_end: Option<Slot>,
+    /// Its last entry that is known to be committed.
+    committed: Slot,
+    /// How far it has made its feed itself, and how far that is known to go, if it keeps one.
+    feed_ends: Option<(Slot, Slot)>,
     /// The parts that it has stored beside its own.
     copied: BTreeSet<PartId>,
     /// When it last heard a member that it could copy from.
@@ -105,10 +108,12 @@ impl Rebuild {
 
     /// Has it copy beside the files of `replica`, which is taking no checkpoint and will write nothing more.
     pub fn keep_files_of(&mut self, replica: &Replica) {
+        let feed = replica.feed.as_ref().filter(|_| !Bug::CopierSkipsFeed.is_planted());
         self.kept = Some(Kept {
             checkpoint: replica.checkpoints.published().clone(),
             end: (replica.log.end().slot, replica.log.file.head()),
-            feed_end: replica.feed.as_ref().map(Feed::written).filter(|_| !Bug::CopierSkipsFeed.is_planted()),
+            committed: replica.log.committed().slot,
+            feed_ends: feed.map(|feed| (feed.written(), feed.written())),
             copied: BTreeSet::new(),
             had_source_at: None,
         });
@@ -186,10 +191,18 @@ impl Rebuild {
             }
             Step::Offered(checkpoint) if cx.jobs_in_flight == 0 => {
                 let (checkpoint, through) = (checkpoint.clone(), checkpoint.image.applied.slot);
-                match self.kept.as_ref().and_then(|kept| kept.feed_end) {
-                    Some(end) => self.step = Step::Feeding(checkpoint, FeedCopy::new(end, through)),
+                match self.kept.as_ref().and_then(|kept| kept.feed_ends) {
+                    Some((made, end)) => {
+                        self.step = Step::Feeding(checkpoint, FeedCopy::new(made, end, through))
+                    }
                     None => self.clear_for(cx, checkpoint),
                 }
+            }
+            Step::Feeding(checkpoint, feed) if feed.leaves_gap() => {
+                let committed =
+                    self.kept.as_ref().expect("only a retired replica fetches the feed first").committed;
+                cx.run(Job::KeepForRemake { committed, through: checkpoint.image.applied.slot });
+                self.step = Step::Keeping(checkpoint.clone());
             }
             Step::Feeding(checkpoint, feed) if feed.is_done() => {
                 let checkpoint = checkpoint.clone();
@@ -228,7 +241,12 @@ impl Rebuild {
                     copying.calls.insert(cx.call(source, TransferRequest::Part(id)), (id, cx.awake));
                 }
             }
-            Step::Asking(_) | Step::Offered(_) | Step::Feeding(..) | Step::Clearing(_) | Step::Loading => {}
+            Step::Asking(_)
+            | Step::Offered(_)
+            | Step::Feeding(..)
+            | Step::Keeping(_)
+            | Step::Clearing(_)
+            | Step::Loading => {}
         }
     }
 
@@ -294,7 +312,7 @@ impl Rebuild {
                 done
             }
             (done @ Done::FeedExtended { end }, Some(kept)) => {
-                kept.feed_end = Some(end);
+                kept.feed_ends = kept.feed_ends.map(|(made, _)| (made, end));
                 done
             }
             (done, _) => done,
@@ -302,6 +320,10 @@ impl Rebuild {
         match (done, &mut self.step) {
             (Done::Published, Step::Loading) => cx.run(Job::Recover),
             (Done::FeedExtended { end }, Step::Feeding(_, feed)) => feed.handle_extended(end),
+            (Done::KeptForRemake, Step::Keeping(checkpoint)) => {
+                let checkpoint = checkpoint.clone();
+                self.clear_for(cx, checkpoint)
+            }
             (Done::Cleared { present }, Step::Clearing(checkpoint)) => {
                 let mut missing: BTreeSet<PartId> = checkpoint.parts.iter().copied().collect();
                 let reused = present.iter().filter(|id| missing.remove(id)).map(|id| id.bytes()).sum();
@@ -336,9 +358,10 @@ impl Rebuild {
         };
         match &self.step {
             Step::SettingAside(_) | Step::Asking(_) => at(Stage::Waiting),
-            Step::Offered(checkpoint) | Step::Feeding(checkpoint, _) | Step::Clearing(checkpoint) => {
-                Progress { bytes_left: checkpoint.bytes(), ..at(Stage::Copying) }
-            }
+            Step::Offered(checkpoint)
+            | Step::Feeding(checkpoint, _)
+            | Step::Keeping(checkpoint)
+            | Step::Clearing(checkpoint) => Progress { bytes_left: checkpoint.bytes(), ..at(Stage::Copying) },
             Step::Copying(Copying { missing, began, bytes_done, .. }) => {
                 let bytes_left = missing.iter().map(|id| id.bytes()).sum();
                 let time_left = time_left(*bytes_done, cx.since(*began), bytes_left);

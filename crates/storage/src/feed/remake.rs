@@ -1,0 +1,253 @@
+//! Making the feed's blocks again, for a gap that no other replica can fill.
+//!
+//! A retired replica that copies a checkpoint takes the feed in between from its source. If the source has lost some of that,
+//! only the replica's old state and the witnesses' logs can still yield it. But a witness may stay away for ever, and the shard
+//! cannot wait. So the replica changes over all the same, and keeps its old checkpoint and entries here. It adds the witnesses'
+//! entries whenever they turn up, and applies them all to a second ledger.
+//!
+//! A second ledger takes memory. A small one is made at once, and a large one by the next recovery, before it loads its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledger::{Ledger, Loader, Memory};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use types::feed::Run;
+use types::{Digest, Entry, HashKey, Point, Slot};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Feed;
+use crate::buffer::Buffer;
+use crate::error::{ReadError, survive};
+use crate::folder::{FEED, Folder, SCRATCH};
+use crate::log::LogFile;
+use crate::manifest::Published;
+use crate::parts::file_name;
+use crate::recovery::{self, LedgerTerms};
+use crate::{Access, Checkpoint, Disk, PartId, StoreError};
+
+/// The name of the file that lists the old checkpoint. Those of its parts and of the entries begin with it.
+const BASE: &str = "remake";
+const ENTRIES: &str = "remake-entries-";
+const FILE_BYTES: usize = 8 << 20;
+/// The most that the files may take, for a second ledger to be made beside a running one.
+const MOST_BYTES_WHILE_RUNNING: u64 = 64 << 20;
+
+/// How far a replica is from making a gap's blocks again.
+#[derive(Clone, Copy, Debug)]
+pub struct Remake {
+    /// The last entry that it has kept or fetched.
+    pub has: Point,
+    /// The last entry that the feed lacks.
+    pub needs: Slot,
+    /// Whether it could fill some of the gap with the entries that it has.
+    pub can_fill: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Base {
+    checkpoint: Arc<Checkpoint>,
+    hash_key: HashKey,
+    /// The last entry of the checkpoint that took its place.
+    through: Slot,
+}
+
+impl<D: Disk> Feed<D> {
+    /// Keeps the `published` checkpoint and the log behind it up to the entry of slot `committed`, as another checkpoint, whose
+    /// last entry is in slot `through`, is about to take their place.
+    pub fn keep_for_remake(
+        &self,
+        folder: &Folder<D>,
+        (published, log): (&Published, &LogFile<D::File>),
+        (committed, through): (Slot, Slot),
+    ) -> Result<(), ReadError> {
+        remove_all(folder)?;
+        let (mut entries, mut bytes, mut written) = (Vec::new(), 0, Ok(()));
+        let replayed = recovery::replay(
+            log,
+            published,
+            folder.allows_threads(),
+            |_| {},
+            |entry| {
+                bytes += entry.body.len() + size_of::<Entry>();
+                entries.push(entry);
+                if bytes > FILE_BYTES && written.is_ok() {
+                    (written, bytes) = (write_entries(folder, &std::mem::take(&mut entries)), 0);
+                }
+            },
+        )?;
+        written?;
+        entries.extend(replayed.tail.into_iter().filter(|entry| entry.point.slot <= committed));
+        write_entries(folder, &entries)?;
+        let (checkpoint, hash_key) = (published.checkpoint.clone(), published.configuration.hash_key);
+        Ok(write(folder, BASE, &Base { checkpoint, hash_key, through })?)
+    }
+
+    /// At a recovery: takes over the old checkpoint's parts before the folder lets go of all but the `live` ones, and makes
+    /// what blocks it can.
+    pub fn resume_remake(
+        &self,
+        folder: &Folder<D>,
+        terms: &LedgerTerms,
+        live: &[PartId],
+    ) -> Result<Option<Remake>, StoreError> {
+        self.with_base(folder, |base| {
+            take_over_parts(folder, &base.checkpoint.parts, live)?;
+            self.fill(folder, terms, base)
+        })
+    }
+
+    /// Adds committed `entries` that follow those it has. Without any, it makes what blocks it can, unless that takes much memory.
+    pub fn remake(
+        &self,
+        folder: &Folder<D>,
+        terms: &LedgerTerms,
+        entries: &[Entry],
+    ) -> Result<Option<Remake>, StoreError> {
+        self.with_base(folder, |base| {
+            write_entries(folder, entries)?;
+            if entries.is_empty() && is_small(folder)? { self.fill(folder, terms, base) } else { Ok(()) }
+        })
+    }
+
+    /// Takes one `step`, and says what is left to do. The files go once the gap has, or if they turn out to be damaged.
+    fn with_base(
+        &self,
+        folder: &Folder<D>,
+        step: impl FnOnce(&Base) -> Result<(), ReadError>,
+    ) -> Result<Option<Remake>, StoreError> {
+        let left = read::<_, Base>(folder, BASE).and_then(|base| {
+            if self.progress(folder, &base)?.is_some() {
+                step(&base)?;
+            }
+            self.progress(folder, &base)
+        });
+        let left = survive(left)?.ok().flatten();
+        if left.is_none() {
+            remove_all(folder)?;
+        }
+        Ok(left)
+    }
+
+    fn gaps_after(&self, base: &Base) -> Vec<Run> {
+        let skipped = Run { after: base.checkpoint.image.applied.slot, through: base.through };
+        self.ranges().gaps().filter_map(|gap| gap.within(skipped)).collect()
+    }
+
+    fn progress(&self, folder: &Folder<D>, base: &Base) -> Result<Option<Remake>, ReadError> {
+        let gaps = self.gaps_after(base);
+        let Some((first, last)) = gaps.first().zip(gaps.last()) else { return Ok(None) };
+        let has = names(folder, ENTRIES)?.last().and_then(|name| point_in(name));
+        let has = has.unwrap_or(base.checkpoint.image.applied);
+        Ok(Some(Remake { has, needs: last.through, can_fill: first.after < has.slot }))
+    }
+
+    /// Applies the entries to the old checkpoint, and stores the blocks of those that the feed lacks.
+    fn fill(&self, folder: &Folder<D>, terms: &LedgerTerms, base: &Base) -> Result<(), ReadError> {
+        if !self.progress(folder, base)?.is_some_and(|it| it.can_fill) {
+            return Ok(());
+        }
+        let (gaps, mut ledger, mut blocks) = (self.gaps_after(base), load(folder, terms, base)?, Vec::new());
+        for name in names(folder, ENTRIES)? {
+            for entry in read::<_, Vec<Entry>>(folder, &name)? {
+                if !entry.follows(ledger.applied()) {
+                    return Err(ReadError::Damage(format!("{name} does not follow the entries before it")));
+                }
+                ledger.apply(&entry, |_, _| {});
+                let is_lacking =
+                    gaps.iter().any(|gap| (gap.after.next()..=gap.through).contains(&entry.point.slot));
+                for trail in ledger.take_trails(usize::MAX).iter().filter(|_| is_lacking) {
+                    let _mending = self.mending.lock().unwrap();
+                    self.gather(folder, trail, &mut blocks)?;
+                }
+            }
+        }
+        let _mending = self.mending.lock().unwrap();
+        Ok(self.store_blocks(folder, blocks)?)
+    }
+}
+
+fn load<D: Disk>(folder: &Folder<D>, terms: &LedgerTerms, base: &Base) -> Result<Ledger, ReadError> {
+    let Checkpoint { image, parts } = &*base.checkpoint;
+    let mut loader = Loader::new(terms.shard, &terms.settings, base.hash_key, &Memory::default(), image)?;
+    let mut buffer = Buffer::default();
+    for (key, &id) in image.parts.iter().zip(parts) {
+        let name = format!("{FEED}/{}", part_name(id));
+        let length = folder.read(&name, Access::Buffered, u64::MAX, &mut buffer)?;
+        let part = buffer[..length].get(..id.bytes() as usize).filter(|part| PartId::of(part) == id);
+        loader.add(*key, part.ok_or_else(|| ReadError::Damage(format!("{name} is corrupt")))?)?;
+    }
+    let mut ledger = loader.finish()?;
+    ledger.leave_trails();
+    Ok(ledger)
+}
+
+fn part_name(id: PartId) -> String {
+    format!("{BASE}-part-{id}")
+}
+
+fn take_over_parts<D: Disk>(folder: &Folder<D>, old: &[PartId], live: &[PartId]) -> Result<(), ReadError> {
+    let (mut taken, mut buffer) = (BTreeSet::from_iter(names(folder, BASE)?), Buffer::default());
+    let live: BTreeSet<_> = live.iter().collect();
+    for id in old.iter().filter(|&&id| taken.insert(part_name(id))) {
+        if live.contains(id) {
+            let length = folder.read(&file_name(*id), Access::Buffered, u64::MAX, &mut buffer)?;
+            put(folder, &part_name(*id), &buffer[..length])?;
+        } else {
+            folder.rename_if_present(&file_name(*id), &format!("{FEED}/{}", part_name(*id)))?;
+        }
+    }
+    Ok(folder.sync_directory(FEED)?)
+}
+
+fn names<D: Disk>(folder: &Folder<D>, prefix: &str) -> Result<Vec<String>, StoreError> {
+    Ok(folder.list(FEED)?.into_iter().filter(|name| name.starts_with(prefix)).collect())
+}
+
+fn is_small<D: Disk>(folder: &Folder<D>) -> Result<bool, ReadError> {
+    let bytes = |name| folder.open(&format!("{FEED}/{name}"), Access::Buffered)?.bytes();
+    Ok(names(folder, BASE)?.iter().map(bytes).sum::<Result<u64, _>>()? <= MOST_BYTES_WHILE_RUNNING)
+}
+
+/// The file that lists the checkpoint sorts first, so a crash leaves nothing that counts.
+fn remove_all<D: Disk>(folder: &Folder<D>) -> Result<(), StoreError> {
+    let names = names(folder, BASE)?;
+    names.iter().try_for_each(|name| folder.remove(&format!("{FEED}/{name}")))?;
+    if names.is_empty() { Ok(()) } else { folder.sync_directory(FEED) }
+}
+
+/// The files of entries are named for their last.
+fn write_entries<D: Disk>(folder: &Folder<D>, entries: &[Entry]) -> Result<(), StoreError> {
+    let Some(Point { slot, digest }) = entries.last().map(|last| last.point) else { return Ok(()) };
+    write(folder, &format!("{ENTRIES}{:020}-{}", slot.0, digest.0), &entries)
+}
+
+fn point_in(name: &str) -> Option<Point> {
+    let (slot, digest) = name.strip_prefix(ENTRIES)?.split_once('-')?;
+    Some(Point { slot: Slot(slot.parse().ok()?), digest: Digest(digest.parse().ok()?) })
+}
+
+/// Lays out `contents (postcard) | XXH3-64 of that u64`.
+fn write<D: Disk>(folder: &Folder<D>, name: &str, contents: &impl Serialize) -> Result<(), StoreError> {
+    let mut bytes = postcard::to_stdvec(contents).expect("it can be encoded");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    put(folder, name, &bytes)?;
+    folder.sync_directory(FEED)
+}
+
+fn put<D: Disk>(folder: &Folder<D>, name: &str, bytes: &[u8]) -> Result<(), StoreError> {
+    let temporary = format!("{SCRATCH}/{BASE}");
+    folder.remove(&temporary)?;
+    folder.create(&temporary, bytes.len() as u64, Access::Buffered)?.write_whole(bytes)?;
+    folder.rename(&temporary, &format!("{FEED}/{name}"))
+}
+
+fn read<D: Disk, T: DeserializeOwned>(folder: &Folder<D>, name: &str) -> Result<T, ReadError> {
+    let mut buffer = Buffer::default();
+    let length = folder.read(&format!("{FEED}/{name}"), Access::Buffered, u64::MAX, &mut buffer)?;
+    let checked =
+        buffer[..length].split_last_chunk().filter(|(rest, sum)| xxh3_64(rest).to_le_bytes() == **sum);
+    let contents = checked.and_then(|(contents, _)| postcard::from_bytes(contents).ok());
+    contents.ok_or_else(|| ReadError::Damage(format!("{name} is corrupt")))
+}
