@@ -619,6 +619,23 @@ tests:
               summary: "Changes are missing from the feed of a"
               runbook: docs/runbook.md#clockworkfeedhasgap
 
+  - name: fires while a member lacks a part of the feed, but not for a moment's lack
+    interval: 15s
+    input_series:
+      - series: clockwork_feed_is_short{job="clockwork", instance="a"}
+        values: 1x20
+      - series: clockwork_feed_is_short{job="clockwork", instance="b"}
+        values: 1x4 0x16
+    alert_rule_test:
+      - { alertname: ClockworkFeedIsShort, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkFeedIsShort
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a lacks a part of the feed, so its shard is short of a copy"
+              runbook: docs/runbook.md#clockworkfeedisshort
+
   - name: fires when 30 days are left, but not for a year
     interval: 15s
     input_series:

@@ -235,6 +235,14 @@ groups:
           summary: "Changes are missing from the feed of {{ $labels.instance }}"
           runbook: docs/runbook.md#clockworkfeedhasgap
 
+      - alert: ClockworkFeedIsShort
+        expr: clockwork_feed_is_short == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a part of the feed, so its shard is short of a copy"
+          runbook: docs/runbook.md#clockworkfeedisshort
+
       - alert: ClockworkCertificateExpiring
         expr: clockwork_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

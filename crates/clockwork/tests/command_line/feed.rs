@@ -324,6 +324,23 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
 }
 
 #[test]
+fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
+    let mut harness = start(PAIR, "4MiB");
+    load(harness.path(), "--rate 10000 --seconds 3");
+    harness.kill(R0S0);
+    harness.wipe(R0S0).unwrap();
+    // The accounts take seconds at this rate, and the feed minutes.
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    let slow_down =
+        |line| if str::starts_with(line, "copy_bytes_per_s") { "copy_bytes_per_s = \"64KiB\"" } else { line };
+    let slow = file.lines().map(slow_down).collect::<Vec<_>>().join("\n");
+    fs::write(harness.path().join("slow.toml"), slow).unwrap();
+    let _node = Background::start(harness.path(), "node --name r0s0 --cluster slow.toml");
+    status_when(harness.path(), "both to serve", |status| states(status) == ["serving"; 2]);
+    harness.run("status").exits(0).says("r0s0: it has yet to fetch the older feed");
+}
+
+#[test]
 fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     let harness = start(PAIR, "1MiB");
     let mut stalled = Follower::start(harness.path(), "--from start --format binary", Stdio::piped());
