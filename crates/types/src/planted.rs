@@ -219,6 +219,8 @@ pub enum Bug {
     JoinBeforeClockIsSet,
     /// Each shard is pulled hard toward its own wall clocks, however near they are.
     PullHardTowardWalls,
+    /// A shard that is behind its wall clocks is pulled hard toward them whenever it hears no other shard.
+    HurryWhenOtherShardsAreSilent,
     /// A slot clock is steered by its own shard's clocks alone.
     IgnoreOtherShardsClocks,
     /// A shard steps its clocks back when half of the clocks that it hears are behind.

@@ -40,6 +40,8 @@ pub struct Voters<'a> {
     pub own_shard: &'a [Estimate],
     /// Whether `all` has any others.
     pub include_other_shards: bool,
+    /// Whether the cluster has other shards, heard or not.
+    pub has_other_shards: bool,
 }
 
 #[derive(Default)]
@@ -78,8 +80,10 @@ impl SlotClock {
         let Some(median) = median.or(is_plausible(own).then_some(own)) else {
             return self.set(now, walls.earliest);
         };
+        let is_shared = voters.include_other_shards
+            || (voters.has_other_shards && !Bug::HurryWhenOtherShardsAreSilent.is_planted());
         let gap = difference(walls.nearest(median).0, median.0);
-        self.set(now, shifted(median, pull(gap, period, voters.include_other_shards)));
+        self.set(now, shifted(median, pull(gap, period, is_shared)));
     }
 
     /// For the clock that all follow while there is no member: makes up at once for being far behind.
@@ -90,13 +94,14 @@ impl SlotClock {
     }
 }
 
-/// How many nanoseconds a clock that is `gap` behind the wall clocks moves toward them in one `period`.
-fn pull(gap: i64, period: Duration, hears_other_shards: bool) -> i64 {
+/// How many nanoseconds a clock that is `gap` behind the wall clocks moves toward them in one `period`. A time that
+/// `is_shared` with other shards is not hurried even while they are silent, since they go on at the slow rate.
+fn pull(gap: i64, period: Duration, is_shared: bool) -> i64 {
     let pull = i128::from(gap) * period.min(PULL_TIME).as_nanos() as i128 / PULL_TIME.as_nanos() as i128;
     let most_ppm = if Duration::from_nanos(gap.unsigned_abs()) <= WALLS_DIFFER_BY {
         Some(GENTLE_PULL_PPM)
     } else {
-        (gap > 0 && hears_other_shards).then_some(CATCH_UP_PPM)
+        (gap > 0 && is_shared).then_some(CATCH_UP_PPM)
     };
     let most = most_ppm
         .filter(|_| !Bug::PullHardTowardWalls.is_planted())
@@ -147,7 +152,7 @@ mod tests {
         clock.steer(
             Moment(0),
             Duration::ZERO,
-            Voters { all: &others, own_shard: &others, include_other_shards: false },
+            Voters { all: &others, own_shard: &others, include_other_shards: false, has_other_shards: false },
             WALLS,
         );
         difference(clock.time(Moment(0)).0, NOON.0) / 1_000_000
@@ -180,7 +185,7 @@ mod tests {
             clock.steer(
                 now,
                 period,
-                Voters { all: &[], own_shard: &[], include_other_shards: false },
+                Voters { all: &[], own_shard: &[], include_other_shards: false, has_other_shards: false },
                 Estimate { earliest: wall, latest: wall },
             );
             assert!(clock.time(now) - wall < Duration::from_millis(330));

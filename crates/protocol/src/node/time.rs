@@ -152,7 +152,12 @@ impl Node {
             self.clock.steer(
                 now.monotonic,
                 self.cx.timing.slot,
-                Voters { all: &voters, own_shard: &own_shard, include_other_shards },
+                Voters {
+                    all: &voters,
+                    own_shard: &own_shard,
+                    include_other_shards,
+                    has_other_shards: self.cx.grid().shards > 1,
+                },
                 walls,
             );
         }
@@ -178,7 +183,8 @@ impl Node {
         let arbiters = self.arbiter_client.walls_within(&self.cx, RECENT_FOR).first();
         match arbiters.filter(|_| self.arbiter_client.has_told_time_within(now, RECENT_FOR)) {
             Some((_, wall)) => {
-                peers_have_spoken || !self.is_far_behind(now, wall.estimate(now.monotonic).earliest)
+                let agrees = !self.is_far_behind(now, wall.estimate(now.monotonic).earliest);
+                peers_have_spoken || (agrees && self.steady.has_say(wall.time))
             }
             None => peers_have_spoken && !self.arbiter_client.is_in_touch(),
         }

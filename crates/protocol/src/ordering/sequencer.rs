@@ -275,7 +275,10 @@ impl Sequencer {
     /// Once a slot. Returns the oldest frame that waits only for others: its slot, for whom, and for how many slots now.
     pub fn count_wait(&mut self) -> Option<(Slot, ReplicaSet, u32)> {
         let has_own_word = |frame: &&mut Frame| !frame.awaited.contains(self.me);
-        self.frames.iter_mut().take_while(has_own_word).for_each(|frame| frame.slots_waited += 1);
+        self.frames
+            .iter_mut()
+            .take_while(has_own_word)
+            .for_each(|frame| frame.slots_waited = frame.slots_waited.saturating_add(1));
         let oldest = self.frames.iter().find(|frame| !frame.awaited.is_empty())?;
         Some((oldest.slot, oldest.awaited.without(self.me), oldest.slots_waited))
     }

@@ -121,3 +121,13 @@ fn what_was_ever_framed_is_never_refused() {
         std::iter::from_fn(|| scene.sequencer.poll_reply()).map(|(_, _, reply)| reply).collect();
     assert_eq!(replies, [Outcome::UNKNOWN, Outcome::UNKNOWN, Outcome::UNAVAILABLE].map(Reply::Undecided));
 }
+
+#[test]
+fn a_wait_of_more_slots_than_can_be_counted_stays_at_the_most() {
+    let mut scene = Scene::new();
+    scene.accept(0, 1, 0);
+    scene.frame(1);
+    scene.confirm(ME, 1);
+    scene.sequencer.frames[0].slots_waited = u32::MAX;
+    assert_eq!(scene.sequencer.count_wait(), Some((Slot(1), ReplicaSet::only(PEER), u32::MAX)));
+}
