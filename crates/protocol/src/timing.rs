@@ -69,6 +69,8 @@ pub struct Timing {
     pub rest_between_reads: Duration,
     /// The least time between two requests to an arbiter that does not reply (10 ms).
     pub arbiter_retry: Duration,
+    /// A replica wants a successor for this long after it was last asked to (15 s).
+    pub successor: Duration,
     /// A draining member waits this long for its routers to move, before its seal stalls the shard (10 ms).
     pub handover: Duration,
 
@@ -132,6 +134,7 @@ impl Timing {
             rest: millis(100).max(slot * 2),
             rest_between_reads: millis(5_000),
             arbiter_retry: slot * 10,
+            successor: millis(15_000),
             handover: slot * 10,
             slots_in_a_round: rounds.min(tuning.crash_after / 6).clamp(1, 8),
             no_reply: crash + slot * 6,

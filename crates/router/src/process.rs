@@ -98,6 +98,11 @@ impl Process {
         }
     }
 
+    /// Whether the latest grid has this process.
+    pub fn is_in_grid(&self) -> bool {
+        self.config.grid.processes().contains(self.config.me)
+    }
+
     /// Changes the size of the largest datagram for another process, whose network path has been found or has changed.
     pub fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
         if !peer.is_router() {

@@ -14,7 +14,9 @@ use protocol::{Action, Node, Now};
 use router::Process;
 use storage::Done;
 use types::fault_injection::{Faults, NetworkLayer};
-use types::{Answer, ArbiterReply, MemberId, Moment, NodeId, NodeSet, Outcome, RequestId, ShardId, Ticket};
+use types::{
+    Answer, ArbiterReply, Grid, MemberId, Moment, NodeId, NodeSet, Outcome, RequestId, ShardId, Ticket,
+};
 
 use crate::admin::{AfterDrain, ProcessReport, Timings};
 use crate::clock::Clock;
@@ -245,7 +247,7 @@ impl Driver {
                 let reply = reply.filter(|_| self.has_stream_to(source));
                 self.member(life).handle_reply(now, call, reply);
             }
-            Input::Grid(grid) => self.process.set_grid(grid),
+            Input::Grid(grid) => self.set_grid(grid),
             Input::MinCopies(copies) => self.process.set_min_copies(copies),
             Input::Route(peer, route) => {
                 self.outside.datagrams.set_address(peer, route.address);
@@ -309,12 +311,29 @@ impl Driver {
                 }
                 responder.respond(need);
             }
+            Order::FindSuccessor(responder) => {
+                self.process.replica_mut().into_iter().for_each(Node::find_successor);
+                responder.respond(());
+            }
+            Order::GiveUp(lost, epoch, responder) => {
+                let is_here = self.replica_of(lost.shard).is_some();
+                responder.respond(is_here && self.replica().give_up(lost.replica, epoch));
+            }
             Order::AcceptLoss(consent, responder) => {
                 for member in self.members_of(consent.shard) {
                     self.process.member_mut(member).into_iter().for_each(|node| node.accept_loss(consent));
                 }
                 responder.respond(());
             }
+        }
+    }
+
+    /// A process drains when the replica set in which it has a place is removed. If it is still in the file, it is a spare.
+    fn set_grid(&mut self, grid: Grid) {
+        let was_draining = self.process.members().any(Node::is_draining);
+        self.process.set_grid(grid);
+        if !was_draining && self.process.members().any(Node::is_draining) && self.process.is_in_grid() {
+            self.afterward = AfterDrain::Restart;
         }
     }
 

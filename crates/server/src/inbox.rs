@@ -12,7 +12,7 @@ use storage::Done;
 use tls::{Decryptor, Encryptor};
 use types::fault_injection::Faults;
 use types::feed::Call;
-use types::{ArbiterReply, Budgets, Configuration, Grid, NodeId, ShardId, Slot};
+use types::{ArbiterReply, Budgets, Configuration, Epoch, Grid, MemberId, NodeId, ShardId, Slot};
 
 use crate::NodeError;
 use crate::addresses::Route;
@@ -71,6 +71,9 @@ pub(crate) enum Order {
     /// It is answered with the reason, if the node refuses.
     Drain(AfterDrain, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
+    FindSuccessor(Responder<()>),
+    /// It is answered with whether a replica of that shard has taken it.
+    GiveUp(MemberId, Epoch, Responder<bool>),
 }
 
 /// Takes the core thread's answer back to the thread that asked.

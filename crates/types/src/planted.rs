@@ -52,6 +52,10 @@ pub enum Bug {
     AnswerBeforeFence,
     /// An accepted loss cannot go on from a replica that has lost its place.
     DisplacedCopyIsUseless,
+    /// A replica that is to be moved gets no recruit while it serves.
+    DrainBeforeCopy,
+    /// A spare keeps its place in a replica set that has been removed.
+    RemovedPlaceKeepsSpare,
     /// A member says that it serves although it knows of a later epoch, or commits nothing.
     ServeWithoutProgress,
     /// Rule 8: a restarted process takes up its old membership.

@@ -90,3 +90,53 @@ fn routers_follow_a_rebuilt_configuration_back_to_an_earlier_epoch() {
     succeeds(&harness, "recover accept-loss --lose-acknowledged-answers");
     assert_eq!(harness.balance(), 1000);
 }
+
+fn shard(harness: &Harness) -> Value {
+    harness.run("status --json").json()["shards"][0].clone()
+}
+
+#[test]
+fn a_move_has_a_spare_copy_first_and_the_place_can_be_handed_back() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::started(&layout);
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let port = harness.cluster().nodes[1].frames.port();
+    succeeds(&harness, "wait");
+    succeeds(&harness, &format!("move r1s0 --host 127.0.1.1 --port {port}"));
+    assert_eq!(shard(&harness)["replacements"], json!(["spare0"]));
+
+    harness.wipe("r1s0").unwrap();
+    harness.start("r1s0").unwrap();
+    succeeds(&harness, "wait");
+    succeeds(&harness, "drain spare0 --hand-over");
+    assert_eq!(shard(&harness)["replacements"], json!([]));
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
+fn a_move_that_no_spare_can_copy_for_is_refused() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("spares.spare0.witness_only", true);
+    let harness = Harness::started(&layout);
+    let moving = "move r1s0 --host 127.0.1.1";
+    eventually("a refusal", || {
+        harness.run(moving).stderr.contains("no spare that stands by has the room").then_some(())
+    });
+    let moved = || Some(harness.run(&format!("{moving} --drain-first"))).filter(|ran| ran.code == Some(0));
+    eventually("the move", moved);
+}
+
+#[test]
+fn a_disk_is_given_up_only_by_name_and_with_consent() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("spares.spare0.witness_only", true);
+    let mut harness = Harness::started(&layout);
+    harness.wait_until_all_serve().unwrap();
+    harness.run("recover give-up r0s0 --risk-acknowledged-answers").fails_with("runs with its data");
+    harness.wipe("r1s0").unwrap();
+    harness.decide("open --account 1 --balance 1000").exits(0);
+
+    harness.run("recover give-up r1s0").says("MAY LOSE").fails_with("nothing was changed");
+    assert!(shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));
+    harness.run("recover give-up r1s0 --risk-acknowledged-answers").exits(0);
+    assert!(!shard(&harness)["retired"].as_array().unwrap().contains(&json!("r1s0")));
+    assert_eq!(harness.balance(), 1000);
+}

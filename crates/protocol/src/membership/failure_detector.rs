@@ -94,6 +94,16 @@ impl Evidence<'_> {
         }
     }
 
+    /// The recruits that wait for a member to drain, as it has asked for them.
+    pub fn successors(&self, cx: &Context) -> ReplicaSet {
+        let leaving = self.members(cx, |report| report.wants_successor);
+        let recruits = self.configuration.recruits.iter();
+        recruits
+            .filter(|(set, _)| leaving.contains(self.configuration.holder_of(**set)))
+            .map(|(_, &it)| it)
+            .collect()
+    }
+
     /// The replicas and witnesses that have caught up, and that hear and are heard by every member.
     pub fn ready_joiners(&self, cx: &Context) -> ReplicaSet {
         let members = self.configuration.member_set();

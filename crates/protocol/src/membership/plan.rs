@@ -138,12 +138,12 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
 /// Why an open epoch should end although nothing is wrong with its members, if its lists are out of date.
 pub fn upkeep(view: View<'_>) -> Option<Reason> {
     let (old, members) = (view.configuration, view.configuration.member_set());
-    let lists = view.retirement(members, view.committed());
+    let (lists, places) = (view.retirement(members, view.committed()), view.replacement(members));
     let dropped = old.listed() - members - lists.retired.keys().copied().collect();
     let needs_space = !(view.such_that(|report| report.is_half_full) & members).is_empty();
     let is_due = !(dropped.replicas() | (dropped & view.lost)).is_empty()
         || (needs_space && lists.floor() != old.floor())
-        || view.replacement(members).recruits != old.recruits
+        || (&places.recruits, &places.replacements) != (&old.recruits, &old.replacements)
         || view.with_min_copies_for(members.replicas()).settings != old.settings;
     let names = |nodes: ReplicaSet| {
         Some(nodes - members).filter(|it| !it.is_empty()).map(|it| Names::all(old.shard, it))

@@ -276,7 +276,8 @@ impl Reconfiguration {
 
     fn due_joiners(&self, cx: &Context, evidence: Evidence<'_>) -> ReplicaSet {
         let Evidence { configuration, .. } = evidence;
-        let (members, ready) = (configuration.member_set(), evidence.ready_joiners(cx));
+        let (members, ready) =
+            (configuration.member_set(), evidence.ready_joiners(cx) - evidence.successors(cx));
         let is_short = members.len() < configuration.settings.min_copies.into();
         let is_wanted = |it: ReplicaId| {
             !it.is_witness() || (is_short && evidence.machines(cx, members.with(it)) > members.len())

@@ -2,7 +2,8 @@
 //!
 //! Each replica set has one place in a shard. When its holder is overdue, the configuration names a spare as the *recruit*
 //! for that place. The recruit copies the shard like any joiner. The place goes to whichever of the two is admitted
-//! first, and the other becomes a spare. A holder that shares a machine always yields to its recruit.
+//! first, and the other becomes a spare. A holder that shares a machine always yields to its recruit. One that is to be moved
+//! asks for a recruit itself, and keeps the place until it drains.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +29,7 @@ impl View<'_> {
             // Two shards may have recruited the same spare, which then serves only the first that it heard of.
             let is_taken = self.report(recruit.as_witness()).is_some_and(|report| !report.can_replace);
             let is_needed =
-                set < self.sets && (!members.contains(old.holder_of(set)) || self.is_crowded(set));
+                set < self.sets && (!members.contains(old.holder_of(set)) || self.is_to_move(set));
             let is_apart = self.adds_a_copy(self.other_holders(set), recruit);
             if members.contains(recruit) {
                 replacements.insert(set, recruit);
@@ -42,16 +43,23 @@ impl View<'_> {
             replacements.insert(set, member);
             recruits.remove(&set);
         }
-        replacements.retain(|&set, holder| holder.0 != set);
+        // The place in a replica set that has been removed would keep its holder from ever having another.
+        let is_stranded = |set, holder: ReplicaId| {
+            let is_back = |it| self.report(it).is_some_and(|report| !report.is_draining);
+            (set >= self.sets && !members.contains(holder))
+                && (is_back(holder) || is_back(holder.as_witness()))
+                && !Bug::RemovedPlaceKeepsSpare.is_planted()
+        };
+        replacements.retain(|&set, holder| holder.0 != set && !is_stranded(set, *holder));
         for set in 0..self.sets {
             let is_vacant =
                 !recruits.contains_key(&set) && replacements.get(&set) == old.replacements.get(&set);
             let others = self.other_holders(set);
             let knows_machines = (others - away).iter().all(|it| self.place_of(it).is_some());
-            if is_vacant && knows_machines && (away.contains(old.holder_of(set)) || self.is_crowded(set)) {
+            if is_vacant && knows_machines && (away.contains(old.holder_of(set)) || self.is_to_move(set)) {
                 let peers = members.replicas().without(old.holder_of(set));
                 let taken = peers | others | recruits.values().copied().collect();
-                recruits.extend(self.best_recruit(taken).map(|recruit| (set, recruit)));
+                recruits.extend(self.best_recruit(set, taken).map(|recruit| (set, recruit)));
             }
         }
         Replacement { replacements, recruits }
@@ -77,6 +85,12 @@ impl View<'_> {
         self.holders((0..self.sets).filter(|&it| it != set && !Bug::RecruitBesideAbsentReplica.is_planted()))
     }
 
+    /// Whether the place needs a recruit although its holder is there.
+    fn is_to_move(&self, set: u8) -> bool {
+        self.is_crowded(set)
+            || self.report(self.configuration.holder_of(set)).is_some_and(|it| it.wants_successor)
+    }
+
     /// Whether the holder of `set` is on the machine of an earlier set's, and the shard has too few machines for that reason.
     fn is_crowded(&self, set: u8) -> bool {
         !self.adds_a_copy(self.holders(0..set) - self.away(), self.configuration.holder_of(set))
@@ -85,8 +99,8 @@ impl View<'_> {
     }
 
     /// A spare with room or a replica that has lost its place, on another machine than the replicas in `taken`, and if
-    /// possible in another zone.
-    fn best_recruit(&self, taken: ReplicaSet) -> Option<ReplicaId> {
+    /// possible the home node of `set`, or else one in another zone.
+    fn best_recruit(&self, set: u8, taken: ReplicaSet) -> Option<ReplicaId> {
         let is_fit = |report: &Report| matches!(report.unhealthy, None | Some(Unhealthy::Full));
         let spares = self.such_that(|report| report.can_replace && is_fit(report)).witnesses();
         let has_log = |report: &Report| matches!(report.standing, Standing::Joining { .. });
@@ -97,7 +111,9 @@ impl View<'_> {
         };
         let fit = (spares | (former & self.configuration.listed()))
             .filter(|it| is_free(it) && self.adds_a_copy(taken, it));
-        self.in_turn(fit).min_by_key(|&it| self.shares_zone(taken, it)).map(ReplicaId::as_replica)
+        self.in_turn(fit)
+            .min_by_key(|&it| (it.as_replica().0 != set, self.shares_zone(taken, it)))
+            .map(ReplicaId::as_replica)
     }
 
     /// `members`, less one of the two wherever they have both a place's holder and its recruit.

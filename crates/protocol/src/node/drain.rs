@@ -5,6 +5,7 @@
 //! the sealed reports and settled by one swap, so replicas that drain at once cannot all go. This file only chooses
 //! the moment.
 
+use types::planted::Bug;
 use types::{ReplicaId, ReplicaSet};
 
 use super::Node;
@@ -16,6 +17,17 @@ impl Node {
     /// Begins to leave the cluster, as soon as its shard can spare it. There is no way back but a restart.
     pub fn drain(&mut self) {
         self.drain.get_or_insert((Drain::Asked, self.cx.awake));
+    }
+
+    /// Has a spare copy the shard while this replica serves on. The spare gets the place when this replica drains. The wish
+    /// lapses unless it is repeated, so that a command which was interrupted does not tie the spare up.
+    pub fn find_successor(&mut self) {
+        self.successor_asked_at = Some(self.cx.awake);
+    }
+
+    pub(super) fn wants_successor(&self) -> bool {
+        let stands = |at| self.is_draining() || self.cx.since(at) < self.cx.timing.successor;
+        self.successor_asked_at.is_some_and(stands) && !Bug::DrainBeforeCopy.is_planted()
     }
 
     /// Whether it has begun to leave.

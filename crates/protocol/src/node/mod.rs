@@ -140,6 +140,8 @@ pub struct Node {
     last_admission: Moment,
     /// How far it has come in leaving, and since when.
     drain: Option<(Drain, Moment)>,
+    /// When an operator last asked it to find a successor.
+    successor_asked_at: Option<Moment>,
     /// What its grid is to have. Fewer than now may have to wait.
     wanted_replicas: u8,
     /// Where a retired replica's log ends, and since when no source has reached back to there.
@@ -200,6 +202,7 @@ impl Node {
             holdups: Holdups::default(),
             last_admission: cx.awake,
             drain: None,
+            successor_asked_at: None,
             wanted_replicas: cx.grid().replicas,
             stranded: None,
             needed_at: None,

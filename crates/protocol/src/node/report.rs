@@ -36,6 +36,7 @@ impl Node {
             place: cx.config.place,
             min_copies: cx.config.settings.min_copies,
             is_resting: self.peers.is_resting,
+            wants_successor: self.wants_successor(),
             can_replace: self.can_replace && !is_draining,
             ..Report::default()
         };

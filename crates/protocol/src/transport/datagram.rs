@@ -119,6 +119,8 @@ pub struct Report {
     pub needs_stretches: bool,
     /// Whether it is a witness whose process could be a replica of this shard.
     pub can_replace: bool,
+    /// Whether it is a replica that wants a recruit for its own place, so that it can leave without taking a copy away.
+    pub wants_successor: bool,
 }
 
 /// A node's part in an epoch.
@@ -267,6 +269,7 @@ mod tests {
             awaits_commit_for_space: true,
             needs_stretches: true,
             can_replace: true,
+            wants_successor: true,
         };
         let (time, lag) = (UnixTime(most), Some((Incarnation(most), i64::MIN)));
         let clocks = Clocks {

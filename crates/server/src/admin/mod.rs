@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use storage::DiskFault;
 use tls::{Role, TrustError};
 use types::fault_injection::Faults;
-use types::{Budgets, Configuration, NodeId, ShardId};
+use types::{Budgets, Configuration, Epoch, MemberId, NodeId, ShardId};
 
 pub use self::lineup::Lineup;
 pub use crate::datagrams::DatagramStats;
@@ -229,6 +229,8 @@ enum Request {
     RaiseBudgets(Budgets),
     SetLeaving(bool),
     IsLeaving,
+    FindSuccessor,
+    GiveUp(MemberId, Epoch),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -288,6 +290,16 @@ pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<
 /// Has the node begin to drain, unless its shard needs it.
 pub fn drain(cluster: &Cluster, node: NodeId, afterward: AfterDrain) -> Result<(), AdminError> {
     order(cluster, node, &Request::Drain(afterward))
+}
+
+/// Has a spare copy the shard of the process's replica, to take its place when it drains. Repeat this every few seconds until then.
+pub fn find_successor(cluster: &Cluster, process: NodeId) -> Result<(), AdminError> {
+    order(cluster, process, &Request::FindSuccessor)
+}
+
+/// Tells a replica that the disk of `lost`, which `epoch` counts on, is gone for good (Rule 18).
+pub fn give_up(cluster: &Cluster, replica: NodeId, lost: MemberId, epoch: Epoch) -> Result<(), AdminError> {
+    order(cluster, replica, &Request::GiveUp(lost, epoch))
 }
 
 /// Notes on a router, for [`LEAVING_FOR`], that a command means to drain it. Or takes that note away.

@@ -66,6 +66,14 @@ impl AdminService {
                 tracing::info!("{operator} has raised the budgets to {budgets:?}, by slot {slot}");
                 Some(Reply::Raised(shard))
             }
+            Request::FindSuccessor => self.ask(Order::FindSuccessor).map(|()| Reply::Done),
+            Request::GiveUp(lost, epoch) => {
+                if !self.ask(|done| Order::GiveUp(lost, epoch, done))? {
+                    return Some(Reply::Refused(format!("it has no replica in epoch {epoch} of that shard")));
+                }
+                tracing::warn!("{operator} gives up the disk of {}", lost.replica.process_name(lost.shard));
+                Some(Reply::Done)
+            }
             Request::SetLeaving(is_leaving) => {
                 *self.leaving_since.lock().ok()? = is_leaving.then(Instant::now);
                 Some(Reply::Done)

@@ -89,6 +89,8 @@ pub enum ProcessEvent {
     Move { node: String },
     /// Asks them to leave. Each process ends once it has.
     Drain { nodes: Vec<String> },
+    /// Asks their replicas to have a spare copy the shard, as `move` does before it drains.
+    FindSuccessor { nodes: Vec<String> },
     /// Stops their processes for a while. The script goes on meanwhile.
     Pause {
         nodes: Vec<String>,

@@ -155,6 +155,7 @@ impl<'a> Player<'a> {
         use ProcessEvent::*;
         let nodes = match event {
             Start { nodes } | Crash { nodes } | Drain { nodes } | Resume { nodes } => self.nodes(nodes),
+            FindSuccessor { nodes } => self.nodes(nodes),
             Destroy { nodes } | Pause { nodes, .. } | StepWallClock { nodes, .. } => self.nodes(nodes),
             Move { node }
             | SkewClock { node, .. }
@@ -175,6 +176,7 @@ impl<'a> Player<'a> {
                 Destroy { .. } => self.world.destroy(node)?,
                 Move { .. } => self.world.move_to_new_host(node)?,
                 Drain { .. } => self.world.drain(node),
+                FindSuccessor { .. } => self.world.find_successor(node),
                 Pause { span, suspend: false, .. } => self.world.pause(node, **span),
                 Pause { span, suspend: true, .. } => self.world.suspend(node, **span),
                 Resume { .. } => self.world.pause(node, Duration::ZERO),

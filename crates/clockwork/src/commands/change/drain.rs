@@ -11,6 +11,7 @@ use types::{Configuration, Incarnation, NodeId, NodeSet, ShardSet};
 
 use super::last_router::{expect_routers_reach, wait_for_another_router};
 use super::output_mode::{OutputMode, name_list};
+use super::successor::hand_over;
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names, select_processes};
 use crate::survey::survey;
@@ -22,6 +23,9 @@ pub struct Args {
     /// Such as r1s0 or router2, or r1 for a whole replica set
     #[arg(required = true, value_delimiter = ',')]
     nodes: Vec<String>,
+    /// First have a spare copy each one's shard, and take its place for good
+    #[arg(long)]
+    hand_over: bool,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -31,7 +35,13 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let nodes = select_processes(&cluster, args.nodes.iter().map(String::as_str))?;
-    drain(&cluster, nodes, args.timeout, args.output_mode)?;
+    if args.hand_over {
+        nodes
+            .iter()
+            .try_for_each(|node| hand_over(&cluster, node, args.timeout, args.output_mode).map(drop))?;
+    } else {
+        drain(&cluster, nodes, args.timeout, args.output_mode)?;
+    }
     args.output_mode.report(&json!({ "drained": name_list(&cluster, nodes) }));
     Ok(())
 }
@@ -54,6 +64,16 @@ pub fn drain(
             outcome => outcome?,
         }
     }
+    wait_until_drained(cluster, nodes, timeout, output_mode)
+}
+
+/// Returns once `nodes`, which drain, are no members and no longer answer.
+pub fn wait_until_drained(
+    cluster: &Cluster,
+    nodes: NodeSet,
+    timeout: Timeout,
+    output_mode: OutputMode,
+) -> anyhow::Result<()> {
     timeout.until(|| {
         for (node, report) in survey(nodes, |node| admin::process_status(cluster, node)) {
             let Some(report) = report.ok().filter(|report| report.is_draining()) else { continue };
@@ -70,7 +90,7 @@ pub fn drain(
 
 /// The members among `nodes`, if each of their shards can do without them.
 pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<NodeSet> {
-    let (least, mut members) = (usize::from(cluster.settings.min_copies), NodeSet::EMPTY);
+    let mut members = NodeSet::EMPTY;
     let mut staying = Vec::new();
     for configuration in read_configurations(cluster, nodes)? {
         let lineup = Lineup::recorded(&configuration, cluster.grid);
@@ -78,6 +98,7 @@ pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<N
             continue;
         }
         members = members | lineup.members & nodes;
+        let least = usize::from(configuration.settings.min_copies);
         let (replicas, without) = (lineup.replicas() - nodes, names(cluster, nodes));
         let mut asked = replicas.iter().filter(|_| cluster.grid.spares > 0);
         let standbys =

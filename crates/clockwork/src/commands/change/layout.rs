@@ -4,23 +4,29 @@
 //! A drain may take minutes, in which somebody may edit the file. So it is read again just before it is written.
 
 use std::fs::{File, TryLockError};
-use std::time::SystemTime;
+use std::thread;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use config::{Cluster, Draft, NodeConfig, Override, Size};
 use serde_json::json;
-use server::admin::Lineup;
+use server::admin::{self, Lineup};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role, TrustError};
-use types::{Grid, NodeSet, ReplicaId};
+use types::{Grid, NodeId, NodeSet, ReplicaId};
 
-use super::drain::{drain, expect_dispensable, is_gone, read_configurations};
+use super::drain::{drain, expect_dispensable, is_gone, read_configurations, wait_until_drained};
 use super::feed::OlderFeed;
 use super::output_mode::{OutputMode, name_list};
+use super::successor::{hand_over, is_needed_as_copy};
 use super::wait::Timeout;
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, addresses_on};
 use crate::output::table;
 use crate::placement::Placement;
+use crate::survey::survey;
+
+/// Processes that read this very file have taken it up by then, even on a busy machine.
+const TIME_TO_FOLLOW_FILE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub struct MoveArgs {
@@ -37,6 +43,9 @@ pub struct MoveArgs {
     /// The new host's zone [default: that of the other processes there, or else the node's usual one]
     #[arg(long)]
     zone: Option<String>,
+    /// Do not have a spare copy the shard first. The old disk is then needed, should a replica fail before the new host has its copy
+    #[arg(long)]
+    drain_first: bool,
     /// The first of its five ports there
     #[arg(long, default_value_t = FIRST_PORT)]
     port: u16,
@@ -85,6 +94,7 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     let draft =
         || Draft::read(path).map(|draft| args.place(&before, draft).with_node(&args.node, &addresses[0]));
     draft()?.check(path)?;
+    let mut successor = None;
     if is_gone(&before, process)? {
         args.output_mode.say(format!(
             "{} is down, and its shard still counts on its disk. If that disk is sound, put its folder on the new host before you start it.",
@@ -95,7 +105,7 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
         if (moved & before.grid.router_ids()).is_empty() {
             args.older_feed.expect_kept_without(&before, moved)?;
         }
-        drain(&before, moved, args.timeout, args.output_mode)?;
+        successor = args.take_out(&before, process)?;
     }
     // Two processes with one name would keep taking each other's keys for frames.
     let revoked = revoke(&before, moved, args.output_mode)?;
@@ -103,10 +113,35 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
     args.tell_place(before.node(process), after.node(process));
     let issued = issue(&after, moved, args.output_mode)?;
     Change { drained: moved, revoked, new: moved, issued }.tell(&after, &args.cluster, args.output_mode);
+    if let Some(heir) = successor.map(|it| after.grid.name(it)) {
+        args.output_mode.say(format!(
+            "{} will be a spare. To give it its replica back, then run `clockwork drain {heir} --hand-over`, and start {heir} again.",
+            args.node
+        ));
+    }
     Ok(())
 }
 
 impl MoveArgs {
+    /// Drains the process. Returns the spare that has its place, if the shard needed one.
+    fn take_out(&self, cluster: &Cluster, process: NodeId) -> anyhow::Result<Option<NodeId>> {
+        let is_needed = is_needed_as_copy(cluster, process)?;
+        if is_needed && !self.drain_first {
+            let successor = hand_over(cluster, process, self.timeout, self.output_mode);
+            return successor
+                .map(Some)
+                .context("nothing was moved (--drain-first does without a spare's copy)");
+        }
+        drain(cluster, NodeSet::only(process), self.timeout, self.output_mode)?;
+        if is_needed {
+            self.output_mode.say(format!(
+                "KEEP the old disk of {}. It counts as a copy until `clockwork wait` ends.",
+                self.node
+            ));
+        }
+        Ok(None)
+    }
+
     /// The old `machine` and `zone` say nothing of the new host.
     fn place(&self, cluster: &Cluster, draft: Draft) -> Draft {
         let there = cluster.processes().filter(|it| it.frames.host() == self.host);
@@ -180,8 +215,15 @@ fn remove(
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
     expect_own_places(&before, removed)?;
     expect_enough_replicas(&before, removed)?;
-    expect_dispensable(&before, removed)?;
+    // With no witness to stand in, a replica can go only once the others' files have a lower `min_copies`.
+    let needs_file = grid.spares == 0 && before.settings.min_copies > grid.replicas;
+    if !needs_file {
+        expect_dispensable(&before, removed)?;
+    }
     older_feed.expect_kept_without(&before, removed)?;
+    if needs_file {
+        return remove_by_file(&before, &draft()?, file, timeout, output_mode);
+    }
     drain(&before, removed, timeout, output_mode)?;
     // A replica may have been left out during the drain, and the drained disks would then be counted on again.
     expect_enough_replicas(&before, removed)
@@ -193,6 +235,33 @@ fn remove(
             "warning: one replica of each shard is left, so any failure stops payments, and a lost disk loses accounts"
         );
     }
+    Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);
+    Ok(())
+}
+
+/// The nodes drain by themselves when the file reaches their hosts. Until then they are members, and need their certificates.
+fn remove_by_file(
+    before: &Cluster,
+    draft: &Draft,
+    file: &ClusterFile,
+    timeout: Timeout,
+    output_mode: OutputMode,
+) -> anyhow::Result<()> {
+    let after = write(draft, file, output_mode)?;
+    let removed = before.grid.nodes() - after.grid.nodes();
+    thread::sleep(TIME_TO_FOLLOW_FILE);
+    let is_unaware = |node| admin::process_status(before, node).is_ok_and(|it| !it.is_draining());
+    if survey(removed, is_unaware).iter().any(|&(_, is_unaware)| is_unaware) {
+        Change::default().tell(&after, file, output_mode);
+        let names = names(before, removed);
+        output_mode.say(format!(
+            "{names} will then drain. When `clockwork wait` has ended, run `clockwork certificate revoke {}`, and copy revoked.pem to every host.",
+            names.replace(',', " ")
+        ));
+        return Ok(());
+    }
+    wait_until_drained(before, removed, timeout, output_mode)?;
+    let revoked = revoke(before, removed, output_mode)?;
     Change { drained: removed, revoked, ..Change::default() }.tell(&after, file, output_mode);
     Ok(())
 }

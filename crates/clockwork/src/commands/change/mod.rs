@@ -8,6 +8,7 @@ mod memory;
 mod output_mode;
 mod restart;
 mod routers;
+mod successor;
 mod wait;
 
 use std::process::ExitCode;
@@ -20,7 +21,7 @@ pub enum Command {
     Restart(restart::Args),
     /// Wait until every node and router serves, and the older feed has been fetched
     Wait(wait::Args),
-    /// Drain a node or a router, and give it another host in the cluster file
+    /// Have a spare take over from a node, drain it, and give it another host in the cluster file. Also for a router
     Move(layout::MoveArgs),
     /// Add a replica set (a node of every shard), or remove the last one
     #[command(subcommand)]

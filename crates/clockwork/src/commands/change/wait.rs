@@ -50,6 +50,11 @@ impl Timeout {
         self.until(|| expect_whole(cluster))
     }
 
+    /// The same, for a wait that is hopeless after `longest`.
+    pub fn at_most(self, longest: Duration) -> Self {
+        Self { seconds: self.seconds.min(longest.as_secs().try_into().unwrap_or(u32::MAX)) }
+    }
+
     /// Repeats `look` until it finds nothing wrong. Waiting does not help with a node of another version.
     pub fn until(self, mut look: impl FnMut() -> anyhow::Result<()>) -> anyhow::Result<()> {
         let started = Instant::now();
@@ -87,6 +92,12 @@ pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
         if let Some(status) = status {
             let missing = status.roster - Lineup::known_to(status).replicas();
             ensure!(missing.is_empty(), "{} has yet to be admitted", names(cluster, missing));
+            let extra = Lineup::known_to(status).replicas() - grid.with_disks();
+            ensure!(
+                extra.is_empty(),
+                "shard {} still has a replica that the cluster file lacks",
+                status.shard.0
+            );
             let lacks_spare = grid.spares > 0 && status.standbys.is_empty();
             ensure!(!lacks_spare, "no spare stands by for shard {}", status.shard.0);
         }

@@ -1,6 +1,7 @@
-//! `clockwork recover`: the two steps that only a person may take, because each can give up a promise.
+//! `clockwork recover`: the steps that only a person may take, because each can give up a promise.
 
 mod accept_loss;
+mod give_up;
 mod rebuild_configuration;
 
 use std::process::ExitCode;
@@ -17,6 +18,8 @@ use crate::survey::survey;
 pub enum Command {
     /// Let shards go on without replicas that will not come back. Shows first what may be lost
     AcceptLoss(accept_loss::Args),
+    /// Stop counting on a disk that is gone for good, before another copy exists. Shows first what is risked
+    GiveUp(give_up::Args),
     /// For each shard whose configuration the arbiter has lost, give it the newest one that the nodes have seen
     RebuildConfiguration(rebuild_configuration::Args),
 }
@@ -24,6 +27,7 @@ pub enum Command {
 pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::AcceptLoss(args) => accept_loss::run(args)?,
+        Command::GiveUp(args) => give_up::run(args)?,
         Command::RebuildConfiguration(args) => rebuild_configuration::run(args)?,
     }
     Ok(ExitCode::SUCCESS)

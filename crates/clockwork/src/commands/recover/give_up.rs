@@ -1,0 +1,115 @@
+//! `clockwork recover give-up` (Rule 18).
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use config::Cluster;
+use protocol::transport::datagram::Standing;
+use server::admin::{self, Lineup};
+use tls::Role;
+use types::{Configuration, MemberId, NodeId, ReplicaSet};
+
+use super::each_shard;
+use crate::cluster_file::{ClusterFile, names};
+use crate::output::say;
+use crate::survey::survey;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
+    /// The node or spare whose disk is gone for good, such as r1s0
+    node: String,
+    /// Go ahead. Without this, the command only says what is risked
+    #[arg(long)]
+    risk_acknowledged_answers: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let cluster = &args.cluster.load()?;
+    let (name, mut arbiter) =
+        (&args.node, arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?));
+    let reports = arbiter.report_all(cluster.grid)?;
+    let counting =
+        reports.into_iter().filter_map(|it| it.configuration).filter(|it| !counted(it, name).is_empty());
+    let shards: Vec<_> = counting.map(|it| it.shard).collect();
+    ensure!(!shards.is_empty(), "no shard counts on a disk of `{name}`, so there is nothing to give up");
+    let mut read = |shard| arbiter.report(shard)?.configuration.context("the arbiter has no configuration");
+    each_shard(&shards, |shard| {
+        let configuration = read(shard)?;
+        expect_gone(cluster, &configuration, name)?;
+        say!(
+            "Shard {} counts on the disk of {name}. Without it the shard has a copy fewer until it has all its replicas again, \
+             and one more failure meanwhile MAY LOSE acknowledged answers.",
+            shard.0
+        );
+        if args.risk_acknowledged_answers {
+            give_up(cluster, name, configuration, || read(shard))
+        } else {
+            Ok(())
+        }
+    })?;
+    ensure!(
+        args.risk_acknowledged_answers,
+        "nothing was changed; if {name} cannot be started with its folder, add --risk-acknowledged-answers"
+    );
+    Ok(())
+}
+
+/// The parts of the process with this name that the shard relies on. It may have been taken out of the cluster file.
+fn counted(configuration: &Configuration, name: &str) -> ReplicaSet {
+    configuration.listed().filter(|it| it.process_name(configuration.shard) == name)
+}
+
+fn expect_gone(cluster: &Cluster, configuration: &Configuration, name: &str) -> anyhow::Result<()> {
+    let testify = |process: NodeId| admin::testify(cluster, process, configuration.shard).ok();
+    let testimonies = cluster.find(name).ok().and_then(testify).unwrap_or_default();
+    let is_sound = |part| {
+        let standing = testimonies.get(&part).map(|it| it.standing);
+        standing.is_some_and(|it| it.is_member() || matches!(it, Standing::Joining { trusted: true, .. }))
+    };
+    ensure!(
+        !counted(configuration, name).iter().any(is_sound),
+        "{name} runs with its data of shard {}; nothing was changed, so let it catch up, or stop it first",
+        configuration.shard.0
+    );
+    Ok(())
+}
+
+/// Each order is for one epoch, and a member leaves the lists only by way of the next. So it is repeated until they lack the node.
+fn give_up(
+    cluster: &Cluster,
+    name: &str,
+    mut configuration: Configuration,
+    mut read: impl FnMut() -> anyhow::Result<Configuration>,
+) -> anyhow::Result<()> {
+    let (shard, deadline, mut told) = (configuration.shard, Instant::now() + TIMEOUT, None);
+    while !counted(&configuration, name).is_empty() {
+        let replicas = Lineup::recorded(&configuration, cluster.grid).roster & cluster.grid.with_disks();
+        let replicas = replicas.filter(|it| cluster.grid.name(it) != name);
+        ensure!(
+            Instant::now() < deadline,
+            "shard {} still counts on {name}, as it cannot change epoch; see what `clockwork status` says of {}",
+            shard.0,
+            names(cluster, replicas)
+        );
+        if told != Some(configuration.epoch) {
+            expect_gone(cluster, &configuration, name)?;
+            let tell = |replica| {
+                let mut parts =
+                    counted(&configuration, name).iter().map(|replica| MemberId { shard, replica });
+                parts.try_for_each(|lost| admin::give_up(cluster, replica, lost, configuration.epoch))
+            };
+            let is_taken = survey(replicas, tell).iter().any(|(_, outcome)| outcome.is_ok());
+            told = is_taken.then_some(configuration.epoch);
+        }
+        thread::sleep(BETWEEN_LOOKS);
+        configuration = read()?;
+    }
+    say!("Shard {} no longer counts on {name}.", shard.0);
+    Ok(())
+}
