@@ -852,10 +852,10 @@ The only witness filled while a replica was paused, and the survivor was destroy
 The witness judged its ring before the log had been told of the new base, and that verdict stands until the next move. The outside audit found it in one run of five. The scenario is
 [witness-stays-full-after-its-base-moves](../testing/sim/scenarios/witness-stays-full-after-its-base-moves.txt).
 
-## Open: a router sent a batch again under losses within the bound
+## A router sent a batch again under losses within the bound
 
 `cargo xtask sim --seed 11003067 --spares false` fails. Five of every six datagrams are lost, which is just within that run's bound. A router sends a batch again after about 270 ms, and one request in it
-then ends as `unknown`, which the calm profile forbids. We think that the request was refused at the second attempt, and Rule 13 does not let a router pass that on. No answer is wrong. We have not found why the router gave up its first attempt.
+then ends as `unknown`, which the calm profile forbids. We think that the request was refused at the second attempt, and Rule 13 does not let a router pass that on. No answer is wrong. [The cause and the fix](bugs/losses-and-a-pause-add-up.md) came later.
 
 ## A restart with etcd set slot clocks back
 

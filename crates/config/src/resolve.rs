@@ -200,6 +200,8 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
         sequencer_bytes: size_within("sequencer_bytes", file.testing.sequencer_bytes, 64 * KIB, 16 * GIB)?,
         shards_per_slot: within("shards_per_slot", file.testing.shards_per_slot, 1..=u16::MAX)?,
         log_bytes,
+        // The files that are kept for reuse may take as much as the log.
+        checkpoint_room: file.disk_budget.map_or(u64::MAX, |budget| budget.0.saturating_sub(2 * log_bytes)),
         witness_bytes: size_within(
             "witness_bytes",
             file.witness_bytes.unwrap_or(Size(log_bytes + padding.0)),

@@ -30,6 +30,8 @@ pub struct Context {
     pub counters: Counters,
     /// Jobs that the disk has not finished.
     pub jobs_in_flight: usize,
+    /// When the disk was last known to get on with them.
+    disk_moved: Moment,
     pub stopped: bool,
     pub actions: VecDeque<Action>,
     calls_made: u64,
@@ -50,6 +52,7 @@ impl Context {
             now,
             counters: Counters::default(),
             jobs_in_flight: 0,
+            disk_moved: Moment(0),
             stopped: false,
             actions: VecDeque::new(),
         };
@@ -134,8 +137,22 @@ impl Context {
 
     pub fn run(&mut self, job: Job) {
         assert!(!job.runs_alone() || self.jobs_in_flight == 0, "a job that replaces the folder runs alone");
+        if self.jobs_in_flight == 0 {
+            self.note_disk_progress();
+        }
         self.jobs_in_flight += 1;
         self.act(Action::Disk(job));
+    }
+
+    pub fn note_disk_progress(&mut self) {
+        self.disk_moved = self.awake;
+    }
+
+    /// Whether the disk has jobs, of whatever kind, and has long got nowhere with them.
+    pub fn disk_is_stuck(&self) -> bool {
+        self.jobs_in_flight > 0
+            && self.since(self.disk_moved) > self.timing.stuck_job
+            && !Bug::OnlyLogsHang.is_planted()
     }
 
     pub fn call(&mut self, to: ReplicaId, request: TransferRequest) -> CallId {

@@ -286,6 +286,13 @@ pub enum Event {
     Copying { from: Names, slot: Slot, bytes: u64, reused: u64 },
     #[error("{from} no longer has the slots after {after}, so a whole copy is needed")]
     TooFarBehind { from: Names, after: Slot },
+    #[error(
+        "a copy beside this retired replica's own checkpoint needs {needed} bytes, and disk_budget leaves {room}; waiting \
+         for a witness to return instead"
+    )]
+    NoRoomToCopy { needed: u64, room: u64 },
+    #[error("making the witness's log afresh, as witness_bytes has changed")]
+    WitnessResized,
     #[error("caught up with {from} at slot {slot}")]
     CaughtUp { from: Names, slot: Slot },
     #[error("standing by as a witness, with the log after slot {after}")]

@@ -34,6 +34,12 @@ pub struct Timing {
     pub settle: Duration,
     /// A disk, a call or a session that makes no progress for this long is hung (1 s).
     pub hung: Duration,
+    /// The same for a disk's jobs that no answer waits for, and that give way to the log (5 s).
+    pub stuck_job: Duration,
+    /// The longest that a sequencer keeps a request waiting so that a joiner can catch up (500 ms).
+    pub delay_for_joiners: Duration,
+    /// After a request has waited that long, the sequencer ignores joiners' throttles for this long (15 s).
+    pub ignore_joiners: Duration,
     /// A member that has lacked what it needs to commit for this long says that it does not serve (100 ms). One that lacks
     /// nothing but commits nothing first waits twice `hung`, in which a hung member is normally left out.
     pub stall: Duration,
@@ -77,9 +83,12 @@ pub struct Timing {
     /// A busy router gets round to each shard once in this many slots (1, up to 16 shards). A session that only waits sends
     /// its heartbeats no more often. Several rounds fit in `no_reply`.
     pub slots_in_a_round: u32,
-    /// A router gives a replica up when it has asked in vain for this long (56.5 ms). It insists after half of that, which
-    /// leaves time for a question and a reply that each wait for a slot, however short `crash` is.
+    /// A router gives a replica up when it has asked in vain for this long (60.5 ms). That leaves time for losses within the
+    /// bound to hide the replica until the router insists, and for a pause within the bound to follow.
     pub no_reply: Duration,
+    /// It insists when it has asked in vain for this long, beyond a round trip (6 ms). A question and its reply may each wait
+    /// for a round.
+    pub insist: Duration,
     /// A router refuses a shard's requests when no replica has served for this long (200 ms).
     pub give_up: Duration,
     /// A router prefers other replicas for this long after a session failed with requests in it (1 s).
@@ -107,6 +116,8 @@ impl Timing {
         let grace = slot * (tuning.loss_bound + 2);
         let skew_bound = Duration::from_micros(tuning.skew_bound_micros.into());
         let rounds = u32::from(settings.shards.div_ceil(tuning.shards_per_slot));
+        let slots_in_a_round = rounds.min(tuning.crash_after / 6).clamp(1, 8);
+        let losses = slot * (tuning.loss_bound + 1);
         Self {
             slot,
             close_lead: (slot / 4).min(Duration::from_micros(250)),
@@ -118,6 +129,9 @@ impl Timing {
             crash,
             settle,
             hung: slot * tuning.hung_after,
+            stuck_job: slot * tuning.hung_after * 5,
+            delay_for_joiners: slot * 500,
+            ignore_joiners: slot * 15_000,
             stall: settle * 2,
             grace,
             head_start: millis(25).min(settle / 2).max(grace * 2),
@@ -136,8 +150,9 @@ impl Timing {
             arbiter_retry: slot * 10,
             successor: millis(15_000),
             handover: slot * 10,
-            slots_in_a_round: rounds.min(tuning.crash_after / 6).clamp(1, 8),
-            no_reply: crash + slot * 6,
+            slots_in_a_round,
+            no_reply: crash + losses + slot * 6,
+            insist: losses + slot * 2 * slots_in_a_round,
             give_up: settle * 4,
             avoid: millis(1_000),
             ping: millis(100),

@@ -45,6 +45,7 @@ pub use connection::Goodbye;
 pub use connection_limits::{Admitted, Caller, Permissions};
 pub use controller::Controller;
 pub use forwarding::{Forwarder, ForwarderConfig, ForwarderCounters, ForwarderStatus};
+pub use members::Aftermath;
 pub use path::Path;
 pub use process::Process;
 pub use send_window::SendWindows;

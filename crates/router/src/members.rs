@@ -6,8 +6,12 @@
 //!
 //! The replica's folder is the promise of Rule 19: it is made before anything is copied into it, and a process that finds
 //! one at its start is that shard's replica and no other's.
+//!
+//! Failures count for each shard alone. So a member whose folder fails is dropped, and started afresh a little later, while
+//! the process goes on for the others. To its shard that is a crash and a restart.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply};
 use types::planted::Bug;
@@ -17,6 +21,19 @@ use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId};
 const LOCAL_CALL: u64 = 1 << 63;
 /// A spare's witnesses share its socket. Each assumes that no more than this many are members at once.
 const BUSY_WITNESSES: usize = 4;
+/// How long a member that has failed stays down, which is what a supervisor would give a process.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// What becomes of a member that cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aftermath {
+    /// The process must end: it serves nobody else, or its replica has requests in hand.
+    ProcessEnds,
+    /// The member is gone, and will be started again.
+    Restarts,
+    /// It was a recruit and the disk is full. It is gone for good, and the process offers to replace no replica any more.
+    Withdraws,
+}
 
 struct Witness {
     node: Box<Node>,
@@ -32,8 +49,10 @@ pub(crate) struct Members {
     active: Vec<ShardId>,
     /// For each shard in which a replica of this process was displaced, the epoch in which it learned that.
     displaced_in: BTreeMap<ShardId, Epoch>,
-    /// Who made each local call that has yet to end, and under which number.
-    local_calls: BTreeMap<CallId, (MemberId, CallId)>,
+    /// The members that have failed, and when each is to start again.
+    failed: BTreeMap<MemberId, Moment>,
+    /// Who made each local call that has yet to end, under which number, and whom it is for.
+    local_calls: BTreeMap<CallId, (MemberId, CallId, MemberId)>,
     /// Replies to calls for members that do not exist.
     refusals: VecDeque<(MemberId, Action)>,
     datagram_bytes: BTreeMap<NodeId, usize>,
@@ -58,6 +77,7 @@ impl Members {
             witnesses: BTreeMap::new(),
             active: Vec::new(),
             displaced_in: BTreeMap::new(),
+            failed: BTreeMap::new(),
             local_calls: BTreeMap::new(),
             refusals: VecDeque::new(),
             datagram_bytes: BTreeMap::new(),
@@ -77,6 +97,9 @@ impl Members {
         let shards = grid.shards_served_by(me) | more.collect();
         for shard in shards.filter(|shard| !self.witnesses.contains_key(&shard)).iter() {
             let Some(replica) = grid.replica_id(me, shard).map(|it| it.as_witness()) else { continue };
+            if self.failed.contains_key(&MemberId { shard, replica }) {
+                continue;
+            }
             let buffer = receive_buffer_bytes / shards.len().min(BUSY_WITNESSES);
             let node = self.start(MemberId { shard, replica }, buffer);
             self.witnesses.insert(shard, Witness { node, due: Moment(0) });
@@ -93,6 +116,59 @@ impl Members {
         if is_missing && is_mine() && !self.is_draining && !Bug::BlankNodeForgetsWitnesses.is_planted() {
             self.stand_by(std::iter::once(shard));
         }
+    }
+
+    /// Drops a member that cannot go on, unless the process should end instead.
+    pub(crate) fn fail(&mut self, member: MemberId, is_disk_full: bool) -> Aftermath {
+        let aftermath = self.aftermath_of(member, is_disk_full);
+        match aftermath {
+            Aftermath::ProcessEnds => return aftermath,
+            Aftermath::Restarts => _ = self.failed.insert(member, self.now.monotonic + RESTART_DELAY),
+            Aftermath::Withdraws => self.config.has_room = false,
+        }
+        if member.replica.is_witness() {
+            self.witnesses.remove(&member.shard);
+            self.active.retain(|&shard| shard != member.shard);
+        } else {
+            self.replica = None;
+        }
+        let broken: Vec<_> = self.local_calls.extract_if(.., |_, call| call.2 == member).collect();
+        for (_, (caller, call, _)) in broken {
+            let now = self.now;
+            self.get_mut(caller).into_iter().for_each(|caller| caller.handle_reply(now, call, None));
+        }
+        aftermath
+    }
+
+    fn aftermath_of(&self, member: MemberId, is_disk_full: bool) -> Aftermath {
+        let mut others = self.iter().filter(|node| node.member() != member);
+        let Some(replica) = self.replica.as_ref().filter(|replica| replica.member() == member) else {
+            return if others.next().is_some() { Aftermath::Restarts } else { Aftermath::ProcessEnds };
+        };
+        if is_disk_full && replica.is_recruit() && !self.witnesses.is_empty() {
+            Aftermath::Withdraws
+        } else if !replica.is_member() && others.any(|node| node.shard() != member.shard || node.is_listed())
+        {
+            Aftermath::Restarts
+        } else {
+            Aftermath::ProcessEnds
+        }
+    }
+
+    fn restart_failed(&mut self, now: Moment) {
+        let due: Vec<_> = self.failed.extract_if(.., |_, at| *at <= now && !self.is_draining).collect();
+        for (member, _) in due {
+            if member.replica.is_witness() {
+                self.stand_by(std::iter::once(member.shard));
+            } else {
+                self.replica = Some(self.start(member, self.config.receive_buffer_bytes));
+            }
+        }
+    }
+
+    /// Whether the process could become a replica.
+    pub(crate) fn has_room(&self) -> bool {
+        self.config.has_room
     }
 
     fn start(&mut self, member: MemberId, receive_buffer_bytes: usize) -> Box<Node> {
@@ -161,11 +237,14 @@ impl Members {
     /// Advances the witnesses that are due, and starts whoever has become necessary. Returns when the next is due.
     pub(crate) fn advance_witnesses(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.now = now;
+        self.restart_failed(now.monotonic);
         let has_lost_place = self.replica.as_ref().is_some_and(|replica| replica.has_lost_place());
         if has_lost_place && self.witnesses.is_empty() && !self.is_draining {
             self.stand_by(std::iter::empty());
         }
-        let (promised, mut recruited) = (self.replica.as_ref().map(|replica| replica.shard()), None);
+        let failed_replica = self.failed.keys().find(|member| !member.replica.is_witness()).copied();
+        let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
+        let (promised, mut recruited) = (promised.map(|member| member.shard), None);
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
@@ -206,11 +285,14 @@ impl Members {
                 (member, Action::Call { call, to, request }) if to == self.config.me => {
                     self.serial += 1;
                     let local = CallId(LOCAL_CALL | self.serial);
-                    self.local_calls.insert(local, (member, call));
+                    self.local_calls.insert(
+                        local,
+                        (member, call, MemberId { shard: request.shard, replica: request.to }),
+                    );
                     self.handle_call(self.now, to, local, request);
                 }
                 (_, Action::Reply { call, reply }) if call.0 & LOCAL_CALL != 0 => {
-                    let (caller, call) = self.local_calls.remove(&call).expect("a call has one reply");
+                    let (caller, call, _) = self.local_calls.remove(&call).expect("a call has one reply");
                     let now = self.now;
                     if let Some(caller) = self.get_mut(caller) {
                         caller.handle_reply(now, call, Some(reply));

@@ -9,7 +9,7 @@ use types::{
     Answer, Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId, ShardId, ShardMap, Ticket,
 };
 
-use crate::members::Members;
+use crate::members::{Aftermath, Members};
 use crate::{Forwarder, ForwarderConfig};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
@@ -56,6 +56,17 @@ impl Process {
     /// One of them, for handing it what its disk, its calls and the arbiter have returned.
     pub fn member_mut(&mut self, member: MemberId) -> Option<&mut Node> {
         self.members.as_mut()?.get_mut(member)
+    }
+
+    /// Says that a member cannot go on, for a fault of its folder or its shard. Unless the process must end, the driver
+    /// hands it nothing more that was meant for this life of the member.
+    pub fn fail_member(&mut self, member: MemberId, is_disk_full: bool) -> Aftermath {
+        self.members.as_mut().map_or(Aftermath::ProcessEnds, |members| members.fail(member, is_disk_full))
+    }
+
+    /// Whether it could become a replica.
+    pub fn has_room(&self) -> bool {
+        self.members.as_ref().is_some_and(Members::has_room)
     }
 
     /// Takes another process's call, whose number must be below 2^63. It gets exactly one [`Action::Reply`].

@@ -11,7 +11,7 @@ use config::Cluster;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use ledger::{Ledger, Memory, Warmer};
 use net::host::Priority;
-use storage::{Device, Done, FileDisk, Identity, Job, Queue, Store, StoreError};
+use storage::{Activity, Device, Done, FileDisk, Identity, Job, Queue, Store, StoreError};
 use types::{MemberId, NodeId};
 
 use crate::inbox::{Inbox, Input};
@@ -36,10 +36,12 @@ pub(crate) type SharedStore = Arc<OnceLock<Store<FileDisk>>>;
 enum DiskTask {
     Run(Job),
     Discard(Box<Ledger>),
+    DiscardCopy,
 }
 
 /// The core thread's end. It takes jobs at once, and they wait until the folder is open.
 pub(crate) struct DiskQueues {
+    activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
     log: Sender<DiskTask>,
     bulk: Sender<DiskTask>,
@@ -47,7 +49,8 @@ pub(crate) struct DiskQueues {
 
 /// The other end, until it has its threads.
 pub(crate) struct UnopenedDisk {
-    life: Life,
+    pub(crate) life: Life,
+    activity: Arc<OnceLock<Activity>>,
     store: SharedStore,
     log: Receiver<DiskTask>,
     bulk: Receiver<DiskTask>,
@@ -56,10 +59,10 @@ pub(crate) struct UnopenedDisk {
 impl DiskQueues {
     pub(crate) fn new(life: Life) -> (Self, UnopenedDisk) {
         let [(log, log_tasks), (bulk, bulk_tasks)] = [(); 2].map(|()| bounded(QUEUE_CAPACITY));
-        let store = SharedStore::default();
+        let (store, activity) = (SharedStore::default(), Arc::default());
         (
-            Self { store: store.clone(), log, bulk },
-            UnopenedDisk { life, store, log: log_tasks, bulk: bulk_tasks },
+            Self { activity: Arc::clone(&activity), store: store.clone(), log, bulk },
+            UnopenedDisk { life, activity, store, log: log_tasks, bulk: bulk_tasks },
         )
     }
 
@@ -80,7 +83,17 @@ impl DiskQueues {
         Self::push(&self.bulk, DiskTask::Discard(ledger));
     }
 
-    /// If the folder could not be opened, nobody takes the task, and the error that ends the process is on its way.
+    /// Frees the space of a copy that did not fit.
+    pub(crate) fn discard_copy(&self) {
+        Self::push(&self.bulk, DiskTask::DiscardCopy);
+    }
+
+    /// Whether the disk has got on with anything since the last look.
+    pub(crate) fn has_moved(&self) -> bool {
+        self.activity.get().is_some_and(Activity::has_moved)
+    }
+
+    /// If the folder could not be opened, nobody takes the task, and the error that ends the member is on its way.
     fn push(queue: &Sender<DiskTask>, task: DiskTask) {
         assert!(!queue.try_send(task).is_err_and(|error| error.is_full()), "the jobs in flight are bounded");
     }
@@ -100,9 +113,9 @@ impl Folders {
     /// Opens the member's folder, or makes it, and starts its threads. If `was_open`, an earlier life of the member may still
     /// be finishing a job there.
     pub(crate) fn start(&self, disk: UnopenedDisk, was_open: bool, inbox: &Inbox) -> Result<(), NodeError> {
-        let UnopenedDisk { life, store, log, bulk } = disk;
+        let UnopenedDisk { life, activity, store, log, bulk } = disk;
         let opened = loop {
-            match self.open(life.member) {
+            match self.open(life.member, &activity) {
                 Err(StoreError::Locked { .. }) if was_open => thread::sleep(BETWEEN_TRIES_TO_LOCK),
                 outcome => break outcome?,
             }
@@ -121,10 +134,11 @@ impl Folders {
         pool("disk-bulk", Priority::Background, size, bulk)
     }
 
-    fn open(&self, member: MemberId) -> Result<Store<FileDisk>, StoreError> {
+    fn open(&self, member: MemberId, activity: &OnceLock<Activity>) -> Result<Store<FileDisk>, StoreError> {
         let Self { cluster, me, device, memory, .. } = self;
         let disk = FileDisk::open(cluster.folder_of(*me, member))?;
         let disk = disk.reserving_space(cluster.reserve_disk).on(device.clone());
+        activity.get_or_init(|| disk.activity());
         let identity = Identity {
             cluster: cluster.id,
             node: *me,
@@ -154,10 +168,15 @@ fn work(
                 }
                 inbox.post(match result {
                     Ok(done) => Input::Disk(life, done, started.elapsed()),
-                    Err(error) => Input::Failed(error.into()),
+                    Err(error) => Input::MemberFailed(life, error.into()),
                 });
             }
             DiskTask::Discard(ledger) => drop(ledger),
+            DiskTask::DiscardCopy => {
+                if let Err(error) = store.discard_copy() {
+                    tracing::error!("cannot remove the copy that did not fit: {error}");
+                }
+            }
         }
     }
 }

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use net::Wakeup;
 use protocol::{Action, Node, Now};
-use router::Process;
-use storage::Done;
+use router::{Aftermath, Process};
+use storage::{Done, StoreError};
 use types::fault_injection::{Faults, NetworkLayer};
 use types::{
     Answer, ArbiterReply, Grid, MemberId, Moment, NodeId, NodeSet, Outcome, RequestId, ShardId, Ticket,
@@ -38,6 +38,8 @@ const MAX_BATCHES_PER_ITERATION: usize = 256;
 const LONGEST_WORK: Duration = Duration::from_micros(125);
 /// A spare that has nothing to do still looks this often for a signal, and posts its report.
 const LONGEST_REST: Duration = Duration::from_millis(50);
+/// Fewer than the shortest time after which a job counts as stuck.
+const SLOTS_BETWEEN_LOOKS_AT_DISKS: u32 = 8;
 
 /// The core thread's ends of the socket and of the other threads.
 pub(crate) struct DriverIo {
@@ -48,7 +50,6 @@ pub(crate) struct DriverIo {
     pub(crate) router: RouterHandle,
     /// A router on its own has none.
     pub(crate) members: Option<Members>,
-    pub(crate) has_room: bool,
     pub(crate) report_reader: ReportPublisher,
 }
 
@@ -65,6 +66,7 @@ pub(crate) struct Driver {
     failed_calls: Vec<Input>,
     /// Lent to the protocol, for each datagram in turn.
     datagram: Vec<u8>,
+    next_look_at_disks: Moment,
     afterward: AfterDrain,
     timings: Timings,
     /// The answers given, by the number of their outcome.
@@ -90,6 +92,7 @@ impl Driver {
             barriers: Barriers::default(),
             failed_calls: Vec::new(),
             datagram: Vec::new(),
+            next_look_at_disks: Moment(0),
             afterward: AfterDrain::Exit,
             timings: Timings::default(),
             outcomes: Box::new([0; 256]),
@@ -139,6 +142,7 @@ impl Driver {
             .router
             .take_requests(|shard, ticket, request| self.process.handle_request(shard, ticket, request));
         let now = self.hear_peers();
+        self.watch_disks(now.monotonic);
         let work_until = Instant::now() + LONGEST_WORK.min(self.slot / 8);
         let deadline = self.process.advance(now, || Instant::now() < work_until);
         while let Some((member, action)) = self.process.poll_action() {
@@ -215,7 +219,14 @@ impl Driver {
     fn handle(&mut self, input: Input) -> Result<(), NodeError> {
         let now = self.clock.now();
         match input {
-            Input::Disk(life, ..) | Input::Arbiter(life, _) | Input::Reply { life, .. }
+            // Rule 11: a disk that has failed a sync is not to be trusted with any folder.
+            Input::MemberFailed(_, error @ NodeError::Store(StoreError::SyncFailed { .. })) => {
+                return Err(error);
+            }
+            Input::Disk(life, ..)
+            | Input::MemberFailed(life, _)
+            | Input::Arbiter(life, _)
+            | Input::Reply { life, .. }
                 if !self.members().is_present(life) => {}
             Input::Disk(life, done, took) => {
                 if let Done::Synced(_) = done {
@@ -224,21 +235,23 @@ impl Driver {
                 self.member(life).handle_disk(now, done);
             }
             Input::Failed(error) => return Err(error),
+            Input::MemberFailed(life, error) => self.fail_member(life.member, error)?,
             Input::Arbiter(life, reply) => {
                 let arrives = self.network.reaches_arbiter(now.monotonic);
                 self.member(life)
                     .handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
             }
             Input::Call(from, request, responder) => {
+                let to = MemberId { shard: request.shard, replica: request.to };
                 if self.has_stream_to(from)
-                    && let Some(call) = self.open_calls.open_for_peer(responder)
+                    && let Some(call) = self.open_calls.open_for_peer(to, responder)
                 {
                     self.process.handle_call(now, from, call, request);
                 }
             }
             Input::BackupRead(shard, request, responder) => {
-                if self.replica_of(shard).is_some()
-                    && let Some(call) = self.open_calls.open_for_backup(responder)
+                if let Some(to) = self.replica_of(shard)
+                    && let Some(call) = self.open_calls.open_for_backup(to, responder)
                 {
                     self.replica().handle_backup_read(call, request);
                 }
@@ -362,9 +375,38 @@ impl Driver {
             Action::Reply { call, reply } => self.open_calls.reply(call, reply),
             Action::Tell(event) => events::log(member, &event),
             Action::Close => self.members().close(member),
+            Action::Stop(fatal) if member.replica.is_witness() => self.fail_member(member, fatal.into())?,
             Action::Stop(fatal) => return Err(fatal.into()),
         }
         Ok(())
+    }
+
+    /// Gives the error back if the process must end.
+    fn fail_member(&mut self, member: MemberId, error: NodeError) -> Result<(), NodeError> {
+        let is_disk_full = matches!(error, NodeError::Store(StoreError::Full { .. }));
+        let aftermath = self.process.fail_member(member, is_disk_full);
+        match aftermath {
+            Aftermath::ProcessEnds => return Err(error),
+            Aftermath::Restarts => {}
+            Aftermath::Withdraws => self.members().disk(member).discard_copy(),
+        }
+        events::log_failure(member, aftermath, &error);
+        self.members().close(member);
+        self.open_calls.hang_up(member);
+        Ok(())
+    }
+
+    /// Tells each member whose disk is at work on a long job that it is not hung.
+    fn watch_disks(&mut self, now: Moment) {
+        if now < self.next_look_at_disks {
+            return;
+        }
+        self.next_look_at_disks = now + self.slot * SLOTS_BETWEEN_LOOKS_AT_DISKS;
+        let Some(members) = &self.outside.members else { return };
+        let waiting = self.process.members().filter(|node| node.waits_for_disk()).map(Node::member);
+        for member in waiting.filter(|&member| members.disk_has_moved(member)).collect::<Vec<_>>() {
+            self.process.member_mut(member).into_iter().for_each(Node::note_disk_progress);
+        }
     }
 
     fn member(&mut self, life: Life) -> &mut Node {
@@ -408,7 +450,7 @@ impl Driver {
             is_draining_router: self.process.is_draining_router(),
             status: self.process.replica().map(|replica| replica.status(now)),
             witnesses: witnesses.map(|witness| witness.status(now)).collect(),
-            has_room: self.outside.has_room,
+            has_room: self.process.has_room(),
             forwarder: self.process.forwarder().status(),
             replayed_commands: self.outside.members.as_ref().map_or(0, Members::replayed_commands),
             outcomes: self.outcomes.to_vec(),

@@ -1,7 +1,20 @@
 //! What the protocol tells, as lines of the log.
 
 use protocol::{Drain, DrainBlocker, Event};
+use router::Aftermath;
 use types::MemberId;
+
+use crate::NodeError;
+
+/// A member has failed, and its process goes on for the others.
+pub(crate) fn log_failure(member: MemberId, aftermath: Aftermath, error: &NodeError) {
+    let (role, shard) = (if member.replica.is_witness() { "witness" } else { "replica" }, member.shard.0);
+    let next = match aftermath {
+        Aftermath::Withdraws => "this spare is only a witness until it is restarted",
+        Aftermath::Restarts | Aftermath::ProcessEnds => "it will be started again",
+    };
+    tracing::error!(event = "member_failed", "the {role} of shard {shard} has stopped, and {next}: {error}");
+}
 
 /// The field `event` is for programs, and stays the same when the words change. A process may have many witnesses, so
 /// each of those names its shard.

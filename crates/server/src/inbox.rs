@@ -28,6 +28,8 @@ pub(crate) enum Input {
     Disk(Life, Done, Duration),
     /// Another thread has met something that the process cannot go on from.
     Failed(NodeError),
+    /// One member cannot use its folder.
+    MemberFailed(Life, NodeError),
     Arbiter(Life, ArbiterReply),
     /// A peer's call. The caller is hung up on if the responder is dropped.
     Call(NodeId, PeerRequest, Responder<TransferReply>),

@@ -111,6 +111,11 @@ impl Members {
         Some(self.open.get(&member)?.disk.as_ref()?.store())
     }
 
+    /// Whether the member's disk has got on with anything since the last look.
+    pub(crate) fn disk_has_moved(&self, member: MemberId) -> bool {
+        self.open.get(&member).and_then(|open| open.disk.as_ref()).is_some_and(DiskQueues::has_moved)
+    }
+
     /// Commands that the members have replayed from their own logs.
     pub(crate) fn replayed_commands(&self) -> u64 {
         let stores = self.open.values().filter_map(|open| open.disk.as_ref()?.store().get());
@@ -156,8 +161,9 @@ impl Starter {
                     (folders.clone(), inbox.clone(), !self.opened.insert(member));
                 // Opening a folder syncs it, and a disk that hangs must not hold up the callers.
                 threads::spawn("disk-open", Priority::Normal, move || {
+                    let life = disk.life;
                     if let Err(error) = folders.start(disk, was_open, &inbox) {
-                        inbox.post(Input::Failed(error));
+                        inbox.post(Input::MemberFailed(life, error));
                     }
                 })
             }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use protocol::{CallId, TransferReply};
+use types::MemberId;
 
 use crate::inbox::Responder;
 
@@ -15,27 +16,45 @@ const MOST_OPEN_FOR_A_BACKUP: usize = MOST_OPEN / 2;
 
 #[derive(Default)]
 pub(crate) struct OpenCalls {
-    responders: BTreeMap<CallId, Responder<TransferReply>>,
+    responders: BTreeMap<CallId, (MemberId, Responder<TransferReply>)>,
     ever_opened: u64,
 }
 
 impl OpenCalls {
-    pub(crate) fn open_for_peer(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
-        self.open_below(MOST_OPEN, responder)
+    pub(crate) fn open_for_peer(
+        &mut self,
+        to: MemberId,
+        responder: Responder<TransferReply>,
+    ) -> Option<CallId> {
+        self.open_below(MOST_OPEN, to, responder)
     }
 
-    pub(crate) fn open_for_backup(&mut self, responder: Responder<TransferReply>) -> Option<CallId> {
-        self.open_below(MOST_OPEN_FOR_A_BACKUP, responder)
+    pub(crate) fn open_for_backup(
+        &mut self,
+        to: MemberId,
+        responder: Responder<TransferReply>,
+    ) -> Option<CallId> {
+        self.open_below(MOST_OPEN_FOR_A_BACKUP, to, responder)
     }
 
     pub(crate) fn reply(&mut self, call: CallId, reply: TransferReply) {
-        self.responders.remove(&call).expect("the protocol replies once to each call").respond(reply);
+        self.responders.remove(&call).expect("the protocol replies once to each call").1.respond(reply);
     }
 
-    fn open_below(&mut self, limit: usize, responder: Responder<TransferReply>) -> Option<CallId> {
+    /// Hangs up on those who wait for a member that has failed.
+    pub(crate) fn hang_up(&mut self, member: MemberId) {
+        self.responders.retain(|_, (to, _)| *to != member);
+    }
+
+    fn open_below(
+        &mut self,
+        limit: usize,
+        to: MemberId,
+        responder: Responder<TransferReply>,
+    ) -> Option<CallId> {
         (self.responders.len() < limit).then(|| {
             self.ever_opened += 1;
-            self.responders.insert(CallId(self.ever_opened), responder);
+            self.responders.insert(CallId(self.ever_opened), (to, responder));
             CallId(self.ever_opened)
         })
     }
@@ -50,10 +69,11 @@ mod tests {
     #[test]
     fn backups_cannot_leave_a_joiner_without_space() {
         let mut calls = OpenCalls::default();
-        let backup_reads: Vec<_> = iter::from_fn(|| calls.open_for_backup(Responder::new().0)).collect();
-        let peers = iter::from_fn(|| calls.open_for_peer(Responder::new().0)).count();
+        let to = MemberId { shard: types::ShardId(0), replica: types::ReplicaId(0) };
+        let backup_reads: Vec<_> = iter::from_fn(|| calls.open_for_backup(to, Responder::new().0)).collect();
+        let peers = iter::from_fn(|| calls.open_for_peer(to, Responder::new().0)).count();
         assert_eq!([backup_reads.len(), peers], [MOST_OPEN / 2; 2]);
         calls.reply(backup_reads[0], TransferReply::NotNow);
-        assert!(calls.open_for_peer(Responder::new().0).is_some());
+        assert!(calls.open_for_peer(to, Responder::new().0).is_some());
     }
 }

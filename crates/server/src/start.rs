@@ -4,13 +4,13 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::Cluster;
+use config::{Cluster, Size};
 use ledger::Memory;
 use net::host::Priority;
 use router::{Process, RouterConfig, SendWindows};
 use storage::{Device, FileDisk};
 use tls::Credentials;
-use types::{MemberId, NodeId, NodeSet};
+use types::{Budgets, MemberId, NodeId, NodeSet};
 
 use crate::admin::AfterDrain;
 use crate::calls;
@@ -88,16 +88,8 @@ pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> R
     Priority::Urgent.adopt();
     net::host::avoid_disk_interrupts();
     let router = open_router(ports.gateways, cluster, me, credentials, machine, &inbox)?;
-    let outside = DriverIo {
-        inputs,
-        wakeup: inbox.wakeup(),
-        datagrams,
-        keys,
-        router,
-        members,
-        has_room,
-        report_reader,
-    };
+    let outside =
+        DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, keys, router, members, report_reader };
     let mut driver = Driver::new(
         |now| Process::new(config, &existing, now),
         cluster.settings.slot(),
@@ -117,7 +109,7 @@ fn existing_folders(cluster: &Cluster, me: NodeId) -> Vec<MemberId> {
         .collect()
 }
 
-/// Whether a spare could become a replica. One that ran out of memory or disk then would take its witnesses down with it.
+/// Whether a spare could become a replica. One that ran out of memory then would take its witnesses down with it.
 fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberId]) -> bool {
     let (node, tuning) = (cluster.node(me), &cluster.tuning);
     if node.is_witness_only || existing.iter().any(|member| !member.replica.is_witness()) {
@@ -125,7 +117,11 @@ fn has_room(cluster: &Cluster, me: NodeId, machine: Machine, existing: &[MemberI
     }
     let new_witnesses = cluster.grid.shards_served_by(me).len().saturating_sub(existing.len()) as u64;
     let beside = tuning.feed_bytes.saturating_add(new_witnesses * tuning.witness_bytes);
-    let needed = cluster.disk_budget.unwrap_or(tuning.log_bytes).saturating_add(beside);
+    // Without `reserve_disk` the operator has chosen to find a full disk late.
+    let Budgets { account_memory, id_memory } = cluster.budgets;
+    let at_most = config::disk_for(Size(account_memory), Size(id_memory), Size(tuning.log_bytes)).0;
+    let unbudgeted = if cluster.reserve_disk { at_most } else { tuning.log_bytes };
+    let needed = cluster.disk_budget.unwrap_or(unbudgeted).saturating_add(beside);
     let free = net::host::free_disk(&node.data_dir).unwrap_or(0);
     let lack = match machine.check_memory(cluster.budgets) {
         Err(error) => error.to_string(),

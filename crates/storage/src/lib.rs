@@ -25,7 +25,7 @@ mod spares;
 mod store;
 
 pub use checkpoint::{Checkpoint, PartId};
-pub use disk::{Access, Device, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
+pub use disk::{Access, Activity, Device, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
 #[cfg(feature = "simulated")]
 pub use disk::{DiskSnapshot, FileKind, MemoryDisk};
 pub use error::StoreError;

@@ -198,6 +198,16 @@ impl<D: Disk> Store<D> {
         })
     }
 
+    /// Frees what an unfinished copy has taken. It writes nothing, so it works on a full disk, and it leaves alone any folder
+    /// that is not blank.
+    pub fn discard_copy(&self) -> Result<(), StoreError> {
+        if let Ok(Some(Manifest { published: None, .. })) = survive(Manifest::read(&self.folder))? {
+            self.folder.remove(LOG)?;
+            self.parts.keep_only(&self.folder, &[])?;
+        }
+        Ok(())
+    }
+
     fn log(&self) -> Arc<LogFile<D::File>> {
         self.log.lock().unwrap().clone().expect("this job needs a folder that was recovered intact")
     }

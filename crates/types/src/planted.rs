@@ -122,6 +122,20 @@ pub enum Bug {
     TrustWipedWitness,
     /// A witness whose base has just moved judges its ring by the old base, and stays full.
     FullAfterBaseMoved,
+    /// A log whose next batch is full counts as out of space.
+    FullBatchIsFullLog,
+    /// A witness logs more beyond the commit than a replica's log can take.
+    WitnessOutrunsReplicas,
+    /// A standby keeps the log that it has, whatever `witness_bytes` says.
+    WitnessKeepsOldSize,
+    /// A retired replica copies a checkpoint beside its own although its disk's budget has no room for both.
+    CopyBeyondBudget,
+    /// Sequencers heed a joiner's throttle however long their requests have waited.
+    JoinerStopsShard,
+    /// A disk counts as hung only while the log waits for it.
+    OnlyLogsHang,
+    /// Any datagram from a router proves that it reaches a replica which misses a member.
+    ShortDatagramsProveReach,
     /// The datagram transport delivers a batch that has come before.
     DeliverPayloadTwice,
     /// The datagram transport does not send a lost batch again.

@@ -1,10 +1,13 @@
 //! The operator's commands in a cluster where a spare has replaced a node.
 
+use std::fs;
+use std::path::PathBuf;
+
 use config::{Address, Draft};
 use harness::rig::Harness;
 use harness::{Layout, Process};
 use serde_json::{Value, json};
-use types::Grid;
+use types::{Grid, NodeId};
 
 use crate::support::{Background, CommandLine, PAIR, eventually, status_when};
 
@@ -179,4 +182,43 @@ fn a_spare_that_has_become_a_replica_is_no_standby_and_another_can_be_added_or_m
     harness.run("wait").exits(0);
     harness.wipe("r0s0").unwrap();
     assert_eq!(harness.decide("authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
+}
+
+/// Puts a file where the spare will want one of its members' folders.
+fn block_folder(harness: &Harness, name: &str) -> PathBuf {
+    let members = harness.local().data_dir(NodeId::spare(0)).join("members");
+    fs::create_dir_all(&members).unwrap();
+    fs::write(members.join(name), "").unwrap();
+    members.join(name)
+}
+
+#[test]
+fn a_fault_in_one_shards_folder_leaves_the_spare_to_the_others() {
+    let layout = Layout::small(Grid { spares: 1, ..Grid::new(2, 2) }).set("replace_after_millis", 600_000);
+    let mut harness = Harness::laid_out(&layout);
+    let blocked = block_folder(&harness, "s0-witness");
+    harness.start_all().unwrap();
+    harness.expect_log("spare0", "the witness of shard 0 has stopped").unwrap();
+    harness.wait_until_serving("r1s1").unwrap();
+    harness.kill("r1s1");
+    let is_witness =
+        |shard: usize| move |status: &Value| status["shards"][shard]["witnesses"] == json!(["spare0"]);
+    status_when(harness.path(), "a witness of shard 1", is_witness(1));
+
+    fs::remove_file(blocked).unwrap();
+    harness.wait_until_serving("r1s0").unwrap();
+    harness.kill("r1s0");
+    status_when(harness.path(), "a witness of shard 0", is_witness(0));
+}
+
+#[test]
+fn a_recruit_that_fails_leaves_its_witness_serving() {
+    let mut harness = cluster(2_000);
+    let blocked = block_folder(&harness, "s0-replica");
+    harness.wipe("r1s0").unwrap();
+    harness.expect_log("spare0", "the replica of shard 0 has stopped").unwrap();
+    harness.decide("authorize --account 1 --amount 1").exits(0);
+
+    fs::remove_file(blocked).unwrap();
+    harness.wait_until_serving("spare0").unwrap();
 }

@@ -90,6 +90,8 @@ pub struct Node {
     sessions_opened: u64,
     /// When a router outside its shard last showed that it hears this replica.
     reached_router_at: Option<Moment>,
+    /// When one last showed that its longest datagrams arrive.
+    padding_heard_at: Option<Moment>,
     /// The numbers of the attempts that it has taken from them since the last `advance`.
     new_attempts: Vec<u64>,
     /// What it last told routers of its shard.
@@ -146,6 +148,8 @@ pub struct Node {
     wanted_replicas: u8,
     /// Where a retired replica's log ends, and since when no source has reached back to there.
     stranded: Option<(Slot, Moment)>,
+    /// Where a retired replica's log ended when it found no room for a copy beside its own files.
+    lacked_room_at: Option<Slot>,
     /// When a witness was last called, or a member.
     needed_at: Option<Moment>,
     /// Whether a witness has yet to skip ahead, since it was woken.
@@ -171,6 +175,7 @@ impl Node {
             routers_active: BTreeSet::new(),
             sessions_opened: 0,
             reached_router_at: None,
+            padding_heard_at: None,
             new_attempts: Vec::new(),
             told_view: ShardView::default(),
             local_replies: VecDeque::new(),
@@ -205,6 +210,7 @@ impl Node {
             successor_asked_at: None,
             wanted_replicas: cx.grid().replicas,
             stranded: None,
+            lacked_room_at: None,
             needed_at: None,
             may_skip: true,
             can_replace: false,
@@ -248,6 +254,7 @@ impl Node {
         self.observe(now);
         let cx = &mut self.cx;
         cx.jobs_in_flight -= 1;
+        cx.note_disk_progress();
         match (done, &mut self.shard_state) {
             (Done::Recovered(_), ShardState::Leaving(_)) => {}
             (Done::Recovered(recovery), _) => self.handle_recovery(now, recovery),
@@ -275,6 +282,16 @@ impl Node {
             (done, ShardState::Empty(rebuild)) => rebuild.handle_disk(cx, done),
             (done, ShardState::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
         }
+    }
+
+    /// Whether the disk has a job of this node's.
+    pub fn waits_for_disk(&self) -> bool {
+        self.cx.jobs_in_flight > 0
+    }
+
+    /// Takes the driver's word that the disk is getting on with its jobs. Loading a large ledger is one job of minutes.
+    pub fn note_disk_progress(&mut self) {
+        self.cx.note_disk_progress();
     }
 
     fn handle_recovery(&mut self, now: Now, recovery: Recovery) {
@@ -330,6 +347,7 @@ impl Node {
             self.manage_drain();
             self.manage_replicas();
             self.manage_leaving();
+            self.resize_standby();
             self.judge_peers();
         }
         self.manage_membership(now);
@@ -424,7 +442,10 @@ impl Node {
             ShardState::Empty(_)
                 if !self.arbiter_client.has_seen_configuration()
                     && !Bug::RebuildBeforeConfiguration.is_planted() => {}
-            ShardState::Empty(rebuild) => rebuild.advance(cx, configuration, sources.nodes),
+            ShardState::Empty(rebuild) => {
+                rebuild.advance(cx, configuration, sources.nodes);
+                self.lacked_room_at = rebuild.lacked_room_at();
+            }
             ShardState::Loaded(LocalCopy::Witness(witness), _) if witness.is_skipping() => {}
             ShardState::Loaded(_, Role::Joiner(_)) if !self.reconfiguration.may_fetch() => {}
             ShardState::Loaded(copy, Role::Joiner(catch_up)) => {
@@ -479,8 +500,12 @@ impl Node {
         if may_close && let Role::Open(open) = role {
             // A slow replica was moved off the path of requests so that it would not hold them up.
             let heeded = self.cx.replicas().filter(|peer| !self.reconfiguration.is_sidelined(&self.cx, peer));
-            let theirs = heeded.iter().filter_map(|peer| self.peers.report(peer, configuration.epoch));
-            let throttle = theirs.map(|report| report.throttle).fold(self.report.throttle, u8::max);
+            let mut throttle = replica.throttle();
+            for report in heeded.iter().filter_map(|peer| self.peers.report(peer, configuration.epoch)) {
+                let is_member = report.standing.is_member();
+                let asked = if is_member { &mut throttle.for_members } else { &mut throttle.for_joiners };
+                *asked = report.throttle.max(*asked);
+            }
             let first_open = configuration.schedule().slot_at(time);
             open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, replica.log.end().slot);
         }
@@ -511,8 +536,9 @@ impl Node {
                     replica.log.committed().slot,
                     patience,
                 );
-                let is_overloaded =
-                    replica.has_backlog() || replica.throttle() > 0 || self.sequencer.has_backlog();
+                let is_overloaded = replica.has_backlog()
+                    || replica.throttle().for_joiners > 0
+                    || self.sequencer.has_backlog();
                 late.filter(|_| !is_overloaded)
             }
             _ => ReplicaSet::EMPTY,

@@ -63,7 +63,7 @@ impl Node {
                     }
                     Role::Open(_) => {
                         (report.standing, report.throttle) =
-                            (Standing::Open, replica.map_or(0, |it| it.throttle()))
+                            (Standing::Open, replica.map_or(0, |it| it.throttle().for_members))
                     }
                     Role::Sealed if log.file.is_synced() => {
                         report.standing = Standing::Sealed { durable: log.durable() }
@@ -114,13 +114,12 @@ impl Node {
 
     fn unhealthiness(&self) -> Option<Unhealthy> {
         let (cx, is_open) = (&self.cx, matches!(self.shard_state, ShardState::Loaded(_, Role::Open(_))));
-        let disk_is_hung = match &self.shard_state {
-            ShardState::Recovering | ShardState::Leaving(_) => false,
-            ShardState::Empty(rebuild) => rebuild.disk_is_hung(cx),
-            ShardState::Loaded(copy, _) => copy.log().disk_is_hung(cx),
-        };
+        let disk_is_hung =
+            cx.disk_is_stuck() || self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_hung(cx));
         let is_out_of_reach = |node| {
-            let is_partitioned_one_way = |heard: &Heard| !heard.report.hears.contains(cx.me());
+            // One that no router's long datagrams reach either is itself the bad end.
+            let is_partitioned_one_way =
+                |heard: &Heard| !heard.report.hears.contains(cx.me()) && !heard.report.may_be_unreachable;
             self.paths.is_doubted(node) && self.peers.heard(node).is_some_and(is_partitioned_one_way)
         };
         if disk_is_hung {
@@ -234,7 +233,9 @@ impl Node {
             stuck: self.reconfiguration.stuck(),
             progress,
             log_fullness: log.map_or(0.0, |log| log.file.fullness()),
-            throttle: self.report.throttle,
+            throttle: replica
+                .filter(|_| self.report.standing == Standing::Open)
+                .map_or(self.report.throttle, |it| it.throttle().for_joiners),
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_is_short: self.is_short_of_feed(),

@@ -9,7 +9,7 @@ use crate::ordering::in_flight::{batch_cost, sequencer_limit};
 use crate::ordering::sequencer::{Batch, Origin, Reply};
 use crate::transport::datagram::{Header, Standing};
 use crate::transport::link::Message;
-use crate::transport::session::{DialId, Session, SessionHeader, SessionId, ShardView, Side, Wait};
+use crate::transport::session::{DialId, Padding, Session, SessionHeader, SessionId, ShardView, Side, Wait};
 use crate::transport::{MIN_DATAGRAM_BYTES, session_window};
 use crate::{Event, Now};
 
@@ -107,6 +107,9 @@ impl Node {
         if is_reached && !self.is_peer(from) {
             self.reached_router_at = Some(self.cx.awake);
         }
+        if header.is_padded() && !self.is_peer(from) {
+            self.padding_heard_at = Some(self.cx.awake);
+        }
         if let Err(malformed) = received {
             self.close_session(from);
             self.routers.entry(from).or_default().reset = Some(header.dial);
@@ -125,14 +128,21 @@ impl Node {
     }
 
     /// Whether it is a member whose epoch is ending, and no router elsewhere has since shown that it is heard.
+    ///
+    /// A member that it misses may only have padded its heartbeats, so then it takes a padded datagram to show that.
     pub(super) fn may_be_unreachable(&self) -> bool {
-        let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set());
-        let (grid, misses_member) = (self.cx.grid(), !(members - self.report.hears).is_empty());
+        let (grid, misses_member) = (self.cx.grid(), self.misses_member());
+        let needs_padding = misses_member && !Bug::ShortDatagramsProveReach.is_planted();
+        let reached_at = if needs_padding { self.padding_heard_at } else { self.reached_router_at };
         let is_ending = self.is_member()
             && !self.cx.is_witness()
             && (misses_member || self.report.standing != Standing::Open);
         let has_routers = (grid.routers > 0 || grid.shards > 1) && !Bug::ProposeUnheardByRouters.is_planted();
-        is_ending && has_routers && self.reached_router_at.is_none_or(|at| at <= self.whole_at)
+        is_ending && has_routers && reached_at.is_none_or(|at| at <= self.whole_at)
+    }
+
+    fn misses_member(&self) -> bool {
+        self.configuration.as_ref().is_some_and(|it| !(it.member_set() - self.report.hears).is_empty())
     }
 
     /// Such a member asks its routers, until it says that it does not serve. From then on they ask it.
@@ -231,7 +241,9 @@ impl Node {
     /// Replaces `out` with the next datagram for a router, and says which.
     pub(super) fn poll_router_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
         self.routers_due.first()?;
-        let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now));
+        let wants_padding = self.report.may_be_unreachable && self.misses_member();
+        let padding = if wants_padding { Padding::Wanted } else { Padding::None };
+        let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now), padding);
         while let Some(&router) = self.routers_due.first().filter(|_| !self.cx.stopped) {
             let peer = self.routers.get_mut(&router).expect("only known routers are due");
             if let Some(dial) = peer.reset.take() {

@@ -24,6 +24,18 @@ impl Node {
         self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())
     }
 
+    /// Whether this replica is recruited for a place that it has yet to get.
+    pub fn is_recruit(&self) -> bool {
+        self.configuration
+            .as_ref()
+            .is_some_and(|it| it.recruits.values().any(|&recruit| recruit == self.cx.me()))
+    }
+
+    /// Whether its shard counts on it, as a member or a retired one.
+    pub fn is_listed(&self) -> bool {
+        self.configuration.as_ref().is_some_and(|it| it.listed().contains(self.cx.me()))
+    }
+
     /// Whether the arbiter's configuration has given this replica's place to another.
     pub fn has_lost_place(&self) -> bool {
         let me = self.cx.me();
@@ -144,6 +156,26 @@ impl Node {
         self.cx.tell(Event::StretchForked { end });
         self.shard_state = ShardState::Empty(Rebuild::after_setting_aside(&self.cx, end));
         self.cx.reincarnate();
+    }
+
+    /// Has a witness whose log is of another size than `witness_bytes` make its folder afresh.
+    ///
+    /// It must not be listed, and all its entries must be committed. Every member then has them, so nothing is lost even if
+    /// a proposer still believes an earlier offer.
+    pub(super) fn resize_standby(&mut self) {
+        let Some(witness) = self.shard_state.copy().and_then(LocalCopy::witness) else { return };
+        if witness.log.file.has_size(self.cx.config.tuning.witness_bytes)
+            || Bug::WitnessKeepsOldSize.is_planted()
+        {
+            return;
+        }
+        let mut reports = self.cx.replicas().iter().filter_map(|node| self.peers.report(node, self.epoch()));
+        let is_committed = reports.any(|report| report.committed.slot >= witness.log.end().slot);
+        if is_committed && !self.is_listed() && self.arbiter_client.has_seen_configuration() {
+            self.cx.tell(Event::WitnessResized);
+            self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None));
+            self.cx.reincarnate();
+        }
     }
 
     /// Erases the folder of a replica that has lost its place, once the shard has all the replicas that it needs without

@@ -84,6 +84,14 @@ impl Node {
                 return;
             }
             rebuild.keep_files_of(replica);
+            if self.lacked_room_at == Some(end) {
+                // The witness may be gone for good. If the shard has stopped for that, the disk may yet have more than its budget.
+                let is_needed = self.peers.report(source, self.epoch()).is_some_and(|it| it.needs_copies);
+                if !is_needed || cx.since(since) < cx.timing.replace_after {
+                    return;
+                }
+                rebuild.disregard_budget();
+            }
         }
         self.stranded = None;
         let empty = ShardState::Empty(rebuild);

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::membership::peers::Peers;
 use crate::ordering::merge::Merge;
 use crate::ordering::pending_results::{PendingResults, ResultsOf};
-use crate::ordering::sequencer::Sequencer;
+use crate::ordering::sequencer::{Sequencer, Throttle};
 use crate::ordering::shard_log::ShardLog;
 use crate::transport::link::{Link, Message};
 use crate::transport::peer_window;
@@ -111,7 +111,7 @@ impl OpenEpoch {
         cx: &mut Context,
         sequencer: &mut Sequencer,
         open: Slot,
-        throttle: u8,
+        throttle: Throttle,
         logged: Slot,
     ) {
         let count = open.0.saturating_sub(self.closed.0 + 1);
@@ -128,6 +128,7 @@ impl OpenEpoch {
             let is_wanted = slot == last && logged < self.wanted && cx.awake >= self.next_empty_entry;
             // Commands that a link cannot take yet wait where routers are served in turn, and delay no confirmation.
             let has_space = !self.links().any(|link| link.is_backed_up());
+            let throttle = sequencer.heed(cx, slot, self.member_set, throttle);
             let commands = has_space.then(|| sequencer.frame(slot, self.member_set, throttle)).flatten();
             let Some(commands) = commands.or(is_wanted.then(Vec::new)) else { continue };
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
@@ -191,7 +192,9 @@ impl OpenEpoch {
         allowed: Slot,
         mut has_time: impl FnMut() -> bool,
     ) -> bool {
-        while let Some(next @ (slot, _)) = self.merge.next().filter(|&(_, bytes)| log.admits(bytes))
+        while let Some(next @ (slot, bytes)) = self.merge.next()
+            && (!cx.is_witness() || log.tail_fits_replica_with(cx, bytes))
+            && log.admits(bytes)
             && slot <= allowed
         {
             let (body, time) = (self.merge.take(next), configuration.schedule().time_of(slot));

@@ -12,6 +12,7 @@ use types::{Configuration, Entry, ReplicaId, Slot};
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::membership::trim::Mark;
+use crate::ordering::sequencer::Throttle;
 use crate::ordering::shard_log::ShardLog;
 use crate::recovery::checkpoints::Checkpoints;
 use crate::{Event, Fatal};
@@ -165,8 +166,14 @@ impl Replica {
     }
 
     /// Pushes back harder the nearer the log is to full, so that checkpoints and joiners can catch up.
-    pub fn throttle(&self) -> u8 {
-        let excess = (self.log.file.fullness() - THROTTLE_FROM) / (0.9 - THROTTLE_FROM);
-        (excess.clamp(0.0, 1.0) * f64::from(MAX_THROTTLE)) as u8
+    pub fn throttle(&self) -> Throttle {
+        let at = |fullness: f64| {
+            let excess = (fullness - THROTTLE_FROM) / (0.9 - THROTTLE_FROM);
+            (excess.clamp(0.0, 1.0) * f64::from(MAX_THROTTLE)) as u8
+        };
+        Throttle {
+            for_members: at(self.log.file.share_after(self.checkpoints.replay_from())),
+            for_joiners: at(self.log.file.fullness()),
+        }
     }
 }

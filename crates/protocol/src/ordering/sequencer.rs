@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use types::planted::Bug;
-use types::{Digest, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, ShardId, Slot};
+use types::{Digest, Moment, NodeId, Outcome, Position, ReplicaId, ReplicaSet, Results, ShardId, Slot};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -69,6 +69,15 @@ impl<R: AsRef<[u8]>> Reply<R> {
     }
 }
 
+/// How many times the sequencers are asked to halve their frames.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Throttle {
+    /// For a member's own checkpoint, without which its log would fill.
+    pub for_members: u8,
+    /// For a joiner, which the shard can answer without.
+    pub for_joiners: u8,
+}
+
 struct Queued {
     origin: Origin,
     batch: Batch,
@@ -116,6 +125,7 @@ pub struct Sequencer {
     latest_arrival: Slot,
     /// The throttle lets no frame go before this slot.
     next_frame: Slot,
+    ignores_joiners_until: Moment,
     replies: VecDeque<(Origin, u64, Reply)>,
 }
 
@@ -134,6 +144,7 @@ impl Sequencer {
             batch_cost: batch_cost(&cx.config.settings),
             latest_arrival: Slot(0),
             next_frame: Slot(0),
+            ignores_joiners_until: Moment(0),
             replies: VecDeque::new(),
         }
     }
@@ -181,6 +192,30 @@ impl Sequencer {
     /// Whether more waits for a frame than one can carry, as when accounts are opened in bulk.
     pub fn has_backlog(&self) -> bool {
         self.queues.values().map(|queue| queue.cost).sum::<usize>() > self.framed_cost + self.frame_cost
+    }
+
+    /// How much of `throttle` applies to the frame of `slot`.
+    ///
+    /// A joiner may delay requests, which slows those senders that wait for their answers. If the queue goes on growing, the
+    /// senders do not wait, and only refusals would slow them. The shard's payments then come before the joiner, whom
+    /// the sequencer ignores for a while. A lone member's answers are on one disk, so it waits three times as long, and then only
+    /// lets a batch go in every slot while any is overdue.
+    pub fn heed(&mut self, cx: &Context, slot: Slot, members: ReplicaSet, throttle: Throttle) -> u8 {
+        if throttle.for_joiners <= throttle.for_members || cx.awake < self.ignores_joiners_until {
+            return throttle.for_members;
+        }
+        let fronts = self.queues.values().map(|queue| &queue.waiting).chain([&self.resends]);
+        let oldest = fronts.filter_map(|queue| Some(queue.front()?.not_before)).min().unwrap_or(slot);
+        let waited = u32::try_from(slot.0.saturating_sub(oldest.0)).unwrap_or(u32::MAX);
+        let is_alone = members.len() == 1;
+        let longest = cx.timing.delay_for_joiners * if is_alone { 3 } else { 1 };
+        if cx.timing.slot * waited > longest && !Bug::JoinerStopsShard.is_planted() {
+            self.next_frame = slot;
+            if !is_alone {
+                self.ignores_joiners_until = cx.awake + cx.timing.ignore_joiners;
+            }
+        }
+        throttle.for_joiners
     }
 
     /// Fixes this sequencer's commands for `slot`, for good (Rule 2), and returns them unless there are none.

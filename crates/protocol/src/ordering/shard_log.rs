@@ -93,10 +93,24 @@ impl ShardLog {
         self.tail_bytes
     }
 
-    /// Whether an entry of this size can be appended now. If not, the log counts as blocked until one is.
+    /// Whether an entry of this size can be appended now. If not, the log counts as blocked until one is, unless the
+    /// entry only waits for the next batch.
     pub fn admits(&mut self, body_bytes: usize) -> bool {
-        self.is_blocked = !self.file.has_space_for(body_bytes) || self.is_backed_up;
-        !self.is_blocked
+        let admits = self.file.has_space_for(body_bytes) && !self.is_backed_up;
+        self.is_blocked =
+            !admits && (self.file.fits_batch(body_bytes) || Bug::FullBatchIsFullLog.is_planted());
+        admits
+    }
+
+    /// Whether a replica's log could take the tail and one more entry, with no commit to make space.
+    ///
+    /// The end of a witness's log may become the cut, which a replica must reach before any epoch can commit it. Half of a
+    /// replica's log is enough slack for its reserve and for the batch that its checkpoint falls in.
+    pub fn tail_fits_replica_with(&self, cx: &Context, body_bytes: usize) -> bool {
+        let most = Log::most_bytes_for(self.tail.len() + 1, self.tail_bytes + body_bytes);
+        self.tail.is_empty()
+            || most <= cx.config.tuning.log_bytes / 2
+            || Bug::WitnessOutrunsReplicas.is_planted()
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) {

@@ -237,7 +237,7 @@ mod tests {
 
     use super::*;
     use crate::transport::MIN_DATAGRAM_BYTES;
-    use crate::transport::session::{DialId, SessionHeartbeat, SessionId, ShardView, Wait};
+    use crate::transport::session::{DialId, Padding, SessionHeartbeat, SessionId, ShardView, Wait};
     use crate::{Names, Reason};
 
     fn largest() -> FrameHeader {
@@ -310,8 +310,13 @@ mod tests {
             is_serving: true,
             shard_map,
         });
-        let heartbeat =
-            Some(SessionHeartbeat { link: LinkState::largest(), wait: Wait::Insistent, clocks, view });
+        let heartbeat = Some(SessionHeartbeat {
+            link: LinkState::largest(),
+            wait: Wait::Insistent,
+            clocks,
+            view,
+            padding: Padding::Wanted,
+        });
         SessionHeader {
             shard: ShardId(u16::MAX),
             dial: DialId(most),

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{Epoch, Incarnation, Malformed, Moment, ReplicaSet, ShardId, ShardMap, UnixTime};
 
+use super::MIN_DATAGRAM_BYTES;
 use super::datagram::{Clocks, HEARTBEAT_OVERHEAD, Header, PIECE_OVERHEAD};
 use super::link::{Link, LinkState, Message};
 use crate::Now;
@@ -68,6 +69,11 @@ impl SessionHeader {
         current != Some(self.dial) && (self.session.is_none() || Bug::TakeAnySession.is_planted())
     }
 
+    /// Whether its piece is padding.
+    pub fn is_padded(&self) -> bool {
+        self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.padding == Padding::Present)
+    }
+
     /// Whether a replica hands it to its session of that try and ID.
     pub fn belongs_to(&self, dial: DialId, id: Option<SessionId>) -> bool {
         self.dial == dial && (self.session.is_none() || self.session == id)
@@ -85,6 +91,21 @@ pub struct SessionHeartbeat {
     pub clocks: Clocks,
     /// What a replica knows of its shard.
     pub view: Option<ShardView>,
+    /// Its part in a test of the path.
+    pub padding: Padding,
+}
+
+/// A replica that misses a member has its routers show whether their longest datagrams reach it. If they do not, the fault
+/// is at its own end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Padding {
+    /// No test.
+    #[default]
+    None,
+    /// The replica asks for a padded datagram.
+    Wanted,
+    /// This datagram's piece is padding.
+    Present,
 }
 
 /// How much one end of a session needs to hear from the other.
@@ -122,8 +143,8 @@ pub struct ShardView {
 pub enum Side {
     /// It says whether it waits for answers or for a sign of life.
     Router(Wait),
-    /// It also gives its view of the shard, and the time on its slot clock if that is set.
-    Replica(Wait, ShardView, Option<UnixTime>),
+    /// It also gives its view of the shard and the time on its slot clock if that is set, and may ask for padding.
+    Replica(Wait, ShardView, Option<UnixTime>, Padding),
 }
 
 /// One end of a session.
@@ -145,6 +166,9 @@ pub struct Session {
     /// What the last heartbeat asked for, if one has left since the last tick.
     asked: Option<Wait>,
     heartbeats_due: u32,
+    owes_padding: bool,
+    /// What the other end has space for.
+    window: usize,
     /// How many more ticks pass before one can make an ordinary heartbeat due, and how many that is after a heartbeat.
     rest: u32,
     longest_rest: u32,
@@ -168,6 +192,8 @@ impl Session {
             owed: Wait::Idle,
             asked: None,
             heartbeats_due: 1,
+            owes_padding: false,
+            window,
             rest: 0,
             longest_rest: 0,
         }
@@ -219,7 +245,7 @@ impl Session {
         mut handle: impl FnMut(Message<'_>) -> Result<(), Malformed>,
     ) -> Result<Option<&'h SessionHeartbeat>, Malformed> {
         self.id = self.id.or(header.session);
-        if header.session == self.id {
+        if header.session == self.id && !header.is_padded() {
             self.link.handle_piece(header.offset, piece)?;
         }
         let newest = header.heartbeat.as_ref().filter(|_| header.number > self.newest_heartbeat);
@@ -227,6 +253,7 @@ impl Session {
             (self.newest_heartbeat, self.newest_receipt) = (header.number, heartbeat.link.as_of());
 
             self.owed = self.owed.max(heartbeat.wait);
+            self.owes_padding = heartbeat.padding == Padding::Wanted;
             self.handle_clocks(now, &heartbeat.clocks);
             self.link.handle_state(now.monotonic, header.number, &heartbeat.link)?;
         }
@@ -293,19 +320,16 @@ impl Session {
     /// Replaces `out` with the next datagram, of at most `size` bytes.
     pub fn write(&mut self, now: Now, side: Side, size: usize, out: &mut Vec<u8>) {
         self.datagrams_sent += 1;
+        if matches!(side, Side::Router(_)) && std::mem::take(&mut self.owes_padding) {
+            return self.write_padding(now, side, size, out);
+        }
         let piece = self.link.next_piece(now.monotonic, self.datagrams_sent, size - PIECE_OVERHEAD);
         let has_space_for_heartbeat =
             piece.range.end - piece.range.start <= (size - HEARTBEAT_OVERHEAD) as u64;
         let is_last = has_space_for_heartbeat && !self.link.has_more_to_send();
         self.heartbeats_due = self.heartbeats_due.max(1) - u32::from(is_last);
-        let header = SessionHeader {
-            shard: self.shard,
-            dial: self.dial,
-            session: self.id,
-            number: self.datagrams_sent,
-            offset: piece.range.start,
-            heartbeat: is_last.then(|| self.heartbeat(now, side)),
-        };
+        let heartbeat = is_last.then(|| self.heartbeat(now, side));
+        let header = self.header(piece.range.start, heartbeat);
         let header = match side {
             Side::Router(_) => Header::ToReplica(header),
             Side::Replica(..) => Header::ToRouter(header),
@@ -313,10 +337,22 @@ impl Session {
         header.encode(self.link.bytes_of(&piece), out);
     }
 
+    /// It goes before what is due, and not in its place, so that the session goes on if it is lost.
+    fn write_padding(&mut self, now: Now, side: Side, size: usize, out: &mut Vec<u8>) {
+        let heartbeat = SessionHeartbeat { padding: Padding::Present, ..self.heartbeat(now, side) };
+        let size = size.min(self.window).max(MIN_DATAGRAM_BYTES);
+        Header::ToReplica(self.header(0, Some(heartbeat))).encode_padded(size, out);
+    }
+
+    fn header(&self, offset: u64, heartbeat: Option<SessionHeartbeat>) -> SessionHeader {
+        let Self { shard, dial, id: session, datagrams_sent: number, .. } = *self;
+        SessionHeader { shard, dial, session, number, offset, heartbeat }
+    }
+
     fn heartbeat(&mut self, now: Now, side: Side) -> SessionHeartbeat {
-        let (wait, view, time) = match side {
-            Side::Router(wait) => (wait, None, None),
-            Side::Replica(wait, view, time) => (wait, Some(view), time),
+        let (wait, view, time, padding) = match side {
+            Side::Router(wait) => (wait, None, None, Padding::None),
+            Side::Replica(wait, view, time, padding) => (wait, Some(view), time, padding),
         };
         let wait = if self.is_settled() { wait } else { wait.max(Wait::Asking) };
         (self.asked, self.rest) = (Some(wait), self.longest_rest);
@@ -336,6 +372,7 @@ impl Session {
                 lag,
             },
             view,
+            padding,
         }
     }
 }

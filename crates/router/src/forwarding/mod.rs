@@ -409,6 +409,9 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
+    use protocol::transport::MIN_DATAGRAM_BYTES;
+    use protocol::transport::datagram::Header;
+    use protocol::transport::session::{Padding, Session, SessionId, ShardView, Side, Wait};
     use types::{AccountId, Kind, RequestId, ShardSet};
 
     use super::*;
@@ -457,6 +460,47 @@ mod tests {
         node.poll_answers(|_, answer| {
             panic!("the shard had no time to reply, but the request got {answer:?}")
         });
+    }
+
+    #[test]
+    fn a_router_insists_soon_and_allows_for_losses_before_a_pause() {
+        let (mut router, node, mut out) = (forwarder(NodeId::router(0)), NodeId(0), Vec::new());
+        let Tuning { loss_bound, crash_after, .. } = Tuning::default();
+        let view = ShardView { is_member: true, is_serving: true, ..ShardView::default() };
+        let (mut replica, mut unanswered) = (None, Vec::new());
+        // The replica replies for a while, and then falls silent.
+        for millis in 0..6_000 {
+            let (now, mut count) = (at(millis), 0);
+            router.advance(now);
+            while let Some(to) = router.poll_datagram(now, &mut out) {
+                let (Header::ToReplica(header), piece) = Header::decode(&out).unwrap() else {
+                    unreachable!()
+                };
+                if to != node || millis >= 3_000 {
+                    count += u32::from(to == node);
+                    continue;
+                }
+                let open =
+                    || Session::new(header.shard, header.dial, Some(SessionId(1)), 1 << 16, loss_bound);
+                let session = replica.get_or_insert_with(open);
+                session.receive(now, (&header, piece), |_| Ok(())).unwrap();
+                session.write(
+                    now,
+                    Side::Replica(Wait::Idle, view, None, Padding::None),
+                    MIN_DATAGRAM_BYTES,
+                    &mut out,
+                );
+                let (Header::ToRouter(header), piece) = Header::decode(&out).unwrap() else { unreachable!() };
+                router.handle_datagram(now, node, (&header, piece)).unwrap();
+            }
+            unanswered.push(count);
+        }
+        let asks = unanswered.iter().skip_while(|&&count| count == 0);
+        let before = asks.clone().take_while(|&&count| count <= loss_bound).count() as u32;
+        let insistent = asks.filter(|&&count| count > loss_bound).count() as u32;
+        // A round has eight slots in a cluster of this size.
+        assert!(before <= loss_bound + 2 + 2 * 8, "it asked singly for {before} slots");
+        assert!(before + insistent > crash_after + loss_bound + 6, "it gave up {insistent} slots later");
     }
 
     #[test]

@@ -180,7 +180,11 @@ impl Target {
         if asks {
             self.asked = Some((self.asked.map_or(cx.awake, |(first, _)| first), cx.awake));
         }
-        let is_overdue = self.asked.is_some_and(|(first, _)| cx.since(first) > cx.timing.no_reply / 2);
+        // A replica that has never replied is more likely down than hidden by losses.
+        let (round_trip, latest) = (session.delay().unwrap_or_default() * 2, cx.timing.no_reply / 2);
+        let patience =
+            if session.id().is_some() { latest.min(cx.timing.insist + round_trip) } else { latest };
+        let is_overdue = self.asked.is_some_and(|(first, _)| cx.since(first) > patience);
         self.wait = if is_overdue && !is_silent && !Bug::NeverInsist.is_planted() {
             Wait::Insistent
         } else {

@@ -10,7 +10,7 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use super::io_priority::IoPriority;
-use super::{Access, Disk, DiskFaults, DiskFile};
+use super::{Access, Activity, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
 use crate::folder::{FEED, GIVEN_UP, IDENTITY, LOG, MANIFEST, PARTS, SCRATCH};
 
@@ -23,6 +23,7 @@ pub struct FileDisk {
     /// Whether a new file takes all its space at once.
     reserves_space: bool,
     device: Device,
+    activity: Activity,
     /// What a read-only view adds to the names of the log and the manifest.
     suffix: String,
 }
@@ -72,7 +73,14 @@ impl FileDisk {
             Some(suffix) => (root.with_file_name("."), suffix.to_owned()),
             None => (root.to_owned(), String::new()),
         };
-        Self { root, lock: None, reserves_space: true, device: Device::default(), suffix }
+        Self {
+            root,
+            lock: None,
+            reserves_space: true,
+            device: Device::default(),
+            activity: Activity::default(),
+            suffix,
+        }
     }
 
     /// With `false`, new files are sparse. They take space only as they are written, so a full disk is found late.
@@ -92,6 +100,11 @@ impl FileDisk {
         self.device.faults()
     }
 
+    /// The handle that shows whether this folder's calls end.
+    pub fn activity(&self) -> Activity {
+        self.activity.clone()
+    }
+
     fn wrap(&self, name: &str, file: File, access: Access) -> io::Result<OpenFile> {
         if access == Access::Direct {
             match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
@@ -105,6 +118,7 @@ impl FileDisk {
             file,
             is_log: name == LOG,
             faults: self.faults(),
+            activity: self.activity(),
             io_priority: Arc::clone(&self.device.io_priority),
         })
     }
@@ -139,8 +153,9 @@ impl Disk for FileDisk {
 
     fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<OpenFile> {
         self.device.faults.before_write()?;
-        let file = private_file().create_new(true).open(self.root.join(name))?;
-        match self.reserves_space.then(|| rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes)) {
+        let file = self.activity.count(|| private_file().create_new(true).open(self.root.join(name)))?;
+        let reserve = || rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes);
+        match self.reserves_space.then(|| self.activity.count(reserve)) {
             // No space is wanted yet, the file system cannot set it aside, or there is none to set aside.
             None | Some(Err(Errno::OPNOTSUPP | Errno::INVAL)) => file.set_len(bytes)?,
             Some(other) => other?,
@@ -151,21 +166,22 @@ impl Disk for FileDisk {
     fn open(&self, name: &str, access: Access) -> io::Result<OpenFile> {
         let suffix = if [LOG, MANIFEST].contains(&name) { &*self.suffix } else { "" };
         let path = self.root.join(format!("{name}{suffix}"));
-        let file = File::options().read(true).write(self.lock.is_some()).open(path)?;
+        let file =
+            self.activity.count(|| File::options().read(true).write(self.lock.is_some()).open(path))?;
         self.wrap(name, file, access)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        self.activity.count(|| fs::rename(self.root.join(from), self.root.join(to)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(name))
+        self.activity.count(|| fs::remove_file(self.root.join(name)))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(self.root.join(directory))? {
+        for entry in self.activity.count(|| fs::read_dir(self.root.join(directory)))? {
             names.push(entry?.file_name().to_string_lossy().into_owned());
         }
         names.sort_unstable();
@@ -173,8 +189,10 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        self.device.faults.before_sync()?;
-        File::open(self.root.join(directory))?.sync_all()
+        self.activity.count(|| {
+            self.device.faults.before_sync()?;
+            File::open(self.root.join(directory))?.sync_all()
+        })
     }
 }
 
@@ -183,6 +201,7 @@ impl Disk for FileDisk {
 pub struct OpenFile {
     file: File,
     is_log: bool,
+    activity: Activity,
     faults: DiskFaults,
     io_priority: Arc<IoPriority>,
 }
@@ -193,7 +212,7 @@ impl DiskFile for OpenFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.activity.count(|| self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -203,11 +222,11 @@ impl DiskFile for OpenFile {
         } else {
             self.io_priority.give_way(bytes.len());
         }
-        self.file.write_all_at(bytes, offset)
+        self.activity.count(|| self.file.write_all_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        let outcome = self.faults.before_sync().and_then(|()| self.file.sync_data());
+        let outcome = self.activity.count(|| self.faults.before_sync().and_then(|()| self.file.sync_data()));
         if self.is_log {
             self.io_priority.note_log_sync();
         }

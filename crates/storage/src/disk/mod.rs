@@ -1,5 +1,6 @@
 //! The little that storage asks of a file system.
 
+mod activity;
 mod fault;
 mod file;
 mod io_priority;
@@ -10,6 +11,7 @@ mod memory_file;
 
 use std::io;
 
+pub use activity::Activity;
 pub use fault::{DiskFault, DiskFaults};
 pub use file::{Device, FileDisk};
 #[cfg(feature = "simulated")]

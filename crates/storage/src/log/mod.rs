@@ -258,10 +258,26 @@ impl Log {
     pub fn has_space_for(&self, body_bytes: usize) -> bool {
         let capacity = self.ring.bytes();
         let entry_bytes = self.pending_bytes + batch::entry_bytes(body_bytes);
-        let fits_batch = self.pending_bytes == 0 || entry_bytes as u64 <= BATCH_BYTES.min(capacity / 8);
         let reserve = (capacity / 16).clamp(16 << 10, 16 << 20);
-        fits_batch
+        self.fits_batch(body_bytes)
             && batch::bytes_on_disk(self.pending.notes.bytes(), entry_bytes) + reserve <= self.free_bytes()
+    }
+
+    /// Whether the next batch could take an entry with such a body. If not, the entry waits only until that batch is begun.
+    pub fn fits_batch(&self, body_bytes: usize) -> bool {
+        let entry_bytes = self.pending_bytes + batch::entry_bytes(body_bytes);
+        self.pending_bytes == 0 || entry_bytes as u64 <= BATCH_BYTES.min(self.ring.bytes() / 8)
+    }
+
+    /// The most of a ring that so many entries can take, with so many bytes in their bodies: each may have a batch to itself.
+    pub fn most_bytes_for(entries: usize, body_bytes: usize) -> u64 {
+        let (entries, body_bytes) = (entries as u64, body_bytes as u64);
+        entries * PAGE as u64 + body_bytes + body_bytes / 16
+    }
+
+    /// Whether its ring is the one that a setting of so many bytes makes.
+    pub fn has_size(&self, bytes: u64) -> bool {
+        self.ring.bytes() == Ring::new(bytes, 0).bytes()
     }
 
     fn free_bytes(&self) -> u64 {

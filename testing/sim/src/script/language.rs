@@ -41,6 +41,8 @@ pub enum Command {
     GiveUp { node: String },
     /// The arbiter answers reads, but can write nothing, until the next `heal`.
     FillArbiter,
+    /// Changes `witness_bytes` for the processes that start from now on.
+    SetWitnessBytes { size: ByteSize },
     /// Lets time pass.
     Run { span: Duration },
     /// Runs until the condition holds, and fails if it does not in time.
@@ -220,6 +222,8 @@ pub enum Condition {
     Stalled { node: String },
     /// The joiner has chosen this node to fetch from.
     Fetching { joiner: String, source: String },
+    /// The node says that its disk is hung.
+    Hung { node: String },
     /// The joiner copies a checkpoint.
     Copying { node: String },
     /// The node's log reaches the cut of the last epoch.
@@ -263,6 +267,8 @@ pub enum Forbidden {
         #[arg(long, default_value = "1h")]
         or_over: Duration,
     },
+    /// One of these nodes copies a checkpoint.
+    Copying { nodes: Vec<String> },
     /// A node asks the others to slow down.
     Throttling,
     /// A request is refused as invalid. Ordinary traffic has such requests, so it must be off.

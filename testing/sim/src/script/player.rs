@@ -86,6 +86,7 @@ impl<'a> Player<'a> {
                 self.world.machines().iter().for_each(|process| self.world.set_min_copies(process, *count))
             }
             Command::GiveUp { node } => self.named(node).iter().for_each(|node| self.world.give_up(node)),
+            Command::SetWitnessBytes { size } => self.world.parameters.tuning.witness_bytes = size.0,
             Command::Run { span } => self.run(**span)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
@@ -312,6 +313,9 @@ impl<'a> Player<'a> {
                 status(joiner).and_then(|it| it.progress?.source).map(NodeSet::only)
                     == Some(self.named(source))
             }
+            Condition::Hung { node } => {
+                status(node).is_some_and(|it| it.unhealthy == Some(protocol::Unhealthy::Disk))
+            }
             Condition::Copying { node } => {
                 status(node).and_then(|it| it.progress).is_some_and(|it| it.stage == Stage::Copying)
             }
@@ -370,6 +374,12 @@ impl<'a> Player<'a> {
             Forbidden::Unhealthy { nodes } => {
                 let bad = observed.iter().find(|it| {
                     matches!(it, Observation::Event(member, Event::Unhealthy(_)) if self.nodes(nodes).contains(world.process_of(*member)))
+                });
+                demand!(bad.is_none(), Forbidden, "{bad:?}");
+            }
+            Forbidden::Copying { nodes } => {
+                let bad = observed.iter().find(|it| {
+                    matches!(it, Observation::Event(member, Event::Copying { .. }) if self.nodes(nodes).contains(world.process_of(*member)))
                 });
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
             }

@@ -39,6 +39,9 @@ pub struct Setup {
     without_room: Option<String>,
     #[arg(long, default_value = "32MiB")]
     witness_bytes: ByteSize,
+    /// What a disk has for checkpoints. By default there is no limit.
+    #[arg(long)]
+    checkpoint_room: Option<ByteSize>,
     #[arg(long, default_value = "60s")]
     replace_after: humantime::Duration,
     #[arg(long)]
@@ -105,6 +108,7 @@ impl Setup {
             feed_bytes: self.feed_bytes.0,
             part_bytes: self.part_bytes.0 as u32,
             scrub_bytes_per_s: MIB,
+            checkpoint_room: self.checkpoint_room.map_or(u64::MAX, |size| size.0),
             witness_bytes: self.witness_bytes.0,
             replace_after_millis: self.replace_after.as_millis() as u32,
             give_up_silent_replicas: self.give_up_silent_replicas,

@@ -56,7 +56,9 @@ pub struct GatewayHost {
 
 pub struct Gateways {
     stations: Vec<GatewayHost>,
-    pub(super) is_sending: bool,
+    is_sending: bool,
+    /// When traffic was turned off, while it is.
+    pub(super) stopped_at: Option<Duration>,
     /// The requests that are on their way, or wait to be tried again, by purpose.
     unfinished: [usize; 3],
 }
@@ -77,6 +79,7 @@ impl Gateways {
         Self {
             stations: (0..parameters.traffic.gateways).map(station).collect(),
             is_sending: false,
+            stopped_at: None,
             unfinished: [0; 3],
         }
     }
@@ -85,6 +88,7 @@ impl Gateways {
 impl World {
     /// Turns the stream of new requests on or off.
     pub fn set_traffic(&mut self, is_sending: bool) {
+        self.gateways.stopped_at = (!is_sending).then_some(self.now);
         self.gateways.is_sending = is_sending;
     }
 
@@ -224,6 +228,7 @@ impl World {
         let rest = self.rng.about(self.parameters.slots(30));
         let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
         match purpose {
+            _ if is_passing && ask.late.is_some() && self.has_given_up_late_requests() => {}
             Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
                 self.submit(rest, ask, Purpose::Settlement);
             }

@@ -18,17 +18,17 @@ impl World {
         if !(self.parameters.traffic.has_clearing && self.has_feed()) || self.rng.one_in(patience) {
             return Ok(());
         }
-        if self.is_futile(&ask) {
+        if self.has_given_up_late_requests() {
             return Ok(());
         }
         let copies = if ask.late.is_none() { self.rng.pick(&[1, 1, 2, 3]) } else { 1 };
         (0..copies).try_for_each(|_| self.ask_archive(Ask { late: None, ..ask.clone() }, purpose))
     }
 
-    /// Once traffic has ended the archive stands still, so a request that was refused with all of it would be refused for ever.
-    fn is_futile(&self, ask: &Ask) -> bool {
-        let (Some(late), Some(last)) = (&ask.late, self.reader.changes.last()) else { return false };
-        !self.gateways.is_sending && late.complete_before_millis >= last.time.millis()
+    /// Once traffic has ended the archive hardly moves, so most late requests are refused again and again. On a slow shard
+    /// hundreds of them would keep each other waiting for minutes.
+    pub(super) fn has_given_up_late_requests(&self) -> bool {
+        self.gateways.stopped_at.is_some_and(|at| self.now > at + self.parameters.slots(2_000))
     }
 
     /// The archive is often behind the reader, and what it says is often old by the time that it is sent.

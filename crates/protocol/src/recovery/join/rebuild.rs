@@ -61,6 +61,9 @@ struct Kept {
     copied: BTreeSet<PartId>,
     /// When it last heard a member that it could copy from.
     had_source_at: Option<Moment>,
+    /// Whether it was offered a checkpoint that does not fit beside its own.
+    lacks_room: bool,
+    heeds_budget: bool,
 }
 
 pub struct Rebuild {
@@ -70,13 +73,21 @@ pub struct Rebuild {
     last_source: ReplicaId,
     next_call: Moment,
     pace: Pace,
-    /// When the disk last had nothing to do, or finished something.
-    disk_moved: Moment,
     /// How often a source let go of its checkpoint before all of it was here.
     replicas_lost: u8,
 }
 
 impl Kept {
+    /// Notes whether the disk's budget has room for its own checkpoint and `offered` together.
+    fn look_for_room(&mut self, cx: &mut Context, offered: &Checkpoint) {
+        let parts: BTreeSet<_> = self.checkpoint.parts.iter().chain(&offered.parts).collect();
+        let (needed, room) = (parts.iter().map(|id| id.bytes()).sum(), cx.config.tuning.checkpoint_room);
+        if needed > room && !self.lacks_room && self.heeds_budget {
+            self.lacks_room = true;
+            cx.tell(Event::NoRoomToCopy { needed, room });
+        }
+    }
+
     /// The job that removes what earlier attempts have copied, unless `checkpoint` or its own has it too.
     fn remove_all_but(&mut self, checkpoint: &Checkpoint) -> Job {
         let (wanted, own): (BTreeSet<_>, BTreeSet<_>) =
@@ -89,16 +100,7 @@ impl Kept {
 impl Rebuild {
     pub fn new(cx: &Context, source: Option<ReplicaId>) -> Self {
         let (step, pace) = (Step::Asking(None), Pace::default());
-        Self {
-            step,
-            kept: None,
-            source,
-            last_source: cx.me(),
-            next_call: cx.awake,
-            pace,
-            disk_moved: cx.awake,
-            replicas_lost: 0,
-        }
+        Self { step, kept: None, source, last_source: cx.me(), next_call: cx.awake, pace, replicas_lost: 0 }
     }
 
     /// For a witness whose log, which ends at `end`, may be the only record of answers that were given up.
@@ -116,6 +118,8 @@ impl Rebuild {
             feed_ends: feed.map(|feed| (feed.written(), feed.written())),
             copied: BTreeSet::new(),
             had_source_at: None,
+            lacks_room: false,
+            heeds_budget: !Bug::CopyBeyondBudget.is_planted(),
         });
     }
 
@@ -141,16 +145,20 @@ impl Rebuild {
         matches!(self.step, Step::Clearing(_) | Step::Loading)
     }
 
-    /// Whether something has long been on its way to the disk.
-    pub fn disk_is_hung(&self, cx: &Context) -> bool {
-        matches!(self.step, Step::Feeding(..) | Step::Copying(_))
-            && cx.since(self.disk_moved) > cx.timing.hung * 5
+    /// Has it copy beside its files even if the disk's budget has no room for that.
+    pub fn disregard_budget(&mut self) {
+        self.kept.iter_mut().for_each(|kept| kept.heeds_budget = false);
+    }
+
+    /// Where a retired replica's log ends, if it goes back to that for lack of room.
+    pub fn lacked_room_at(&self) -> Option<Slot> {
+        self.kept.as_ref().filter(|kept| kept.lacks_room).map(|kept| kept.end.0)
     }
 
     /// `sources` are the replicas among the members of this node's shard.
     pub fn advance(&mut self, cx: &mut Context, configuration: &Configuration, sources: ReplicaSet) {
-        if cx.jobs_in_flight == 0 {
-            self.disk_moved = cx.awake;
+        if let (Step::Offered(offered), Some(kept)) = (&self.step, &mut self.kept) {
+            kept.look_for_room(cx, offered);
         }
         if self.is_better_off_with_own_files(cx, sources) {
             if cx.jobs_in_flight == 0 {
@@ -258,12 +266,14 @@ impl Rebuild {
     }
 
     /// Whether a retired replica has lost every source, or is offered no more than it has. It may then be the only replica left.
+    /// With no room for a copy it goes back too, and waits for a witness.
     fn is_better_off_with_own_files(&mut self, cx: &Context, sources: ReplicaSet) -> bool {
         let Some(kept) = &mut self.kept else { return false };
         let had_source_at =
             *kept.had_source_at.insert(kept.had_source_at.filter(|_| sources.is_empty()).unwrap_or(cx.awake));
         match &self.step {
             Step::Loading => false,
+            _ if kept.lacks_room => true,
             Step::Offered(checkpoint) if checkpoint.image.applied.slot <= kept.end.0 => true,
             _ => cx.since(had_source_at) > cx.timing.stall,
         }
@@ -304,7 +314,6 @@ impl Rebuild {
 
     /// Whatever else the disk finishes was begun for a replica or an attempt that is gone.
     pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
-        self.disk_moved = cx.awake;
         let done = match (done, &mut self.kept) {
             (Done::Removed, Some(kept)) => Done::Cleared { present: kept.copied.iter().copied().collect() },
             (done @ Done::PartStored { id, intact: true }, Some(kept)) => {
