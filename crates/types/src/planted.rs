@@ -165,7 +165,9 @@ pub enum Bug {
     InstallLaterCheckpoint,
     /// A node with no log goes by the configuration in its damaged folder.
     RebuildBeforeConfiguration,
-    /// A source reads even its newest entries from disk, and a node clears its own whenever it is told that they are gone.
+    /// A source reads even its newest entries from disk.
+    ReadTailFromDisk,
+    /// A node clears its disk whenever it is told that the entries after its end are gone.
     GiveUpListedDisk,
     /// A new cluster does not wait for a node that is still making its log.
     StartWithoutAllLogs,
@@ -253,6 +255,8 @@ pub enum Bug {
     ApplyWholeEntries,
     /// A member counts as slow for the time that losses within the bound cost.
     LossesLookSlow,
+    /// A member counts as late after five slots, which healthy members on busy machines often are.
+    LateAfterFiveSlots,
     /// A replica counts as slow when it is behind only with applying.
     BacklogLooksSlow,
     /// A cold start admits no joiner whose disk was filled during the epoch, unless it is fetching just then.

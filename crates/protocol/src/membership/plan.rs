@@ -76,7 +76,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
             // In a cold start, a joiner that has caught up has nobody left to follow, and so does not stay ready.
             let reaches_cut = (report.committed.slot..=durable.slot)
                 .contains(&view.shortest_log(anchors).slot)
-                && !(Bug::ColdStartIgnoresNewDisks.is_planted() || Bug::RefilledDiskIsAwaited.is_planted());
+                && !Bug::ColdStartIgnoresNewDisks.is_planted();
             report.unhealthy.is_none() && !report.is_resting && (ready || (cold && (trusted || reaches_cut)))
         }
         _ => false,

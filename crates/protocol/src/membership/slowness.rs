@@ -33,10 +33,10 @@ impl Slowness {
     /// For how long a member may be awaited before it is late.
     pub fn patience(&self, cx: &Context) -> Duration {
         let is_lossy = self.losses.is_some_and(|(_, at)| cx.since(at) < cx.timing.late_amid_losses);
-        if Bug::LossesLookSlow.is_planted() {
-            cx.timing.slot * 5
-        } else if is_lossy {
+        if is_lossy && !Bug::LossesLookSlow.is_planted() {
             cx.timing.late_amid_losses
+        } else if Bug::LateAfterFiveSlots.is_planted() {
+            cx.timing.slot * 5
         } else {
             cx.timing.late
         }

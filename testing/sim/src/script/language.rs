@@ -226,6 +226,8 @@ pub enum Condition {
     Hung { node: String },
     /// The joiner copies a checkpoint.
     Copying { node: String },
+    /// The joiner has all that its source has, and waits to be admitted.
+    Ready { node: String },
     /// The node's log reaches the cut of the last epoch.
     CaughtUp { node: String },
     /// The node has a checkpoint from the present epoch.

@@ -319,6 +319,9 @@ impl<'a> Player<'a> {
             Condition::Copying { node } => {
                 status(node).and_then(|it| it.progress).is_some_and(|it| it.stage == Stage::Copying)
             }
+            Condition::Ready { node } => {
+                status(node).and_then(|it| it.progress).is_some_and(|it| it.stage == Stage::Ready)
+            }
             Condition::CaughtUp { node } => {
                 let cut = |node| world.configuration_of(node).last_cut().slot;
                 status(node)

@@ -165,6 +165,6 @@ fn entries_in_memory(log: &ShardLog, after: Slot, max_bytes: usize) -> Vec<Entry
     let tail = log
         .tail()
         .iter()
-        .filter(|_| after >= log.settled().point.slot && !Bug::GiveUpListedDisk.is_planted());
+        .filter(|_| after >= log.settled().point.slot && !Bug::ReadTailFromDisk.is_planted());
     tail.filter(is_wanted).take_while(fits).cloned().collect()
 }
