@@ -171,7 +171,8 @@ impl Node {
         }
         let mut reports = self.cx.replicas().iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let is_committed = reports.any(|report| report.committed.slot >= witness.log.end().slot);
-        if is_committed && !self.is_listed() && self.arbiter_client.has_seen_configuration() {
+        let is_needed = self.is_listed() || self.keeps_stretch_for_feed();
+        if is_committed && !is_needed && self.arbiter_client.has_seen_configuration() {
             self.cx.tell(Event::WitnessResized);
             self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None));
             self.cx.reincarnate();
