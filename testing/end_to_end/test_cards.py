@@ -73,6 +73,18 @@ def test_a_card_leads_only_to_the_account_that_it_was_given(cluster, curl, line,
     assert "File exists" in cluster.run("card new-key card.key", check=False).stderr
 
 
+def test_what_an_unknown_card_or_account_stops_is_refused_and_not_decided(curl, line, account):
+    number = new_card_number()
+    payment, card = message("0200", number, 100), post(curl, "card-lookups", {"number": number})["card"]
+    refusal = line.ask(payment)
+    assert (refusal["39"], "63" in refusal) == ("14", False)
+    for path, body in (f"cards/{card}/authorizations", {"amount": 1}), ("cards", {"number": number, "account": 2**40}):
+        answer = curl.call("POST", f"/v1/{path}", body, new_key())
+        assert (answer.status, answer.body["class"]) == (409, "refused")
+    post(curl, "cards", {"number": number, "account": account})
+    assert line.ask(payment | {"t": "0201"})["39"] == "00"
+
+
 def test_python_the_command_line_and_http_agree_on_a_cards_id(cluster, curl, account):
     number = new_card_number()
     id = CardKey(cluster.folder / "card.key").card_id(number)

@@ -82,6 +82,8 @@ pub struct Provenance {
     /// What its first authorization asked for, and what that adds to it. The latter is zero while it has only increments.
     pub asked: u64,
     pub granted: u64,
+    /// The total that a partial reversal left, if that was more than the hold had. It has overtaken an advice.
+    pub ceiling: u64,
     /// The name of its advice, if that has one of its own.
     pub alias: Alias,
     /// Whether its request may have come with more than one time.
@@ -89,6 +91,15 @@ pub struct Provenance {
 }
 
 impl Hold {
+    /// Notes a partial reversal that leaves `total`, unless that is zero. It moves no money.
+    pub fn reduced_to(mut self, total: u64) -> Self {
+        let is_early = total > self.remaining + self.captured && self.provenance.asked > 0;
+        if total > 0 {
+            self.provenance.ceiling = if is_early { total } else { 0 };
+        }
+        self
+    }
+
     /// What it keeps from the available balance.
     pub fn held(&self) -> u64 {
         if self.is_refund { 0 } else { self.remaining }
@@ -213,8 +224,8 @@ impl Annexes {
                 out,
             );
             if has_provenance {
-                let Provenance { asked, granted, alias, is_repeated } = provenance;
-                append([asked, granted, alias.0, is_repeated.into()], 0, out);
+                let Provenance { asked, granted, ceiling, alias, is_repeated } = provenance;
+                append([asked, granted, ceiling, alias.0, is_repeated.into()], 0, out);
             }
         }
     }
@@ -240,10 +251,10 @@ impl Annexes {
             let widths = reader.u16()?;
             let [remaining, captured, expires_millis, day, counted] = unpack(widths.into(), reader)?;
             let (day, is_refund) = (Day(day), widths & IS_REFUND != 0);
-            let [asked, granted, alias, is_repeated] =
-                if flags & HAS_PROVENANCE == 0 { [0; 4] } else { take(reader)? };
+            let [asked, granted, ceiling, alias, is_repeated] =
+                if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
             let provenance =
-                Provenance { asked, granted, alias: Alias(alias), is_repeated: is_repeated != 0 };
+                Provenance { asked, granted, ceiling, alias: Alias(alias), is_repeated: is_repeated != 0 };
             let hold = Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance };
             let is_possible = remaining > 0
                 && holds <= Statement::MOST_HOLDS

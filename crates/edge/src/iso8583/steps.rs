@@ -186,13 +186,13 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         // Now that its name is reversed, the advice ends the hold if it stands for that, and otherwise does nothing.
         match self.overrule_hold(id, amount, Some(quoted), Advice::Whole).await {
             Reply::Refused(Outcome::ID_CONFLICT) => return own,
-            matched if matched.outcome() != Outcome::UNKNOWN_HOLD => return matched,
+            matched if matched.outcome() != Outcome::UNKNOWN_HOLD => return after_an_effect(matched),
             _ => {}
         }
-        match self.follow_up(quoted, FollowUp::DeclineHold(amount)).await {
+        after_an_effect(match self.follow_up(quoted, FollowUp::DeclineHold(amount)).await {
             declined if declined.outcome() == Outcome::OK => self.reverse(quoted).await,
             declined => declined,
-        }
+        })
     }
 
     async fn advise_refund(&self, id: RequestId, amount: u64, quoted: RequestId, is_declined: bool) -> Reply {
@@ -207,7 +207,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let is_noted = match noted.outcome() {
             Outcome::OK | Outcome::ALREADY_REVERSED => true,
             Outcome::ID_CONFLICT | Outcome::TOO_OLD | Outcome::ALREADY_EXPIRED => false,
-            _ => return noted,
+            _ => return if is_declined { after_an_effect(noted) } else { noted },
         };
         let matched = self.overrule_hold(id, amount, Some(quoted), Advice::Refund).await;
         match (matched.outcome(), is_noted) {

@@ -75,7 +75,7 @@ impl LiveAccount<'_> {
         let over_cap = if cap == 0 { 0 } else { (hold.remaining + hold.captured).saturating_sub(cap) };
         let given_back = over_cap.saturating_add(deducted).min(hold.remaining);
         let captured = hold.captured + given_back.saturating_sub(over_cap);
-        self.give_back(id, Hold { captured, ..hold }, given_back, hold.day).amount
+        self.give_back(id, Hold { captured, ..hold.reduced_to(cap) }, given_back, hold.day).amount
     }
 
     /// Carries out the follow-up with this `id`. The error may be a refusal, which leaves no trace.
@@ -269,12 +269,16 @@ impl LiveAccount<'_> {
     }
 
     /// Stores the hold, with a part of it changed `from` one amount `to` another, whatever the funds.
-    fn resize(&mut self, id: RequestId, hold: Hold, from: u64, to: u64) -> Result<(), Outcome> {
+    fn resize(&mut self, id: RequestId, mut hold: Hold, from: u64, to: u64) -> Result<(), Outcome> {
         if to <= from {
             self.give_back(id, hold, hold.remaining.min(from - to), hold.day);
             return Ok(());
         }
-        let growth = to - from;
+        let mut growth = to - from;
+        let room = hold.provenance.ceiling.saturating_sub(hold.remaining + hold.captured);
+        if (1..=growth).contains(&room) {
+            (growth, hold.provenance.ceiling) = (room, 0);
+        }
         (hold.remaining + hold.captured)
             .cast_signed()
             .checked_add_unsigned(growth)

@@ -142,7 +142,7 @@ impl<'a> LiveAccount<'a> {
             }
             Instruction::ReduceHold(id, total) => self.hold_with(id, 0).map(|hold| {
                 let stays = total.saturating_sub(hold.captured);
-                self.give_back(id, hold, hold.remaining.saturating_sub(stays), hold.day)
+                self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day)
             }),
             Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
             Instruction::Post { amount, hold, is_final } => self.post(amount, hold, is_final),
@@ -283,7 +283,9 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn increase_hold(&mut self, id: RequestId, amount: u64) -> Decided {
-        let hold = self.hold_with(id, 0)?;
+        let mut hold = self.hold_with(id, 0)?;
+        // The increment that a partial reversal had overtaken needs no advice after all.
+        hold.provenance.ceiling = 0;
         self.approvable(amount, amount, hold.remaining + hold.captured)?;
         Ok(Detail { day: self.set_aside(id, hold, amount), hold: id, ..Detail::moved(amount) })
     }

@@ -138,12 +138,16 @@ impl Bank {
     }
 
     pub fn open_next_card(&mut self) {
+        self.open_next_card_in(Currency::new(978));
+    }
+
+    pub fn open_next_card_in(&mut self, currency: Option<Currency>) {
         self.wait_for_the_retry_window();
         (self.card.account.0, self.opened) = (self.card.account.0 + 1, self.now);
         self.changes.clear();
         let opening = Order::open(self.card.account, self.new_id(), OPENING as i64, 0, &[]);
-        let euros = Annotations { currency: Currency::new(978), ..Annotations::default() };
-        assert_eq!(self.apply(opening.annotated(&euros).request()).outcome(), Outcome::OK);
+        let annotations = Annotations { currency, ..Annotations::default() };
+        assert_eq!(self.apply(opening.annotated(&annotations).request()).outcome(), Outcome::OK);
     }
 
     pub fn block_card(&mut self) {

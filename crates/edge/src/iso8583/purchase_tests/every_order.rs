@@ -275,6 +275,16 @@ fn an_increment_with_its_advice_and_its_reversal() {
 }
 
 #[test]
+fn a_partial_reversal_that_leaves_more_than_the_hold_had_before_its_increment() {
+    let stay = Wire::new(100, 1, 3_000);
+    check(&[
+        tells(stay.again(120), &[Approved(Hold, 3_000)]),
+        tells(stay.quoted_by(120, 2).of(2_000), &[Approved(Increment, 2_000)]),
+        tells(stay.quoted_by(420, 3).of(5_000).leaving(4_500), &[Reduced(Hold, 4_500)]),
+    ]);
+}
+
+#[test]
 fn a_refund_with_its_advices_and_its_reversal() {
     let pending = Wire::new(100, 1, 500).with(3, REFUND);
     for advice in [pending.again(120), pending.quoted_by(120, 2)] {

@@ -4,3 +4,4 @@ mod bank;
 mod cases;
 mod every_order;
 mod network;
+mod open_bugs;

@@ -1,0 +1,66 @@
+//! Each of these is expected to fail. journal/bugs/iso-messages-that-cannot-be-matched.md says why.
+
+use super::bank::{Bank, Books, Wire};
+
+fn ends_with(messages: &[&Wire], debited: i64, held: u64) {
+    let mut bank = Bank::new();
+    messages.iter().for_each(|wire| _ = bank.ask(wire));
+    assert_eq!(bank.books(), Books { debited, held, pending: 0 }, "the books are wrong");
+}
+
+fn stay() -> Wire {
+    Wire::new(100, 1, 3_000)
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_advice_of_a_lost_increment_for_as_much_as_its_hold_is_held() {
+    ends_with(&[&stay(), &stay().quoted_by(120, 2)], 0, 6_000);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn the_advice_of_a_lost_increment_that_quotes_nothing_ends_with_its_hold() {
+    ends_with(&[&stay(), &Wire::new(120, 2, 2_000), &stay().quoted_by(220, 3).of(5_000)], 5_000, 0);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_completion_that_quotes_nothing_ends_its_hold() {
+    ends_with(&[&stay(), &Wire::new(220, 2, 3_000)], 3_000, 0);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn an_account_without_a_currency_does_not_add_yen_to_euros() {
+    let mut bank = Bank::new();
+    bank.open_next_card_in(None);
+    bank.ask(&Wire::new(200, 1, 1_000));
+    bank.ask(&Wire::new(200, 2, 2_000).with(49, "392"));
+    assert!(bank.books().debited <= 2_000, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_repeat_with_a_new_time_is_known_after_its_original_is_forgotten() {
+    let (mut bank, payment) = (Bank::new(), Wire::new(200, 1, 1_000));
+    bank.ask(&payment);
+    let later = bank.forget();
+    bank.ask(&payment.again(201).at(later));
+    assert_eq!(bank.books().debited, 1_000, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_partial_reversal_counts_the_increment_that_it_overtakes() {
+    let reversal = stay().quoted_by(420, 3).of(5_000).leaving(2_500);
+    ends_with(&[&stay(), &reversal, &stay().quoted_by(120, 2).of(2_000)], 0, 2_500);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_reversal_finds_an_increment_through_the_advice_that_quotes_it() {
+    let increment = stay().quoted_by(100, 2).of(2_000);
+    let advice = increment.quoted_by(120, 3);
+    ends_with(&[&stay(), &increment, &advice, &advice.quoted_by(420, 4)], 0, 3_000);
+}

@@ -1,0 +1,13 @@
+# The advice of an increment was taken for that of its hold
+
+Severity: wrong money. Status: fixed.
+
+**How it showed.** A declined one ended the whole hold. An approved one got `00` and held nothing, or became a hold that no completion ended.
+
+**Cause.** Both advices quote the first 0100, and the edge could not see what the ledger had under the advice's own name.
+
+**Fix.** `overrule_hold` decides in the ledger: by the increment if that has arrived, and otherwise by the amount that the hold asked for, which the hold now keeps.
+
+**Test.** `every_order::an_increment_with_its_advice_and_its_reversal`; `an_increment_for_as_much_as_its_hold_is_known_by_its_request`.
+
+**Cost.** An 0120 with a name of its own whose amount differs from its 0100's, without `10` in field 39, now counts as an increment. [Some cases remain](iso-messages-that-cannot-be-matched.md).

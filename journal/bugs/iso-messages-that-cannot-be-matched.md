@@ -1,0 +1,24 @@
+# A few ISO 8583 messages are still matched wrongly
+
+Severity: wrong money. Status: open.
+
+**How it showed.** By reasoning about the orders that `every_order` leaves out. Each has a test in `crates/edge/src/iso8583/purchase_tests/open_bugs.rs` that is expected to fail.
+
+No fix is possible from these fields, since the same bytes are right for another purchase:
+
+| Case | What happens |
+| --- | --- |
+| The advice of an increment that has not arrived, for exactly the amount of its hold | It is taken for the hold's own: approved it adds nothing, and declined it ends the hold. |
+| The advice of an increment that has not arrived, without field 90 | It is a hold of its own, until it is reversed or expires. |
+| A 0200 or 0220 that does not quote its 0100 | It is debited once, but the hold stays until it expires. |
+| An account without a currency | It takes any currency at face value. Refusing would stop every account that was opened so, and adopting the first currency could adopt a foreign one. |
+
+These have a fix that was not built:
+
+| Case | What happens | What it would take |
+| --- | --- | --- |
+| A repeat with a new field 7 that is over 180 s later, or whose original is forgotten | It is a new payment. | An index of the archive by the rest of the name. |
+| A hold's partial reversal overtakes an increment that it counts, and leaves no more than the hold has, or the increment is a 0100 | The increment is held in full until the completion. | The hold would keep what it still expects, as it does when a reversal that leaves more overtakes an advice. A reversal whose field 4 is not the hold's total would then swallow a real increment. |
+| A reversal quotes an 0120 which itself quotes an increment | It gets `25`, and the increment stays held until the completion. | Aliases for increments. |
+
+Matching by the retrieval number in field 37 could help with the third case, where a network keeps that number. It was not tried.
