@@ -225,9 +225,10 @@ async def arbiter_fails(trial):
     await trial.expect_everybody()
     await trial.kill("arbiter", "r1s0")
     trial.cluster.empty_disk("arbiter")
-    trial.start("arbiter", "r1s0")
-    await trial.expect_silence("the configuration is lost", "r0s0", "r1s0")
-    await trial.cluster.run("recover rebuild-configuration")
+    trial.start("arbiter")
+    await trial.expect_silence("the configuration is lost, and r1s0 may have gone on alone", "r0s0")
+    trial.start("r1s0")
+    await trial.expect_everybody()
 
 
 @scenario("2x1", "2x2", **PATIENT)
@@ -251,13 +252,10 @@ async def old_configuration_is_refused(trial):
     await trial.expect_service()
     await trial.kill("arbiter", "r0s0")
     cluster.restore_disk("arbiter", "old")
-    trial.start("arbiter", "r0s0", "r1s0")
-    await trial.expect_silence("the configuration is rolled back", "r0s0", "r1s0")
-    await trial.kill("arbiter")
-    cluster.empty_disk("arbiter")
-    trial.start("arbiter")
-    await sleep(1)
-    await cluster.run("recover rebuild-configuration")
+    trial.start("arbiter", "r1s0")
+    await trial.expect_silence("the configuration is rolled back", "r1s0")
+    trial.start("r0s0")
+    await trial.expect_everybody()
 
 
 @scenario("2x1", **PATIENT)

@@ -4,8 +4,9 @@
 //! compare-and-swap lets one of them win. It keeps no balances and is asked only when a shard's members change.
 //! No shard's swap waits for another's.
 //!
-//! A forgotten swap would let two configurations claim one epoch. So nothing is shown before it is on disk, and a
-//! configuration that is lost stays [missing](ArbiterReply::Missing) until an operator creates one.
+//! A forgotten swap would let two configurations claim one epoch. So nothing is shown before it is on disk. A disk may go
+//! back all the same, so an arbiter that has restarted is [in doubt](ArbiterReply::InDoubt), and grants no swap until the shard's
+//! nodes or an operator have caught it up (Rule 21).
 //!
 //! There are two backends: one process of our own, and [`etcd`], which outlives the loss of a machine.
 
@@ -23,7 +24,7 @@ use config::{Address, Backend, Cluster, Mistake};
 use net::NetError;
 use tls::{Credentials, TrustError};
 use types::{
-    ArbiterReply, ArbiterRequest, ClusterId, Configuration, Epoch, Grid, HashKey, MachineTime, ShardId,
+    ArbiterReply, ArbiterRequest, ClusterId, Configuration, Doubt, Epoch, Grid, HashKey, MachineTime, ShardId,
 };
 
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
@@ -86,6 +87,8 @@ pub trait Arbiter: Send {
 pub struct Report {
     /// The shard's configuration, unless it is missing.
     pub configuration: Option<Configuration>,
+    /// Present while that may not be the newest, and always if it is missing.
+    pub doubt: Option<Doubt>,
     /// The wall clock of the machine that replied, and then those of etcd's other members that were heard of late.
     pub clocks: Vec<MachineTime>,
     /// Whether a read has found that a swap could not be written.
@@ -95,10 +98,11 @@ pub struct Report {
 }
 
 impl From<Report> for ArbiterReply {
-    fn from(Report { configuration, clocks, is_full, .. }: Report) -> Self {
-        match configuration {
-            Some(configuration) => Self::Current { configuration, clocks, is_full },
-            None => Self::Missing { clocks },
+    fn from(Report { configuration, doubt, clocks, is_full, .. }: Report) -> Self {
+        match (configuration, doubt) {
+            (stored, Some(doubt)) => Self::InDoubt { doubt, stored, clocks },
+            (Some(configuration), None) => Self::Current { configuration, clocks, is_full },
+            (None, None) => Self::Unreachable,
         }
     }
 }
@@ -133,13 +137,19 @@ fn before_first_start(cluster: &Cluster) -> Result<Box<dyn Arbiter>, ArbiterErro
     })
 }
 
-/// The whole rule of an arbiter: the configuration that `request` puts in place of `stored`, if any.
-pub fn decide<'a>(stored: &Configuration, request: &'a ArbiterRequest) -> Option<&'a Configuration> {
+/// The whole rule of an arbiter: the configuration that `request` puts in place of `stored`, if any. That also ends the `doubt`.
+pub fn decide<'a>(
+    stored: Option<&Configuration>,
+    doubt: Option<Doubt>,
+    request: &'a ArbiterRequest,
+) -> Option<&'a Configuration> {
     match request {
         ArbiterRequest::Read(_) => None,
-        ArbiterRequest::Swap(next) => ((next.cluster, next.shard, next.epoch)
-            == (stored.cluster, stored.shard, stored.epoch.next()))
-            .then_some(next),
+        ArbiterRequest::Swap(next) => (doubt.is_none() && next.succeeds(stored?)).then_some(next),
+        ArbiterRequest::CatchUp(ended, newest) => {
+            let is_no_older = |it: &Configuration| it.cluster == newest.cluster && it.epoch <= newest.epoch;
+            (doubt == Some(*ended) && stored.is_none_or(is_no_older)).then_some(newest)
+        }
     }
 }
 

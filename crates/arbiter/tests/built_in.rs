@@ -54,6 +54,20 @@ fn stored(cluster: &Cluster) -> Option<Configuration> {
     }
 }
 
+/// Does what the shards' nodes do after each start of the arbiter.
+fn catch_up(cluster: &Cluster) {
+    for shard in cluster.grid.shard_ids() {
+        let mut operator = connect_as("operator", cluster);
+        loop {
+            match operator.report(shard).map(|report| report.doubt.zip(report.configuration)) {
+                Ok(None) => break,
+                Ok(Some((doubt, stored))) => _ = operator.ask(&ArbiterRequest::CatchUp(doubt, stored)),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
 #[test]
 fn only_an_operator_creates_and_only_a_replica_of_that_very_shard_swaps() {
     let (_folder, cluster) = lay_out();
@@ -78,6 +92,7 @@ fn after_a_failed_write_the_arbiter_stops_and_shows_nothing_more() {
     let (_folder, cluster) = lay_out();
     initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
     let server = start(&cluster);
+    catch_up(&cluster);
     std::os::unix::fs::symlink("/dev/full", cluster.arbiter.data_dir.join("record-0.next")).unwrap();
     while !server.is_finished() {
         assert!(connect_as("r0s0", &cluster).ask(&ArbiterRequest::Swap(configuration(&cluster, 1))).is_err());
@@ -91,6 +106,7 @@ fn a_swap_that_hangs_on_its_disk_holds_up_no_other_shards() {
     let (_folder, cluster) = lay_out();
     initialize(&cluster, types::HashKey::new([1; 16])).unwrap();
     start(&cluster);
+    catch_up(&cluster);
     // Opening a pipe that nobody reads blocks for ever.
     let pipe = cluster.arbiter.data_dir.join("record-0.next");
     assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());

@@ -242,6 +242,9 @@ pub enum Disagreement {
     /// A member sent what the protocol does not allow.
     #[error("a member broke the protocol: {0}")]
     Protocol(&'static str),
+    /// Their configurations of one epoch.
+    #[error("{0} has another configuration of the same epoch, so the arbiter has forgotten a swap")]
+    Configuration(Names),
     /// Another node saw it.
     #[error("{0} raised the alarm")]
     Reported(Names),
@@ -343,9 +346,15 @@ pub enum Event {
     #[error("reached the arbiter again")]
     ArbiterBack,
     #[error(
-        "the arbiter has no configuration of epoch {seen} or later; run `clockwork recover rebuild-configuration`"
+        "the arbiter has no configuration of epoch {seen} or later; it catches up once enough of the shard's processes are there, or else run `clockwork recover rebuild-configuration`"
     )]
     ConfigurationLost { seen: Epoch },
+    #[error(
+        "the arbiter has restarted and may have forgotten a change of epoch, so no epoch changes until it has heard {0}; start them, or else run `clockwork recover rebuild-configuration`"
+    )]
+    ArbiterAwaits(Names),
+    #[error("the shard has gone on without this node's configuration of epoch {epoch}, so that is given up")]
+    OtherHistory { epoch: Epoch },
     #[error(
         "the arbiter has no configuration; create it with `clockwork init`, or rebuild it with `clockwork recover`"
     )]
@@ -393,6 +402,15 @@ pub enum Fatal {
     )]
     OtherHashKey {
         /// The configuration's epoch.
+        epoch: Epoch,
+    },
+    /// The shard has gone on without the node's configuration, which the arbiter had forgotten.
+    #[error(
+        "the shard has gone on without this data folder's configuration of epoch {epoch}; the folder may have the only \
+         replica of some answers, so move it aside, keep it, and start the node again"
+    )]
+    OtherHistory {
+        /// The epoch of the folder's configuration.
         epoch: Epoch,
     },
     /// No node can have proposed the configuration.

@@ -77,6 +77,10 @@ pub struct Timing {
     pub arbiter_retry: Duration,
     /// A replica wants a successor for this long after it was last asked to (15 s).
     pub successor: Duration,
+    /// An open replica reads the configuration this often (1 s), to find an arbiter that must be caught up.
+    pub arbiter_watch: Duration,
+    /// A resting standby writes down the last commit that it has heard of this often (1 s, and longer with over 50 shards).
+    pub evidence: Duration,
     /// A draining member waits this long for its routers to move, before its seal stalls the shard (10 ms).
     pub handover: Duration,
 
@@ -149,6 +153,8 @@ impl Timing {
             rest_between_reads: millis(5_000),
             arbiter_retry: slot * 10,
             successor: millis(15_000),
+            arbiter_watch: millis(1_000),
+            evidence: millis(1_000).max(millis(20) * settings.shards.into()),
             handover: slot * 10,
             slots_in_a_round,
             no_reply: crash + losses + slot * 6,

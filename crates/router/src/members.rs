@@ -249,6 +249,9 @@ impl Members {
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
             node.set_can_replace(self.config.has_room && promised.is_none_or(|promised| promised == shard));
+            node.set_has_place(
+                promised.is_some_and(|promised| Grid::pool_of(promised) == Grid::pool_of(shard)),
+            );
             *due = node.advance(now, &mut has_time);
             if !self.active.contains(&shard) {
                 self.active.push(shard);

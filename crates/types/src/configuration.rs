@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet, Schedule,
-    Settings, ShardId, ShardMap, Slot,
+    ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId, ReplicaSet,
+    Schedule, Settings, ShardId, ShardMap, Slot,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -41,9 +41,19 @@ pub struct Configuration {
     pub slot_offset: u64,
     /// The latest epochs that ended, oldest first, with no gaps.
     pub ended: Vec<Ended>,
+    /// The fingerprints of the configurations that it comes from, oldest first, up to that of the last epoch.
+    pub lineage: Vec<Fingerprint>,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
     pub reason: String,
 }
+
+/// Tells apart two configurations of one epoch, which only an arbiter that has forgotten a swap can bring about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 4]);
+
+/// Names one spell in which the arbiter may have forgotten a swap, such as the time after one of its starts (Rule 21).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Doubt(pub [u8; 8]);
 
 /// How an epoch ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,6 +97,7 @@ impl Configuration {
             first_slot: Slot(0),
             slot_offset: 0,
             ended: Vec::new(),
+            lineage: Vec::new(),
             reason: String::new(),
         }
     }
@@ -101,6 +112,45 @@ impl Configuration {
             && (self.members.is_empty() || self.first_slot > Slot(0))
             && self.hash_key != HashKey::NONE
             && self.epoch.0.max(self.first_slot.0).max(self.slot_offset) < Slot::NEVER.0
+    }
+
+    /// Its fingerprint.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let bytes = postcard::to_stdvec(self).expect("a configuration always serializes");
+        Fingerprint((Digest::default().then(&bytes).0 as u32).to_le_bytes())
+    }
+
+    /// The lineage of its successor.
+    pub fn next_lineage(&self) -> Vec<Fingerprint> {
+        let kept = &self.lineage[self.lineage.len().saturating_sub(Self::ENDED_KEPT - 1)..];
+        [kept, &[self.fingerprint()]].concat()
+    }
+
+    /// The fingerprint of the configuration that `epoch` had in this one's history, if that is known.
+    fn fingerprint_of(&self, epoch: Epoch) -> Option<Fingerprint> {
+        match usize::try_from(self.epoch.0.checked_sub(epoch.0)?).ok()? {
+            0 => Some(self.fingerprint()),
+            back => self.lineage.get(self.lineage.len().checked_sub(back)?).copied(),
+        }
+    }
+
+    /// Whether its history is known to have another configuration for `epoch` than the one with this `fingerprint`.
+    pub fn contradicts(&self, epoch: Epoch, fingerprint: Fingerprint) -> bool {
+        self.fingerprint_of(epoch).is_some_and(|own| own != fingerprint)
+    }
+
+    /// Whether the two are known to be of different histories.
+    pub fn is_at_odds_with(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.epoch <= other.epoch { (self, other) } else { (other, self) };
+        later.contradicts(earlier.epoch, earlier.fingerprint())
+    }
+
+    /// Whether it comes from `earlier`, by one change of epoch or by several.
+    pub fn succeeds(&self, earlier: &Self) -> bool {
+        let is_next = || earlier.epoch.0.checked_add(1) == Some(self.epoch.0);
+        (self.cluster, self.shard) == (earlier.cluster, earlier.shard)
+            && self.epoch > earlier.epoch
+            && self.fingerprint_of(earlier.epoch).map_or_else(is_next, |it| it == earlier.fingerprint())
     }
 
     /// Which shard has each account.
@@ -184,8 +234,11 @@ impl Configuration {
 pub enum ArbiterRequest {
     /// Return this shard's configuration.
     Read(ShardId),
-    /// Store this configuration if its shard's stored one is of the epoch just before it. Either way, return what is stored.
+    /// Store this configuration if it [succeeds](Configuration::succeeds) its shard's stored one, and that is not in doubt.
+    /// Either way, return what is stored.
     Swap(Configuration),
+    /// If the shard is in this doubt, end it: this configuration is the newest that can have been acted on (Rule 21).
+    CatchUp(Doubt, Configuration),
 }
 
 impl ArbiterRequest {
@@ -193,7 +246,7 @@ impl ArbiterRequest {
     pub fn shard(&self) -> ShardId {
         match self {
             Self::Read(shard) => *shard,
-            Self::Swap(configuration) => configuration.shard,
+            Self::Swap(configuration) | Self::CatchUp(_, configuration) => configuration.shard,
         }
     }
 }
@@ -210,8 +263,12 @@ pub enum ArbiterReply {
         /// Whether it has found that it could not write a swap.
         is_full: bool,
     },
-    /// The arbiter has no configuration: `init` was never run, or the configuration was lost.
-    Missing {
+    /// The arbiter may have forgotten a swap, so nobody may act on what it has.
+    InDoubt {
+        /// Which doubt that is.
+        doubt: Doubt,
+        /// What it has. With none, `init` was never run, or the configuration was lost.
+        stored: Option<Configuration>,
         /// As above. A lone survivor needs it to go on (Rule 5).
         clocks: Vec<MachineTime>,
     },
@@ -223,7 +280,7 @@ impl ArbiterReply {
     /// The wall clocks that came with it.
     pub fn clocks(&self) -> &[MachineTime] {
         match self {
-            Self::Current { clocks, .. } | Self::Missing { clocks } => clocks,
+            Self::Current { clocks, .. } | Self::InDoubt { clocks, .. } => clocks,
             Self::Unreachable => &[],
         }
     }

@@ -337,7 +337,8 @@ impl Grid {
         home.iter().chain(spares.iter()).chain(others.iter()).collect()
     }
 
-    fn pool_of(shard: ShardId) -> u16 {
+    /// The number of the pool that `shard` is in.
+    pub fn pool_of(shard: ShardId) -> u16 {
         shard.0 / Self::POOL_SHARDS
     }
 

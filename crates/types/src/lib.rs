@@ -37,7 +37,7 @@ pub use answer::{Answer, Class, Outcome, Position, Posting, Results};
 pub use budgets::Budgets;
 pub use card::{CardId, CardRequest, LinkedCard};
 pub use codec::{Malformed, Reader};
-pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Ended, Loss};
+pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Ended, Fingerprint, Loss};
 pub use entry::{Digest, Entry, Point};
 pub use follow_up::{Advice, Alias, FollowUp, FollowUps};
 pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};

@@ -343,6 +343,16 @@ pub enum Bug {
     FixedMinCopies,
     /// A witness that is blamed for two epochs and restarts is not named again, even if there is no other.
     ShunRestartedWitness,
+    /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
+    BelieveRestartedArbiter,
+    /// Rule 21: a spare that has restarted is believed like one that kept running.
+    BelieveRestartedSpare,
+    /// Rule 21: peers compare only the numbers of their epochs.
+    CompareOnlyEpochs,
+    /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.
+    IgnoreStandbysEvidence,
+    /// Rule 10: a standby keeps that evidence only in memory.
+    EvidenceOnlyInMemory,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -32,9 +32,10 @@ pub fn receive(call: Call<'_>) {
         Call::ToArbiter(bytes) => {
             let stored = Configuration::genesis(ID, ShardId(0), settings(1), HASH_KEY);
             if let Ok(request) = postcard::from_bytes::<ArbiterRequest>(bytes)
-                && let Some(next) = arbiter::decide(&stored, &request)
+                && let Some(next) = arbiter::decide(Some(&stored), None, &request)
             {
-                assert_eq!((next.cluster, next.shard, next.epoch), (ID, stored.shard, stored.epoch.next()));
+                assert_eq!((next.cluster, next.shard), (ID, stored.shard));
+                assert!(next.epoch == stored.epoch.next() || next.lineage.contains(&stored.fingerprint()));
             }
         }
         Call::FromArbiter(script) => script::play(script, Channel::Arbiter),

@@ -228,11 +228,13 @@ impl Cluster {
 
     fn arbitrate(&mut self, request: &ArbiterRequest) -> ArbiterReply {
         let Some(stored) = self.configurations.get_mut(request.shard().index()) else {
-            return ArbiterReply::Missing {
+            return ArbiterReply::InDoubt {
+                doubt: types::Doubt([0; 8]),
+                stored: None,
                 clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
             };
         };
-        if let Some(next) = arbiter::decide(stored, request) {
+        if let Some(next) = arbiter::decide(Some(stored), None, request) {
             *stored = next.clone();
         }
         let reply = ArbiterReply::Current {

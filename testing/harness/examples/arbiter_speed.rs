@@ -96,8 +96,11 @@ fn measure(binary: &Path, arbiter_kind: ArbiterKind) -> Result<(), Box<dyn Error
 
 fn ask(caller: &mut dyn Arbiter, request: &ArbiterRequest) -> Configuration {
     loop {
-        if let Ok(report) = caller.ask(request) {
-            return report.configuration.expect("the configuration was created");
+        let Ok(report) = caller.ask(request) else { continue };
+        let configuration = report.configuration.expect("the configuration was created");
+        match report.doubt {
+            Some(doubt) => _ = caller.ask(&ArbiterRequest::CatchUp(doubt, configuration)),
+            None => return configuration,
         }
     }
 }

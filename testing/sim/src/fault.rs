@@ -70,6 +70,8 @@ pub enum Fault {
     ArbiterLossy,
     /// Swaps are applied after their senders have given up.
     ArbiterLate,
+    /// It restarts with an old disk or an empty one.
+    ArbiterForgets,
 
     /// A gateway's connections stall, and some are reset.
     GatewayStall,
@@ -101,7 +103,7 @@ impl Fault {
     pub fn is_cluster_wide(self) -> bool {
         let is_the_arbiters =
             matches!(self, Self::ArbiterDown | Self::ArbiterSlow | Self::ArbiterLossy | Self::ArbiterLate);
-        is_the_arbiters || matches!(self, Self::Surge | Self::GatewayStall)
+        is_the_arbiters || matches!(self, Self::ArbiterForgets | Self::Surge | Self::GatewayStall)
     }
 
     /// How often it strikes, compared with the other faults of a run.

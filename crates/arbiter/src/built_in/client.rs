@@ -23,9 +23,11 @@ impl BuiltIn {
 
     fn exchange(&mut self, call: &Call) -> Result<Report, ArbiterError> {
         let unreachable = |error| ArbiterError::Unreachable(self.address.clone(), error);
-        let Reply { configuration, clock, is_full, pid } = self.link.call(call).map_err(unreachable)?;
+        let Reply { configuration, doubt, clock, is_full, pid } =
+            self.link.call(call).map_err(unreachable)?;
         Ok(Report {
             configuration,
+            doubt,
             clocks: vec![MachineTime::fresh(self.machine, clock)],
             is_full,
             pid: Some(pid),

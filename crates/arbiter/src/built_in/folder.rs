@@ -8,13 +8,14 @@
 //! commits them together.
 
 use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::SystemTime;
 
-use types::{ArbiterRequest, ClusterId, Configuration, Grid, ShardId, UnixTime};
+use types::{ArbiterRequest, ClusterId, Configuration, Doubt, Grid, ShardId, UnixTime};
 
 use super::message::Call;
 use crate::stored::{self, Unreadable};
@@ -31,18 +32,21 @@ pub(crate) struct Folder {
     handle: File,
     /// Each is locked across its sync, so that no reader sees a configuration before it is durable.
     shards: Vec<Mutex<Stored>>,
+    /// The one that every shard is in when the folder is opened.
+    doubt: Doubt,
 }
 
 enum Stored {
-    Known(Option<Configuration>),
+    Known(Option<Configuration>, Option<Doubt>),
     /// A write failed, and nobody knows which configuration the disk has.
-    InDoubt,
+    Unknown,
 }
 
 /// What a call came to.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Handled {
     pub configuration: Option<Configuration>,
+    pub doubt: Option<Doubt>,
     pub is_new: bool,
 }
 
@@ -57,11 +61,12 @@ impl Folder {
         })?;
         // The folder may be new, or the last process may have died between its rename and its sync.
         handle.sync_all().and_then(|()| File::open(path.join(".."))?.sync_all()).map_err(disk)?;
-        let mut folder = Self { path: path.into(), cluster, handle, shards: Vec::new() };
+        let doubt = Doubt(RandomState::new().hash_one(SystemTime::now()).to_le_bytes());
+        let mut folder = Self { path: path.into(), cluster, handle, shards: Vec::new(), doubt };
         folder.load(&path.join(OLDER_FILE), ShardId(0))?;
         for shard in grid.shard_ids() {
             let configuration = folder.load(&folder.file(shard), shard)?;
-            folder.shards.push(Stored::Known(configuration).into());
+            folder.shards.push(Stored::Known(configuration, Some(doubt)).into());
         }
         Ok(folder)
     }
@@ -70,22 +75,26 @@ impl Folder {
     pub(crate) fn handle(&self, call: &Call) -> Result<Handled, ArbiterError> {
         let disk = |error| ArbiterError::Disk(self.path.clone(), error);
         let Some(stored) = self.shards.get(call.shard().index()) else {
-            return Ok(Handled { configuration: None, is_new: false });
+            return Ok(Handled { configuration: None, doubt: Some(self.doubt), is_new: false });
         };
         let mut stored = stored.lock().expect("nothing panics while it has a shard's lock");
-        let Stored::Known(current) = &*stored else {
+        let Stored::Known(current, doubt) = &*stored else {
             return Err(disk(io::Error::other("an earlier write failed")));
         };
-        let next = match (call, current) {
-            (Call::Ask(request), Some(current)) => decide(current, request),
-            (Call::Create(first), None) => Some(first).filter(|first| first.cluster == self.cluster),
-            (Call::Ask(_), None) | (Call::Create(_), Some(_)) => None,
+        let next = match call {
+            Call::Ask(request) => decide(current.as_ref(), *doubt, request),
+            Call::Create(first) => Some(first).filter(|_| current.is_none()),
         };
-        let Some(next) = next else { return Ok(Handled { configuration: current.clone(), is_new: false }) };
-        *stored = Stored::InDoubt;
-        self.replace_file(next).map_err(disk)?;
-        *stored = Stored::Known(Some(next.clone()));
-        Ok(Handled { configuration: Some(next.clone()), is_new: true })
+        let Some(next) = next.filter(|next| next.cluster == self.cluster) else {
+            return Ok(Handled { configuration: current.clone(), doubt: *doubt, is_new: false });
+        };
+        let is_new = current.as_ref() != Some(next);
+        if is_new {
+            *stored = Stored::Unknown;
+            self.replace_file(next).map_err(disk)?;
+        }
+        *stored = Stored::Known(Some(next.clone()), None);
+        Ok(Handled { configuration: Some(next.clone()), doubt: None, is_new })
     }
 
     pub(crate) fn configuration(&self, shard: ShardId) -> Result<Option<Configuration>, ArbiterError> {
@@ -133,12 +142,8 @@ impl Folder {
     }
 
     fn report_on(&self, call: &Call) -> Result<Report, ArbiterError> {
-        Ok(Report {
-            configuration: self.handle(call)?.configuration,
-            clocks: Vec::new(),
-            is_full: false,
-            pid: None,
-        })
+        let Handled { configuration, doubt, .. } = self.handle(call)?;
+        Ok(Report { configuration, doubt, clocks: Vec::new(), is_full: false, pid: None })
     }
 }
 

@@ -3,7 +3,7 @@
 use net::{Service, Terms};
 use serde::{Deserialize, Serialize};
 use tls::{Identity, Role};
-use types::{ArbiterRequest, Configuration, Grid, ShardId, UnixTime};
+use types::{ArbiterRequest, Configuration, Doubt, Grid, ShardId, UnixTime};
 
 use crate::CALL_TIMEOUT;
 use crate::part::has_part;
@@ -41,6 +41,10 @@ impl Call {
         match self {
             Self::Ask(ArbiterRequest::Read(_)) => caller.role().has_disk() || is_operator,
             Self::Ask(ArbiterRequest::Swap(next)) => has_part(caller, grid, next.shard, stored),
+            // What is stored may be too old to name the caller.
+            Self::Ask(ArbiterRequest::CatchUp(_, newest)) => {
+                is_operator || has_part(caller, grid, newest.shard, Some(newest))
+            }
             Self::Create(_) => is_operator,
         }
     }
@@ -50,6 +54,7 @@ impl Call {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub configuration: Option<Configuration>,
+    pub doubt: Option<Doubt>,
     pub clock: UnixTime,
     pub is_full: bool,
     pub pid: u32,

@@ -35,8 +35,8 @@ pub fn serve(cluster: &Cluster) -> Result<Infallible, ArbiterError> {
     if !missing.is_empty() {
         tracing::error!(
             "the arbiter has no configuration in {} for the shards {missing:?}; for a new cluster run \
-             `clockwork init --configuration` or `restore --configuration`, and for one that has run before \
-             `clockwork recover rebuild-configuration`",
+             `clockwork init --configuration` or `restore --configuration`; one that has run before \
+             catches it up by itself, or else run `clockwork recover rebuild-configuration`",
             data_dir.display()
         );
     }
@@ -76,9 +76,9 @@ impl ArbiterState {
         let is_full = matches!(call, Call::Ask(ArbiterRequest::Read(_))) && self.probe.is_full();
         // `serve` waits for the first failure only.
         let handled = self.folder.handle(call).map_err(|error| _ = self.failures.try_send(error));
-        let Handled { configuration, is_new } = handled.ok()?;
+        let Handled { configuration, doubt, is_new } = handled.ok()?;
         configuration.iter().filter(|_| is_new).for_each(announce);
-        Some(Reply { configuration, clock: wall_clock(), is_full, pid: process::id() })
+        Some(Reply { configuration, doubt, clock: wall_clock(), is_full, pid: process::id() })
     }
 }
 

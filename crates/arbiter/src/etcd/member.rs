@@ -50,6 +50,8 @@ struct Kept {
     streams: VecDeque<Stream>,
     /// The member's wall clock in its last response, and when that was asked for.
     date: Option<(UnixTime, Instant)>,
+    /// When it was last found to have closed a stream, as it does when it restarts.
+    closed_at: Option<Instant>,
     /// Who gave that response.
     origin: Option<Origin>,
 }
@@ -77,7 +79,10 @@ impl Member {
         let idle = self.kept().streams.pop_front();
         match idle.map(|stream| self.post_on(stream, path, body, deadline)) {
             // The member may have restarted since the stream was made, which says nothing about this call.
-            None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_)))) => {
+            outcome @ (None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_))))) => {
+                if outcome.is_some() {
+                    self.kept().closed_at = Some(Instant::now());
+                }
                 self.post_on(self.dial(deadline)?, path, body, deadline)
             }
             Some(outcome) => outcome,
@@ -93,6 +98,10 @@ impl Member {
             has_leader: leader.is_some(),
             is_leader: leader == Some(&header["member_id"]),
         })
+    }
+
+    pub fn may_have_restarted_since(&self, earlier: Instant) -> bool {
+        self.kept().closed_at > Some(earlier)
     }
 
     /// The member's wall clock in its last response, and how old that is at most.

@@ -6,7 +6,7 @@
 //! what it has passed to a dead leader. So a call is sent again at short gaps, to each member in turn. No
 //! attempt is given up for a later one, and the first reply wins.
 //!
-//! That is safe because a transaction changes the configuration only if it finds the epoch before its own. A second
+//! That is safe because a transaction changes the configuration only if it finds the very value that it replaces. A second
 //! copy, however late, finds its own configuration or a later one, and only reports it. Nobody asks which copy won:
 //! the configuration says whether the swap did (Rule 7).
 
@@ -19,7 +19,7 @@ mod pace;
 mod pin;
 mod transaction;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 use std::{io, thread};
@@ -32,14 +32,14 @@ pub use member::MemberStatus;
 use net::NetError;
 use tls::TrustError;
 pub use transaction::Key;
-use types::{ArbiterRequest, ClusterId, Configuration, MachineTime, UnixTime};
+use types::{ArbiterRequest, ClusterId, Configuration, MachineTime, ShardId, UnixTime};
 
 use self::http::Response;
 use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
 use self::pin::{Origin, Pin};
-use self::transaction::Transaction;
-use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report};
+use self::transaction::{Found, Transaction};
+use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
 
 /// Why one member gave no reply that can be used.
 #[derive(Debug, thiserror::Error)]
@@ -92,11 +92,12 @@ pub fn survey(etcd: &config::Etcd) -> Vec<Result<MemberStatus, MemberError>> {
 
 /// The stored value, if any, and the member's clock in the bytes of a reply to a transaction.
 pub fn decode_reply(mut bytes: impl io::Read) -> Result<(Option<Vec<u8>>, UnixTime), MemberError> {
-    value_and_clock(http::decode(&mut bytes)?)
+    let response = http::decode(&mut bytes)?;
+    Ok((transaction::value(&response.body)?, response.date))
 }
 
-fn value_and_clock(response: Response) -> Result<(Option<Vec<u8>>, UnixTime), MemberError> {
-    Ok((transaction::value(&response.body)?, response.date))
+fn found_and_clock(response: Response) -> Result<(Found, UnixTime), MemberError> {
+    Ok((Found::in_reply(&response.body)?, response.date))
 }
 
 pub(crate) struct Etcd {
@@ -114,6 +115,10 @@ pub(crate) struct Etcd {
     pin: Pin,
     /// When a read last tried whether etcd takes writes, and whether it was full.
     probed: Option<(Instant, bool)>,
+    /// What was last found for each shard, and since when that has been in the same term.
+    found: BTreeMap<ShardId, (Found, Instant)>,
+    /// When the call that is under way is given up.
+    deadline: Instant,
 }
 
 /// Which member was asked, and what came of it.
@@ -133,6 +138,8 @@ impl Etcd {
             pace: Pace::new(Instant::now(), cluster.grid.size()),
             pin: Pin::default(),
             probed: None,
+            found: BTreeMap::new(),
+            deadline: Instant::now(),
         }
     }
 
@@ -149,6 +156,36 @@ impl Etcd {
         }
         let is_full = self.probed.is_some_and(|(_, is_full)| is_full);
         Ok(Report { is_full, ..self.commit(key, &key.read())? })
+    }
+
+    /// Carries out a swap or a catching up, on the value that was last found or else on the one that is there now.
+    fn change(&mut self, key: Key, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
+        let mut is_fresh = false;
+        loop {
+            let replacement = self.replacement(key, request)?;
+            let report = self.commit(key, replacement.as_ref().unwrap_or(&key.read()))?;
+            if is_fresh || decide(report.configuration.as_ref(), report.doubt, request).is_none() {
+                return Ok(report);
+            }
+            is_fresh = true;
+        }
+    }
+
+    fn replacement(&self, key: Key, request: &ArbiterRequest) -> Result<Option<Transaction>, ArbiterError> {
+        let Some((found, since)) = self.found.get(&key.shard()) else { return Ok(None) };
+        let next = decide(key.configuration_of(found)?.as_ref(), found.doubt(), request);
+        // Members that are all restored from a snapshot count their terms afresh, and may come to the same one.
+        let restarted = self.members.iter().filter(|member| member.may_have_restarted_since(*since));
+        let is_suspect = found.doubt().is_none() && 2 * restarted.count() > self.members.len();
+        let term = if is_suspect { Found::NO_TERM } else { found.term };
+        Ok(next.map(|next| key.replace(found.value.as_deref(), next, term)))
+    }
+
+    fn note(&mut self, key: Key, found: Found) {
+        let is_same_term =
+            |(earlier, _): &&(Found, Instant)| earlier.term == found.term && earlier.doubt().is_none();
+        let since = self.found.get(&key.shard()).filter(is_same_term).map_or_else(Instant::now, |it| it.1);
+        self.found.insert(key.shard(), (found, since));
     }
 
     /// Passes the response of the member at `index` if it is of the [pinned](pin) etcd.
@@ -171,7 +208,7 @@ impl Etcd {
     }
 
     fn commit(&mut self, key: Key, transaction: &Transaction) -> Result<Report, ArbiterError> {
-        let (deadline, count) = (Instant::now() + CALL_TIMEOUT, self.members.len());
+        let (deadline, count) = (self.deadline, self.members.len());
         let (sender, outcomes) = bounded(count);
         let mut failures: Vec<_> = (0..count).map(|_| MemberError::Net(NetError::TimedOut)).collect();
         let mut attempts = 0;
@@ -181,12 +218,14 @@ impl Etcd {
             let now = Instant::now();
             let next_attempt = deadline.min(now + self.pace.gap(now));
             while let Ok((index, outcome)) = outcomes.recv_deadline(next_attempt) {
-                match outcome.and_then(|it| self.check_origin(key, index, it)).and_then(value_and_clock) {
-                    Ok((value, clock)) => {
+                match outcome.and_then(|it| self.check_origin(key, index, it)).and_then(found_and_clock) {
+                    Ok((found, clock)) => {
                         self.preferred = index;
-                        let configuration = value.map(|value| key.configuration_in(&value)).transpose()?;
+                        let (configuration, doubt) = (key.configuration_of(&found)?, found.doubt());
+                        self.note(key, found);
                         return Ok(Report {
                             configuration,
+                            doubt,
                             clocks: self.clocks(index, clock),
                             is_full: false,
                             pid: None,
@@ -237,11 +276,8 @@ impl Etcd {
 impl Arbiter for Etcd {
     fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
         let key = Key::of(self.cluster, request.shard());
-        let transaction = match request {
-            ArbiterRequest::Read(_) => return self.read(key),
-            ArbiterRequest::Swap(next) => key.swap(next),
-        };
-        self.commit(key, &transaction)
+        self.deadline = Instant::now() + CALL_TIMEOUT;
+        if let ArbiterRequest::Read(_) = request { self.read(key) } else { self.change(key, request) }
     }
 
     /// URLs of separate etcds could each be given the configuration, and would then each let a swap win.
@@ -254,7 +290,13 @@ impl Arbiter for Etcd {
             self.is_surveyed = statuses.len() == self.members.len();
         }
         let key = Key::of(self.cluster, configuration.shard);
-        self.commit(key, &key.create(configuration))
+        let report = self.report(configuration.shard)?;
+        if report.configuration.is_some() {
+            return Ok(report);
+        }
+        let term = self.found[&configuration.shard].0.term;
+        self.deadline = Instant::now() + CALL_TIMEOUT;
+        self.commit(key, &key.replace(None, configuration, term))
     }
 
     fn keep_warm(&mut self) -> io::Result<()> {

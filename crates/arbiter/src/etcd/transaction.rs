@@ -1,15 +1,18 @@
 //! What is said to etcd, and what its reply means.
 //!
-//! Each shard has one key. Its value is a line with the epoch, in digits of a fixed width, and then the configuration.
-//! etcd compares values as strings, so it can apply [`decide`](crate::decide)'s rule by itself: a swap takes one
-//! round trip, and depends on no revision that a restore from a snapshot could make the client misremember.
+//! Each shard has one key. Its value is a line with the epoch and a term of etcd's, and then the configuration. A caller applies
+//! [`decide`](crate::decide)'s rule to the value that it last read, and replaces just that value. So a swap takes one round trip,
+//! and depends on no revision that a restore from a snapshot could make the caller misremember.
+//!
+//! etcd forgets a write only by electing a leader that lacks it, which a member with an old disk can bring about. So a value is
+//! sure only in the term that it names, and every election puts it in doubt (Rule 21).
 
 use std::fmt;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::{Value, json};
-use types::{ClusterId, Configuration, Epoch, ShardId};
+use types::{ClusterId, Configuration, Digest, Doubt, ShardId};
 
 use super::MemberError;
 use crate::{ArbiterError, stored};
@@ -21,6 +24,31 @@ const PROBE_BYTES: usize = 2 << 10;
 
 /// It displays as the body of a request.
 pub(super) type Transaction = Value;
+
+/// What a transaction found under a key.
+#[derive(Clone, Debug)]
+pub(super) struct Found {
+    pub value: Option<Vec<u8>>,
+    /// The term of etcd's leader.
+    pub term: u64,
+}
+
+impl Found {
+    /// No leader has this term, so a value that names it is in doubt at once.
+    pub const NO_TERM: u64 = 0;
+
+    pub fn in_reply(reply: &Value) -> Result<Self, MemberError> {
+        let term = reply["header"]["raft_term"].as_str().and_then(|term| term.parse().ok());
+        Ok(Self { value: value(reply)?, term: term.ok_or_else(|| MemberError::malformed("it has no term"))? })
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        let first_line =
+            self.value.iter().flat_map(|value| value.split(|&byte| byte == b'\n')).next().unwrap_or_default();
+        let is_sure = first_line.ends_with(format!(" term {}", self.term).as_bytes());
+        (!is_sure).then(|| Doubt(Digest(self.term).then(first_line).0.to_le_bytes()))
+    }
+}
 
 /// Where one shard's configuration is. It displays as the key.
 #[derive(Clone, Copy, Debug)]
@@ -51,26 +79,22 @@ impl Key {
         json!({ "success": [put, self.get()] })
     }
 
-    /// No comparison of a value holds for a missing key, so a swap never creates the configuration.
-    pub(super) fn swap(&self, next: &Configuration) -> Transaction {
-        let Some(before) = next.epoch.0.checked_sub(1) else { return self.read() };
-        let compare = |result, epoch| {
-            let bound = BASE64.encode(epoch_line(epoch));
-            json!({ "key": self.encoded(), "target": "VALUE", "result": result, "value": bound })
-        };
-        self.put_if(&[compare("GREATER", Epoch(before)), compare("LESS", next.epoch)], next)
-    }
-
-    pub(super) fn create(&self, configuration: &Configuration) -> Transaction {
-        self.put_if(&[self.is_missing()], configuration)
+    /// Stores `next`, as sure in `term`, if the key still has the `old` value or still has none.
+    pub(super) fn replace(&self, old: Option<&[u8]>, next: &Configuration, term: u64) -> Transaction {
+        let is_same = |old| json!({ "key": self.encoded(), "target": "VALUE", "value": BASE64.encode(old) });
+        self.put_if(&[old.map_or_else(|| self.is_missing(), is_same)], next, term)
     }
 
     fn is_missing(&self) -> Value {
         json!({ "key": self.encoded(), "target": "VERSION", "version": 0 })
     }
 
+    pub(super) fn configuration_of(&self, found: &Found) -> Result<Option<Configuration>, ArbiterError> {
+        found.value.as_ref().map(|value| self.configuration_in(value)).transpose()
+    }
+
     /// The configuration in this key's `value`.
-    pub(super) fn configuration_in(&self, value: &[u8]) -> Result<Configuration, ArbiterError> {
+    fn configuration_in(&self, value: &[u8]) -> Result<Configuration, ArbiterError> {
         let rest = value.splitn(2, |&byte| byte == b'\n').nth(1);
         let configuration = match rest.map(stored::decode) {
             Some(Err(stored::Unreadable::OtherFormat(format))) => {
@@ -80,16 +104,19 @@ impl Key {
         };
         let configuration = configuration
             .filter(|configuration| configuration.shard == self.1)
-            .filter(|configuration| value.starts_with(epoch_line(configuration.epoch).as_bytes()));
+            .filter(|configuration| value.starts_with(epoch_words(configuration).as_bytes()));
         configuration.ok_or_else(|| ArbiterError::UnreadableKey(self.to_string()))
     }
 
-    fn put_if(&self, compare: &[Value], configuration: &Configuration) -> Transaction {
+    fn put_if(&self, compare: &[Value], configuration: &Configuration, term: u64) -> Transaction {
         if configuration.cluster != self.0 {
             return self.read();
         }
-        let value =
-            BASE64.encode(format!("{}\n{}", epoch_line(configuration.epoch), stored::encode(configuration)));
+        let value = BASE64.encode(format!(
+            "{} term {term}\n{}",
+            epoch_words(configuration),
+            stored::encode(configuration)
+        ));
         let put = json!({ "request_put": { "key": self.encoded(), "value": value } });
         json!({ "compare": compare, "success": [self.get_pin(), put, self.get()], "failure": [self.get_pin(), self.get()] })
     }
@@ -160,8 +187,8 @@ impl fmt::Display for Key {
     }
 }
 
-fn epoch_line(epoch: Epoch) -> String {
-    format!("epoch {:020}", epoch.0)
+fn epoch_words(configuration: &Configuration) -> String {
+    format!("epoch {:020}", configuration.epoch.0)
 }
 
 /// The ID that the transaction found [pinned](Key::pin), with its first step.
@@ -188,7 +215,9 @@ mod tests {
         let [own, other] = [0, 1].map(|shard| Key::of(ClusterId(7), ShardId(shard)));
         let first = Configuration::genesis(own.0, own.1, Settings::default(), HashKey::new([1; 16]));
         assert!(
-            [own.read(), own.probe(), own.pin("9"), own.create(&first)].iter().all(|it| own.confines(it))
+            [own.read(), own.probe(), own.pin("9"), own.replace(None, &first, 2)]
+                .iter()
+                .all(|it| own.confines(it))
         );
         let steps = [
             json!({ "request_put": { "key": other.encoded(), "value": "" } }),

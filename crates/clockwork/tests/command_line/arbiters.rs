@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use arbiter::{Arbiter, ArbiterError};
+use arbiter::{Arbiter, ArbiterError, Report};
 use config::Cluster;
 use harness::rig::Harness;
 use harness::{ArbiterKind, Layout};
@@ -38,9 +38,16 @@ pub fn configuration(cluster: &Cluster, epoch: u64, mark: u64) -> Configuration 
     }
 }
 
-/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout.
+/// Repeats the request until it is answered, as a node does, since a busy machine may miss the timeout. Like a node, it ends a
+/// doubt that is in the way of a swap.
 pub fn ask(arbiter: &mut dyn Arbiter, request: &ArbiterRequest) -> Option<Configuration> {
-    eventually("the arbiter's reply", || arbiter.ask(request).ok()).configuration
+    eventually("the arbiter's reply", || match (arbiter.ask(request).ok()?, request) {
+        (Report { configuration: Some(stored), doubt: Some(doubt), .. }, ArbiterRequest::Swap(_)) => {
+            _ = arbiter.ask(&ArbiterRequest::CatchUp(doubt, stored));
+            None
+        }
+        (report, _) => Some(report.configuration),
+    })
 }
 
 pub fn read(cluster: &Cluster) -> Option<Configuration> {
@@ -156,6 +163,37 @@ on_both_backends! {
         assert!(caller.report(ShardId(0)).is_err());
         start_again(harness);
         assert_eq!(ask(&mut *caller, &ArbiterRequest::Read(ShardId(0))), Some(largest));
+    }
+
+    fn after_a_restart_it_grants_no_swap_until_it_is_caught_up_in_that_very_doubt(harness, cluster) {
+        let report = |request: ArbiterRequest| eventually("a reply", || connect(cluster, "r0s0").ask(&request).ok());
+        let doubt_after_restart = |harness: &mut Harness| {
+            harness.kill_everything();
+            start_again(harness);
+            report(ArbiterRequest::Read(ShardId(0))).doubt.expect("it is in doubt")
+        };
+        let [first, second, third] = [1, 2, 3].map(|epoch| configuration(cluster, epoch, 0));
+        swap(cluster, first.clone());
+        let (earlier, doubt) = (doubt_after_restart(harness), doubt_after_restart(harness));
+        let older = ArbiterRequest::CatchUp(doubt, configuration(cluster, 0, 0));
+        for refused in [ArbiterRequest::Swap(second.clone()), ArbiterRequest::CatchUp(earlier, second.clone()), older] {
+            let Report { configuration, doubt, .. } = report(refused);
+            assert!(configuration.as_ref() == Some(&first) && doubt.is_some());
+        }
+        // Another election would begin another doubt.
+        while let Some(doubt) = report(ArbiterRequest::Read(ShardId(0))).doubt {
+            report(ArbiterRequest::CatchUp(doubt, second.clone()));
+        }
+        assert_eq!(read(cluster), Some(second));
+        assert_eq!(swap(cluster, third.clone()), Some(third));
+    }
+
+    fn a_swap_is_refused_if_it_comes_from_another_configuration_of_the_stored_epoch(_, cluster) {
+        let [stored, rival] = [1, 2].map(|mark| configuration(cluster, 1, mark));
+        let after = |it: &Configuration| Configuration { lineage: it.next_lineage(), ..configuration(cluster, 2, 0) };
+        swap(cluster, stored.clone());
+        assert_eq!(swap(cluster, after(&rival)).as_ref(), Some(&stored));
+        assert_eq!(swap(cluster, after(&stored)), Some(after(&stored)));
     }
 
     fn a_swap_that_got_no_reply_is_settled_by_the_next(harness, cluster) {

@@ -141,8 +141,7 @@ fn a_lost_replica_a_full_disk_a_lost_arbiter_and_a_restart_of_all_are_each_repai
 
     harness.wipe(Process::Arbiter).unwrap();
     harness.start(Process::Arbiter).unwrap();
-    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "no configuration");
-    harness.run("recover rebuild-configuration").exits(0);
+    status_when(harness.path(), "the new arbiter", |status| status["arbiter_state"] == "serving");
 
     harness.kill_everything();
     harness.start_all().unwrap();

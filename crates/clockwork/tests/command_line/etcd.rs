@@ -42,7 +42,7 @@ fn a_node_changes_only_its_own_shard_and_nothing_once_it_is_revoked() {
     let next = |epoch| ArbiterRequest::Swap(configuration(cluster, epoch, 0));
     for name in ["r1s1", "operator"] {
         assert!(ask(&mut *connect(cluster, name), &ArbiterRequest::Read(ShardId(0))).is_some());
-        assert!(connect(cluster, name).ask(&next(1)).is_err(), "{name}");
+        assert!(connect(cluster, name).ask(&next(1)).ok().is_none_or(|it| it.doubt.is_some()), "{name}");
     }
     assert_eq!(read(cluster), Some(configuration(cluster, 0, 0)));
 

@@ -309,7 +309,7 @@ fn a_shard_with_no_disk_left_is_never_started_empty() {
 #[test]
 fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     let mut harness = Harness::serving();
-    harness.run("recover rebuild-configuration").fails_with("the arbiter has a configuration");
+    harness.run("recover rebuild-configuration").exits(0).says("nothing to rebuild");
     harness.kill(R0S0);
     harness.decide("authorize --account 1 --amount 1").exits(0);
     harness.wipe(Process::Arbiter).unwrap();
@@ -318,17 +318,15 @@ fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     // The one node that is up has the older configuration.
     harness.start(Process::Arbiter).unwrap();
     harness.start(R0S0).unwrap();
-    let has_read_its_disk = |status: &Value, node: usize| {
-        status["arbiter_state"] == "no configuration"
-            && status["nodes"][node]["progress"]["stage"] == "waiting"
-    };
-    status_when(harness.path(), "r0s0", |status| has_read_its_disk(status, 0));
+    status_when(harness.path(), "r0s0", |status| {
+        status["arbiter_state"] == "no configuration" && status["nodes"][0]["progress"]["stage"] == "waiting"
+    });
     harness.run("init --configuration").fails_with("this cluster is not new");
     harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");
 
+    assert_eq!(harness.configuration(), None);
+
     harness.start(R1S0).unwrap();
-    status_when(harness.path(), "r1s0", |status| has_read_its_disk(status, 1));
-    harness.run("recover rebuild-configuration").exits(0);
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     assert_eq!(harness.balance(), 999);
 }
@@ -341,20 +339,19 @@ fn each_shards_configuration_is_rebuilt_alone_and_one_that_the_arbiter_has_is_le
     harness.kill(NodeId(2));
     harness.start(Process::Arbiter).unwrap();
     status_when(harness.path(), "the arbiter", |status| status["arbiter_state"] == "no configuration");
-    let partly = harness.run("recover rebuild-configuration");
-    partly.says("again, for shard 1").fails_with("--risk-lost-answers-without r1s0");
+    eventually("shard 1's configuration", || harness.configuration_of(types::ShardId(1)));
+    harness.run("recover rebuild-configuration").fails_with("--risk-lost-answers-without r1s0");
+    assert_eq!(harness.configuration(), None);
 
     // Shard 1 can fail over again, which takes it to an epoch that must not be replaced.
     harness.kill(NodeId(3));
     status_when(harness.path(), "r0s1 to go on alone", |status| {
         status["nodes"][1]["report"]["status"]["reason"] == "no frames from r1s1 (seen by r0s1)"
     });
-    harness.start(NodeId(2)).unwrap();
-    status_when(harness.path(), "r1s0 to read its disk", |status| {
-        status["nodes"][2]["epoch"].as_u64() > Some(0)
-    });
-    let rest = harness.run("recover rebuild-configuration").exits(0).says("again, for shard 0");
+    let rest = harness.run("recover rebuild-configuration --risk-lost-answers-without r1s0");
+    let rest = rest.exits(0).says("again, for shard 0");
     assert!(!rest.stdout.contains("shard 1"), "{rest:?}");
+    harness.start(NodeId(2)).unwrap();
     harness.start(NodeId(3)).unwrap();
     harness.wait_until_in_service(grid.nodes()).unwrap();
 }

@@ -80,8 +80,7 @@ fn a_lost_configuration_is_rebuilt_with_its_replacements() {
     replace(&mut harness, "r1s0", "spare0");
     harness.wipe(Process::Arbiter).unwrap();
     harness.start(Process::Arbiter).unwrap();
-    let rebuild = || Some(harness.run("recover rebuild-configuration")).filter(|ran| ran.code == Some(0));
-    eventually("the configuration", rebuild).says("spare0 has seen epoch");
+    assert_eq!(eventually("the configuration", || harness.configuration()).replacements.len(), 1);
 
     harness.wait_until_all_serve().unwrap();
     harness.wipe("r0s0").unwrap();

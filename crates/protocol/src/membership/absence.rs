@@ -81,9 +81,9 @@ impl Absences {
         self.given_up = self.given_up.with(node);
     }
 
-    /// The overdue replicas that no spare `has_room` to replace, if that was not so at the last call.
-    pub fn take_newly_stranded(&mut self, has_room: bool) -> ReplicaSet {
-        let stranded = if has_room { ReplicaSet::EMPTY } else { self.overdue.replicas() };
+    /// The overdue replicas besides the `members` that no spare `has_room` to replace, if that was not so at the last call.
+    pub fn take_newly_stranded(&mut self, members: ReplicaSet, has_room: bool) -> ReplicaSet {
+        let stranded = if has_room { ReplicaSet::EMPTY } else { self.overdue.replicas() - members };
         stranded - std::mem::replace(&mut self.stranded, stranded)
     }
 

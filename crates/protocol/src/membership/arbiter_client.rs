@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, MachineTime, Moment, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Epoch, MachineTime, Moment, UnixTime};
 
 use crate::clock::Reading;
 use crate::context::Context;
 use crate::membership::lease::Stamp;
-use crate::{Action, Event, Now};
+use crate::{Action, Event, Names, Now};
 
 /// etcd tells the time in whole seconds, rounded down.
 pub const CLOCK_ROUNDING: Duration = Duration::from_secs(1);
@@ -22,6 +22,17 @@ enum Health {
     Full,
     /// It has no configuration, or one that is older than this node has seen.
     Amnesic,
+    /// It may have forgotten a swap, although nothing shows that it has.
+    InDoubt,
+}
+
+/// What an arbiter that is in doubt has said (Rule 21).
+pub struct Doubting {
+    pub doubt: Doubt,
+    pub stored: Option<Configuration>,
+    /// When this node learned of it.
+    pub since: Moment,
+    is_told: bool,
 }
 
 /// The arbiter's wall clocks.
@@ -41,6 +52,16 @@ pub struct ArbiterClient {
     discards_reply: bool,
     replied_at: Option<Moment>,
     health: Health,
+    /// The last that the operator was told.
+    told: Health,
+    doubting: Option<Doubting>,
+    /// Whether it is sure of a configuration that the node's own comes from.
+    is_behind: bool,
+    /// When the node last tried to catch it up.
+    reminded_at: Option<Moment>,
+    /// When the node's last long pause ended, and when it last asked an arbiter that was sure, by the monotonic clock.
+    woke_at: Option<Moment>,
+    sure_at: Option<Moment>,
     has_seen_configuration: bool,
     clock: Option<ArbiterClock>,
     /// When the last request was made that ended in a configuration which can be believed.
@@ -56,6 +77,43 @@ impl ArbiterClient {
     /// Whether the arbiter has shown this process a configuration that can be believed.
     pub fn has_seen_configuration(&self) -> bool {
         self.has_seen_configuration
+    }
+
+    /// The doubt that the arbiter was last known to be in.
+    pub fn doubting(&self) -> Option<&Doubting> {
+        self.doubting.as_ref()
+    }
+
+    /// Whether the node has a later configuration than the arbiter, which a swap would give it.
+    pub fn lacks_own_configuration(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn note_long_pause(&mut self, now: Moment) {
+        self.woke_at = Some(now);
+    }
+
+    /// Whether the node has stood still for long since it last read an arbiter that was sure.
+    pub fn has_slept_since_sure(&self) -> bool {
+        self.woke_at > self.sure_at
+    }
+
+    /// Says once whose word a doubt needs, if that lasts.
+    pub fn tell_awaited(&mut self, cx: &mut Context, awaited: Names) {
+        let is_due =
+            |it: &&mut Doubting| !it.is_told && cx.since(it.since) > cx.timing.hung && !cx.is_witness();
+        if let Some(doubting) = self.doubting.as_mut().filter(is_due) {
+            doubting.is_told = true;
+            cx.tell(Event::ArbiterAwaits(awaited));
+        }
+    }
+
+    /// Sends a request that catches the arbiter up, unless one is in flight or the last such was sent just now.
+    pub fn ask_now_and_then(&mut self, cx: &mut Context, request: ArbiterRequest) {
+        if self.is_free() && self.reminded_at.is_none_or(|at| cx.since(at) >= cx.timing.settle) {
+            self.reminded_at = Some(cx.awake);
+            self.ask(cx, request);
+        }
     }
 
     /// The arbiter's wall clocks with their machines, and when they came. The first is of the machine that replied.
@@ -127,8 +185,11 @@ impl ArbiterClient {
             self.clock = Some(ArbiterClock { readings, came_at: cx.awake, asked_at });
         }
         let seen = known.map_or(Epoch(0), |known| known.epoch);
+        self.is_behind = false;
         let (health, configuration) = match (reply, request) {
             (ArbiterReply::Current { configuration, is_full, .. }, _) => {
+                (self.doubting, self.sure_at) = (None, Some(began));
+                self.is_behind = known.is_some_and(|known| known.succeeds(&configuration));
                 let is_trusted =
                     known.is_none_or(|known| configuration.epoch > known.epoch || configuration == *known);
                 let health = if is_full && !Bug::SealForFullArbiter.is_planted() {
@@ -141,16 +202,24 @@ impl ArbiterClient {
             (_, ArbiterRequest::Swap(proposal)) if Bug::AssumeSwapWon.is_planted() => {
                 (Health::Good, Some(proposal))
             }
-            (ArbiterReply::Missing { .. }, _) => (Health::Amnesic, None),
+            (ArbiterReply::InDoubt { doubt, stored, .. }, _) => {
+                let has_all = stored.as_ref().is_some_and(|stored| stored.epoch >= seen);
+                let same = self.doubting.take().filter(|it| it.doubt == doubt);
+                let (since, is_told) = same.map_or((cx.awake, false), |it| (it.since, it.is_told));
+                self.doubting = Some(Doubting { doubt, stored, since, is_told });
+                (if has_all { Health::InDoubt } else { Health::Amnesic }, None)
+            }
             (ArbiterReply::Unreachable, _) => (Health::Unreachable, None),
         };
         self.has_seen_configuration |= configuration.is_some();
         if configuration.is_some() {
             self.believed_at = Some(Stamp::new(began, asked_at, Duration::ZERO));
         }
-        if std::mem::replace(&mut self.health, health) != health {
+        self.health = health;
+        // A doubt follows every start of the arbiter, and is worth a word only if it lasts.
+        if health != Health::InDoubt && std::mem::replace(&mut self.told, health) != health {
             cx.tell(match health {
-                Health::Good => Event::ArbiterBack,
+                Health::Good | Health::InDoubt => Event::ArbiterBack,
                 Health::Full => Event::ArbiterFull,
                 Health::Unreachable => Event::ArbiterLost,
                 Health::Amnesic if seen == Epoch(0) => Event::NoConfiguration,

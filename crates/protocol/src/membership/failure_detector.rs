@@ -3,10 +3,12 @@
 //! Sealing is always safe and always costs a stall, so this is a matter of judgement alone. A member trusts its own
 //! evidence of a *failure* at once. What others tell it is mere *trouble*, which counts only once it has lasted.
 
-use types::{Configuration, ReplicaId, ReplicaSet};
+use std::collections::BTreeMap;
+
+use types::{Configuration, Epoch, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
-use crate::membership::peers::Peers;
+use crate::membership::peers::{Heard, Peers};
 use crate::transport::datagram::{Report, Standing};
 use crate::{Reason, Unhealthy};
 
@@ -29,11 +31,25 @@ impl Evidence<'_> {
         self.configuration.member_set().filter(|member| self.report(cx, member).is_some_and(&test))
     }
 
+    pub fn all_heard(&self, cx: &Context) -> BTreeMap<ReplicaId, Heard> {
+        all_heard(cx, self.configuration.epoch, self.peers, self.own)
+    }
+
     /// Whether a peer knows of a later epoch.
     pub fn is_outdated(&self) -> bool {
         let is_later =
             |peer| self.peers.heard(peer).is_some_and(|heard| heard.epoch > self.configuration.epoch);
         self.peers.alive().iter().any(is_later)
+    }
+
+    /// Whether the shard has run before, and one of its spares has yet to say what it has.
+    pub fn misses_standby(&self, cx: &Context) -> bool {
+        let spares = cx.grid().spares_of(cx.shard());
+        let standbys = spares.iter().filter_map(|spare| cx.grid().replica_id(spare, cx.shard()));
+        let has_spoken = |it: ReplicaId| {
+            self.report(cx, it.as_witness()).is_some_and(|report| report.standing != Standing::Recovering)
+        };
+        !self.configuration.lineage.is_empty() && !standbys.into_iter().all(has_spoken)
     }
 
     /// Members that have sealed the epoch.
@@ -115,6 +131,11 @@ impl Evidence<'_> {
         let ready = self.peers.such_that(welcome - members, self.configuration.epoch, is_ready);
         ready.filter(|joiner| self.members(cx, |report| report.hears.contains(joiner)) == members)
     }
+}
+
+/// The latest word of each node that is alive, this one's included.
+pub fn all_heard(cx: &Context, epoch: Epoch, peers: &Peers, own: &Report) -> BTreeMap<ReplicaId, Heard> {
+    peers.all_heard().chain([(cx.me(), Heard { incarnation: cx.incarnation, epoch, report: *own })]).collect()
 }
 
 fn some(replicas: ReplicaSet) -> Option<ReplicaSet> {

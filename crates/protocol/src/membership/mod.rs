@@ -14,3 +14,4 @@ mod replacement;
 pub(crate) mod retirement;
 pub(crate) mod slowness;
 pub mod trim;
+pub mod vouching;

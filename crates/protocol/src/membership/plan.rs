@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet};
+use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet, Slot};
 
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
@@ -92,7 +92,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
         let is_forked = !(chosen & anchors).replicas().is_empty();
         return Err(if is_forked { Stuck::Diverged { shard } } else { Stuck::NoReplica { shard } });
     }
-    let configuration = &view.with_min_copies_for(replicas);
+    let (lineage, configuration) = (view.configuration.next_lineage(), &view.with_min_copies_for(replicas));
     let view = View { configuration, ..view };
     let witnesses = (anchors | joiners.filter(|it| view.has(it, cut))).witnesses().filter(|_| !is_loss);
     let (wanted, members) = view.make_up_copies(replicas, witnesses, anchors, cut);
@@ -127,7 +127,7 @@ pub fn plan(view: View<'_>) -> Result<Plan, Stuck> {
     }
     let spared = old.witnesses().filter(|it| !needs_old_witnesses || chosen.contains(it));
     Ok(Plan {
-        configuration: view.next_configuration(members, cut, is_loss),
+        configuration: Configuration { lineage, ..view.next_configuration(members, cut, is_loss) },
         cold,
         sealing,
         fetching: fetching - members,
@@ -182,6 +182,13 @@ impl View<'_> {
     pub(super) fn committed(&self) -> Point {
         let reported = self.heard.keys().filter_map(|&node| Some(self.report(node)?.committed));
         reported.fold(self.configuration.last_cut(), Point::max)
+    }
+
+    /// Evidence from outside the members' disks. It lags, so it can only refuse a cold start (Rule 10).
+    fn last_commit_heard_of(&self) -> Slot {
+        let reports = self.heard.keys().filter_map(|&node| self.report(node));
+        let slots = reports.map(|report| report.heard_committed.max(report.committed.slot));
+        slots.max().filter(|_| !Bug::IgnoreStandbysEvidence.is_planted()).unwrap_or_default()
     }
 
     fn hears(&self, listener: ReplicaId, speaker: ReplicaId) -> bool {
@@ -357,6 +364,9 @@ impl View<'_> {
         let candidates = if is_loss { survivors } else { self.trusted_in_cold_start(with_log)? };
         let longest =
             candidates.iter().map(|it| self.durable(it).slot).max().ok_or(Stuck::NoGoodDisk { shard })?;
+        if !is_loss && longest < self.last_commit_heard_of() {
+            return Err(Stuck::NoGoodDisk { shard });
+        }
         Ok(Anchors { nodes: candidates.filter(|it| self.durable(it).slot == longest), cold: true, is_loss })
     }
 

@@ -153,12 +153,12 @@ impl Reconfiguration {
         // An epoch lasts for a while first, so that members who disagree about the lists cannot stop the shard.
         let due = *self.upkeep.0.get_or_insert(cx.awake + cx.timing.hung);
         if cx.awake >= due {
-            let heard = all_heard(cx, evidence);
+            let heard = evidence.all_heard(cx);
             self.upkeep = (Some(cx.awake + cx.timing.stall), upkeep(self.view(cx, evidence, &heard)));
         }
         // The last spare with room may go to another shard after a replica has been lost.
         let has_room = evidence.peers.all_heard().any(|(_, it)| it.report.can_replace);
-        let stranded = self.absences.take_newly_stranded(has_room);
+        let stranded = self.absences.take_newly_stranded(evidence.configuration.member_set(), has_room);
         if !stranded.is_empty() {
             cx.tell(Event::NoRecruit(cx.names(stranded)));
         }
@@ -386,7 +386,7 @@ impl Reconfiguration {
     /// Otherwise two bad replicas would take turns for ever. Nor is a slow one admitted early, just because the epoch ends.
     /// Any other epoch was sealed by a member that thinks the wait is over.
     fn plan_with_back_off(&self, cx: &Context, evidence: Evidence<'_>) -> Result<Plan, Stuck> {
-        let mut heard = all_heard(cx, evidence);
+        let mut heard = evidence.all_heard(cx);
         let planned = self.plan_with_enough_copies(cx, evidence, &mut heard)?;
         let evicted = evidence.configuration.member_set() - planned.configuration.member_set();
         let evicts = !evicted.replicas().is_empty() || Bug::BackOffInEveryPlan.is_planted();
@@ -437,6 +437,8 @@ impl Reconfiguration {
             !(evidence.peers.alive() & left_out).is_empty() && !Bug::EvictOnFirstReport.is_planted();
         let is_unheard = !(left_out - evidence.own.hears).is_empty() && !plan.cold;
         [
+            // A standby may know of a commit that the members' disks have lost (Rule 10).
+            (plan.cold && evidence.misses_standby(cx), cx.timing.rest * 3),
             // Those that are busy with their disks will be members when they are done.
             (!plan.sealing.is_empty() || (plan.cold && !plan.fetching.is_empty()), cx.timing.hung),
             (!plan.fetching.is_empty(), self.back_off.wait_for(cx, plan.fetching)),
@@ -474,15 +476,6 @@ fn cause_heard(cx: &Context, Evidence { configuration, peers, .. }: Evidence<'_>
     let cause_of =
         |peer| peers.report(peer, configuration.epoch)?.cause.filter(|it| cx.known().contains(it.seen_by));
     peers.alive().iter().find_map(cause_of)
-}
-
-/// The latest word of each node that is alive, this one's included.
-fn all_heard(
-    cx: &Context,
-    Evidence { configuration, peers, own }: Evidence<'_>,
-) -> BTreeMap<ReplicaId, Heard> {
-    let own = Heard { incarnation: cx.incarnation, epoch: configuration.epoch, report: *own };
-    peers.all_heard().chain([(cx.me(), own)]).collect()
 }
 
 #[cfg(test)]

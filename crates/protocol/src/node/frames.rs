@@ -41,6 +41,9 @@ impl Node {
             return Err(Malformed("a report names a slot that no cluster reaches"));
         }
         self.observe(now);
+        if report.is_some_and(|report| self.is_of_another_history(from, header.epoch, report)) {
+            return Ok(());
+        }
         let earlier = self.peers.heard(from).and_then(|heard| heard.report.checkpoint);
         let is_newest = self.peers.handle_header(&mut self.cx, from, &header);
         if let Some(heartbeat) = header.heartbeat.as_ref().filter(|_| is_newest) {
@@ -51,6 +54,7 @@ impl Node {
                 self.paths.due = self.paths.due.with(from);
             }
             if header.epoch == epoch {
+                self.heard_committed = self.heard_committed.max(heartbeat.report.committed);
                 self.handle_alarms(from, &heartbeat.report, earlier);
             }
         }

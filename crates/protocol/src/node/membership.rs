@@ -2,7 +2,7 @@
 //! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, ReplicaId};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, Point, ReplicaId};
 
 use super::{Holdups, LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
@@ -18,10 +18,19 @@ impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
     pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
         self.observe(now);
-        if let ArbiterReply::Current { configuration, .. } = &reply
+        if let ArbiterReply::Current { configuration, .. }
+        | ArbiterReply::InDoubt { stored: Some(configuration), .. } = &reply
             && let Err(why) = self.check_configuration(configuration)
         {
             return self.cx.stop(why);
+        }
+        if let (ArbiterReply::Current { configuration, .. }, Some(own)) = (&reply, &self.configuration)
+            && own.is_at_odds_with(configuration)
+        {
+            self.leave_history(own.epoch);
+            if self.cx.stopped {
+                return;
+            }
         }
         let configuration =
             self.arbiter_client.handle_reply(&mut self.cx, now, self.configuration.as_ref(), reply);
@@ -63,10 +72,13 @@ impl Node {
         {
             return self.cx.stop(why);
         }
-        let Some(configuration) = on_disk
-            .into_iter()
-            .chain(self.configuration.clone())
-            .max_by_key(|configuration| configuration.epoch)
+        let shown = self.configuration.clone();
+        let is_at_odds = |own: &Configuration| shown.as_ref().is_some_and(|it| own.is_at_odds_with(it));
+        if let Some(own) = on_disk.as_ref().filter(|it| is_at_odds(it)) {
+            return self.leave_history(own.epoch);
+        }
+        let Some(configuration) =
+            on_disk.into_iter().chain(shown).max_by_key(|configuration| configuration.epoch)
         else {
             return;
         };
@@ -96,6 +108,7 @@ impl Node {
         let is_named = configuration.names(self.cx.me(), self.cx.incarnation);
         if configuration.epoch > self.epoch() {
             self.note_new_epoch(&configuration);
+            self.heard_committed = Point::default();
         }
         let must_wait = self.is_early_for(now, &configuration) || configuration.needs_fence();
         (self.takes_requests, self.is_early) = (false, is_named && must_wait);
@@ -111,7 +124,7 @@ impl Node {
         if !self.takes_requests {
             self.sequencer.give_up();
         }
-        self.configuration = Some(configuration);
+        (self.fingerprint, self.configuration) = (Some(configuration.fingerprint()), Some(configuration));
         self.refresh_report();
     }
 

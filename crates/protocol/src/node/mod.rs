@@ -1,6 +1,7 @@
 //! One node: what it is given, and the order in which it works.
 
 mod alarms;
+mod arbiter;
 mod drain;
 mod feed;
 mod frames;
@@ -22,7 +23,8 @@ use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
 use types::{
-    Configuration, Entry, Epoch, MemberId, Moment, NodeId, ReplicaId, ReplicaSet, ShardId, Slot, UnixTime,
+    Configuration, Entry, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet,
+    ShardId, Slot, UnixTime,
 };
 
 use crate::clock::{SlotClock, SteadyTime, Vote, WallClocks};
@@ -79,6 +81,10 @@ pub struct Node {
     cx: Context,
     /// The newest configuration that it has seen.
     configuration: Option<Configuration>,
+    /// That configuration's.
+    fingerprint: Option<Fingerprint>,
+    /// The last entry that a peer has called committed in its epoch.
+    heard_committed: Point,
     shard_state: ShardState,
     sequencer: Sequencer,
     /// The routers in other processes that it has heard of.
@@ -156,6 +162,10 @@ pub struct Node {
     may_skip: bool,
     /// Whether a witness's process could be a replica of the shard.
     can_replace: bool,
+    /// Whether that has a replica in the shard's pool.
+    has_place: bool,
+    /// When a resting witness last wrote down `heard_committed`.
+    noted_at: Moment,
     next_tick: Moment,
     /// Whether the last `advance` let its output leave instead of working.
     has_put_off_work: bool,
@@ -168,6 +178,8 @@ impl Node {
         cx.run(Job::Recover);
         Self {
             configuration: None,
+            fingerprint: None,
+            heard_committed: Point::default(),
             shard_state: ShardState::Recovering,
             sequencer: Sequencer::new(&cx),
             routers: BTreeMap::new(),
@@ -214,6 +226,8 @@ impl Node {
             needed_at: None,
             may_skip: true,
             can_replace: false,
+            has_place: false,
+            noted_at: cx.awake,
             next_tick: now.monotonic,
             has_put_off_work: false,
             cx,
@@ -344,6 +358,8 @@ impl Node {
         let next_release = self.release_answers(now);
         self.refresh_report();
         if is_tick {
+            self.watch_arbiter();
+            self.keep_evidence();
             self.manage_drain();
             self.manage_replicas();
             self.manage_leaving();
@@ -418,6 +434,9 @@ impl Node {
         let timing = self.cx.timing;
         let timing = if self.peers.is_resting { Timing { slot: timing.rest, ..timing } } else { timing };
         let was_paused = self.awake_clock.observe(now.monotonic, &timing);
+        if now.monotonic - self.cx.now.monotonic > timing.hung.max(timing.rest * 5) {
+            self.arbiter_client.note_long_pause(now.monotonic);
+        }
         (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);

@@ -19,6 +19,11 @@ impl Node {
         self.can_replace = can_replace;
     }
 
+    /// Says whether this witness's process has a replica in its shard's pool.
+    pub fn set_has_place(&mut self, has_place: bool) {
+        self.has_place = has_place;
+    }
+
     /// Whether the arbiter's configuration gives this witness's process a place as a replica, or recruits it for one.
     pub fn is_recruited(&self) -> bool {
         self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())
@@ -77,7 +82,7 @@ impl Node {
 
     /// Who is due a frame in each slot, or from a resting witness at each of its heartbeats.
     pub(super) fn contacts(&self) -> ReplicaSet {
-        let mut contacts = self.cx.replicas();
+        let mut contacts = self.cx.replicas() | self.named_in_doubt();
         if !self.peers.is_resting {
             let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set());
             let peers = if self.report.needs_copies { self.peers.alive() } else { self.peers.awake() };
@@ -132,6 +137,26 @@ impl Node {
         self.may_skip = is_due && !witness.skip_to(&mut self.cx, configuration, committed);
     }
 
+    /// Once a slot. A resting standby now and then skips to the last commit that it has heard of, so that this outlasts a
+    /// power cut. A cold start from disks that have lost that commit is then refused (Rule 10).
+    pub(super) fn keep_evidence(&mut self) {
+        if !self.peers.is_resting || self.keeps_stretch_for_feed() {
+            return;
+        }
+        let (ShardState::Loaded(LocalCopy::Witness(witness), Role::Joiner(_)), Some(configuration)) =
+            (&mut self.shard_state, &self.configuration)
+        else {
+            return;
+        };
+        let is_due = self.cx.since(self.noted_at) >= self.cx.timing.evidence
+            && retirement::gap(configuration).is_none()
+            && keep::may_skip(configuration, self.cx.me(), witness.log.end().slot, self.heard_committed)
+            && !Bug::EvidenceOnlyInMemory.is_planted();
+        if is_due && witness.skip_to(&mut self.cx, configuration, self.heard_committed) {
+            self.noted_at = self.cx.awake;
+        }
+    }
+
     /// A witness whose log has been replaced follows it afresh.
     pub(super) fn handle_skip(&mut self) {
         let (ShardState::Loaded(copy, role), Some(configuration)) =
@@ -141,6 +166,9 @@ impl Node {
         };
         assert!(matches!(role, Role::Joiner(_)), "no epoch names a log that is short of a committed entry");
         *role = Role::Joiner(CatchUp::new(&self.cx, None));
+        if !self.peers.is_resting {
+            self.cx.tell(Event::StretchBegan { after: copy.log_from() });
+        }
         if let Err(why) = copy.trim(&mut self.cx, configuration) {
             self.handle_fork(why);
         }
@@ -152,9 +180,14 @@ impl Node {
         if !self.cx.is_witness() {
             return self.cx.stop(why);
         }
-        let end = self.shard_state.copy().expect("only a log can fork").log().end().slot;
-        self.cx.tell(Event::StretchForked { end });
-        self.shard_state = ShardState::Empty(Rebuild::after_setting_aside(&self.cx, end));
+        let copy = self.shard_state.copy().expect("only a log can fork");
+        let end = copy.log().end().slot;
+        self.shard_state = ShardState::Empty(if copy.log_from() < end {
+            self.cx.tell(Event::StretchForked { end });
+            Rebuild::after_setting_aside(&self.cx, end)
+        } else {
+            Rebuild::new(&self.cx, None)
+        });
         self.cx.reincarnate();
     }
 

@@ -70,7 +70,11 @@ fn a_lone_node_sets_its_slot_clock_by_its_own_wall_clock_if_a_rounded_reading_of
         let mut node = started(NodeId(0));
         node.handle_arbiter(
             NOW,
-            ArbiterReply::Missing { clocks: vec![MachineTime::fresh(9, UnixTime(reading))] },
+            ArbiterReply::InDoubt {
+                doubt: types::Doubt([0; 8]),
+                stored: None,
+                clocks: vec![MachineTime::fresh(9, UnixTime(reading))],
+            },
         );
         assert_eq!(node.schedule_time(NOW), UnixTime(expected));
     }

@@ -220,7 +220,6 @@ impl Witness {
                 self.start = to;
                 if let Some((epoch, logged_epoch)) = skips {
                     self.log.restart(Mark { epoch, point: to.base }, logged_epoch);
-                    cx.tell(Event::StretchBegan { after: to.base.slot });
                     return true;
                 }
                 // At once, or the next look at the ring would find it as full as before.

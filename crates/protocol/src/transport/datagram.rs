@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use types::{
-    ClusterId, Digest, Epoch, Incarnation, Malformed, Moment, Place, Point, ReplicaId, ReplicaSet, ShardId,
-    Slot, UnixTime,
+    ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, ReplicaId,
+    ReplicaSet, ShardId, Slot, UnixTime,
 };
 
+use crate::membership::vouching::Vouch;
 use crate::transport::link::LinkState;
 use crate::transport::session::SessionHeader;
 use crate::{Cause, Unhealthy};
@@ -99,6 +100,14 @@ pub struct Report {
     pub checkpoint: Option<Point>,
     /// Where it runs.
     pub place: Place,
+    /// That of its newest configuration.
+    pub configuration: Option<Fingerprint>,
+    /// Present while it knows the arbiter to be in doubt.
+    pub vouch: Option<Vouch>,
+    /// The last slot that it has heard a peer call committed in this epoch.
+    pub heard_committed: Slot,
+    /// Whether it is a witness whose process has a replica in this shard's pool.
+    pub has_place: bool,
     /// What its cluster file gives for `min_copies`.
     pub min_copies: u8,
     /// The last entry that it knows to be committed.
@@ -233,7 +242,7 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
-    use types::{HashKey, ShardMap};
+    use types::{Configuration, Doubt, HashKey, Settings, ShardMap};
 
     use super::*;
     use crate::transport::MIN_DATAGRAM_BYTES;
@@ -244,6 +253,8 @@ mod tests {
         let (most, point) = (u64::MAX, Point { slot: Slot(u64::MAX), digest: Digest(u64::MAX) });
         let all: ReplicaSet = (0..=u8::MAX).map(ReplicaId).collect();
         let everybody = Names::all(ShardId(u16::MAX), all);
+        let configuration =
+            Configuration::genesis(ClusterId(1), ShardId(0), Settings::default(), HashKey::NONE);
         let report = Report {
             standing: Standing::Joining { durable: point, ready: true, trusted: true },
             hears: all,
@@ -259,6 +270,10 @@ mod tests {
             source: Some(ReplicaId(63)),
             checkpoint: Some(point),
             place: Place { machine: u32::MAX, host: u32::MAX, zone: u16::MAX, is_with_arbiter: true },
+            configuration: Some(configuration.fingerprint()),
+            vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true }),
+            heard_committed: point.slot,
+            has_place: true,
             min_copies: u8::MAX,
             committed: point,
             log_from: point.slot,

@@ -1,6 +1,6 @@
 //! Whether the arbiter would answer, were it needed.
 //!
-//! An open epoch never calls the arbiter, so its loss would first show when a failover fails. The probe reads
+//! An open epoch does not need the arbiter, so its loss would first show when a failover fails. The probe reads
 //! the configuration on a connection of its own, and only while somebody reads the metrics. It tells the protocol
 //! nothing.
 
@@ -34,7 +34,7 @@ impl ArbiterProbe {
                 let configuration = arbiter
                     .report(shard)
                     .ok()
-                    .filter(|report| !report.is_full)
+                    .filter(|report| !report.is_full && report.doubt.is_none())
                     .and_then(|report| report.configuration);
                 let has_configuration =
                     configuration.is_some_and(|configuration| configuration.epoch >= seen);

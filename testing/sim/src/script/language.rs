@@ -5,6 +5,7 @@ use clap::{Parser, Subcommand, ValueEnum};
 use humantime::Duration;
 
 use super::setup::Setup;
+use crate::world::ArbiterDisk;
 
 #[derive(Clone, Debug, Parser)]
 #[command(no_binary_name = true)]
@@ -43,6 +44,10 @@ pub enum Command {
     FillArbiter,
     /// Changes `witness_bytes` for the processes that start from now on.
     SetWitnessBytes { size: ByteSize },
+    /// Remembers the arbiter's disk as it is.
+    SaveArbiter,
+    /// The arbiter restarts, and finds this disk.
+    RestartArbiter { disk: ArbiterDisk },
     /// Lets time pass.
     Run { span: Duration },
     /// Runs until the condition holds, and fails if it does not in time.

@@ -94,6 +94,8 @@ impl<'a> Player<'a> {
             Command::OfferLoss { without } => {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
+            Command::SaveArbiter => self.world.save_arbiter(),
+            Command::RestartArbiter { disk } => self.world.restart_arbiter(*disk),
             Command::FillArbiter => self.world.fill_arbiter(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,

@@ -7,7 +7,7 @@ use types::fault_injection::{ClockFaults, Faults, NetworkFaults};
 use types::{NodeId, NodeSet};
 
 use super::nemesis::Move;
-use super::{Death, World};
+use super::{ArbiterDisk, Death, World};
 use crate::Trace;
 use crate::failure::Step;
 use crate::fault::Fault;
@@ -66,6 +66,7 @@ impl World {
                 ]);
                 nodes.iter().for_each(|node| self.drain(node));
             }
+            Fault::ArbiterForgets => self.harm_arbiter(),
             Fault::GatewayStall => self.stall_gateway(span),
             Fault::Surge => {
                 let count = self.rng.spread(20..=2_000);
@@ -93,6 +94,9 @@ impl World {
             Fault::FullDisk => self.trap_disk(fault, node),
             Fault::ArbiterDown | Fault::ArbiterSlow | Fault::ArbiterLossy | Fault::ArbiterLate => {
                 self.arbiter.fault = Some(fault);
+                if fault == Fault::ArbiterDown {
+                    self.restart_arbiter(ArbiterDisk::Intact);
+                }
             }
             Fault::Skew | Fault::Drift | Fault::Jitter | Fault::MonotonicJump | Fault::MonotonicDrift => {
                 let clock = self.draw_clock_fault(fault);

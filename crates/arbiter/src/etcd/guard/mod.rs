@@ -26,7 +26,7 @@ use super::MemberError;
 use super::command::own_member;
 use super::http::Response;
 use super::member::Member;
-use super::transaction::{self, Key};
+use super::transaction::{self, Found, Key};
 use crate::{ArbiterError, CALL_TIMEOUT};
 
 const TIME_FOR_HANDSHAKE: Duration = Duration::from_secs(5);
@@ -108,9 +108,9 @@ impl Guard {
         // What was checked is written out anew, so etcd cannot read the caller's bytes in another way.
         let post = |path, body: &Value| etcd.post(path, &body.to_string(), deadline).map_err(Refusal::Failed);
         let stored = |key: Key| {
-            let value =
-                transaction::value(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed)?;
-            Ok(value.and_then(|value| key.configuration_in(&value).ok()))
+            let found =
+                Found::in_reply(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed)?;
+            Ok(key.configuration_of(&found).ok().flatten().filter(|_| found.doubt().is_none()))
         };
         permission::check(&self.cluster, caller.ok_or(Refusal::Forbidden)?, request, stored)?;
         post(&request.path, &request.body)

@@ -9,7 +9,7 @@ use crate::etcd::member::STATUS_PATH;
 use crate::etcd::transaction::{self, Key};
 use crate::part::{has_part, is_at_home};
 
-/// `stored` reads a shard's configuration, if the answer depends on that.
+/// `stored` reads a shard's configuration, if the answer depends on that. One that is in doubt counts as none.
 pub(super) fn check(
     cluster: &Cluster,
     caller: &Identity,
@@ -29,8 +29,8 @@ pub(super) fn check(
     }
     allow_if(key.confines(body))?;
     if is_operator {
-        // Only a person can say that a configuration is truly lost, and no person replaces one.
-        return allow_if(key.is_creation(body) || key.is_pinning(body));
+        // No person replaces a configuration that is sure.
+        return allow_if(key.is_creation(body) || key.is_pinning(body) || stored(key)?.is_none());
     }
     let (grid, shard) = (cluster.grid, key.shard());
     allow_if(is_at_home(caller, grid, shard) || has_part(caller, grid, shard, stored(key)?.as_ref()))

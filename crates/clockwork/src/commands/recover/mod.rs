@@ -20,7 +20,7 @@ pub enum Command {
     AcceptLoss(accept_loss::Args),
     /// Stop counting on a disk that is gone for good, before another copy exists. Shows first what is risked
     GiveUp(give_up::Args),
-    /// For each shard whose configuration the arbiter has lost, give it the newest one that the nodes have seen
+    /// Catch up an arbiter that has restarted or lost its disk, when too few processes are left to do that by themselves
     RebuildConfiguration(rebuild_configuration::Args),
 }
 

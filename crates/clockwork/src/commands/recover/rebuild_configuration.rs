@@ -1,11 +1,12 @@
 //! `clockwork recover rebuild-configuration`. [`protocol::recover::rebuild_configuration`] decides, and says why that
 //! is safe.
 
-use anyhow::{anyhow, bail};
-use config::{Backend, Cluster};
+use anyhow::{anyhow, ensure};
+use arbiter::Report;
+use config::Cluster;
 use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration};
 use tls::Role;
-use types::{Epoch, NodeSet, ReplicaSet, ShardId};
+use types::{ArbiterRequest, NodeSet, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::cluster_file::{ClusterFile, names, select};
@@ -24,29 +25,17 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let cluster = &args.cluster.load()?;
     let excused = select(cluster, args.risk_lost_answers_without.iter().map(String::as_str))?;
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
-    let (mut missing, mut newest) = (Vec::new(), Epoch(0));
-    for (shard, report) in cluster.grid.shard_ids().zip(arbiter.report_all(cluster.grid)?) {
-        match report.configuration {
-            Some(configuration) => newest = newest.max(configuration.epoch),
-            None => missing.push(shard),
-        }
-    }
-    if missing.is_empty() {
-        let remove = match cluster.arbiter.backend {
-            Backend::BuiltIn(_) => "stop the arbiter, move its folder aside, start it".to_owned(),
-            Backend::Etcd(_) => {
-                let first = arbiter::etcd::Key::of(cluster.id, ShardId(0));
-                format!("delete etcd's key for that shard, such as {first},")
-            }
-        };
-        bail!(
-            "the arbiter has a configuration for every shard, the newest of epoch {newest}; if a shard's nodes have \
-             seen a later one than its own, {remove} and run this again"
+    let reports = arbiter.report_all(cluster.grid)?;
+    let in_doubt = cluster.grid.shards_where(|shard| reports[shard.index()].doubt.is_some());
+    if in_doubt.is_empty() {
+        say!(
+            "The arbiter has a configuration for every shard and is sure of it, so there is nothing to rebuild."
         );
     }
 
-    // Only now that an old configuration is known to be gone can no node come by a later one than it testifies to.
-    each_shard(&missing, |shard| {
+    // Only now that the arbiter is known to give out nothing can no node come by a later configuration than it testifies to.
+    each_shard(&in_doubt.iter().collect::<Vec<_>>(), |shard| {
+        let Report { configuration: stored, doubt, .. } = &reports[shard.index()];
         let (grid, (testimonies, silent)) = (cluster.grid, ask_members(cluster, shard));
         // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
         let vouching = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
@@ -61,7 +50,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let excused = asked.filter(is_excused);
         let newest = rebuild_configuration(asked, excused, &testimonies)
             .map_err(|why| explain(cluster, shard, why))?;
-        arbiter.create(newest)?;
+        let newest = stored.as_ref().filter(|it| it.epoch > newest.epoch).unwrap_or(newest);
+        let request = ArbiterRequest::CatchUp(doubt.expect("the shard is in doubt"), newest.clone());
+        let report = arbiter.ask(&request)?;
+        ensure!(report.doubt.is_none(), "the arbiter has restarted meanwhile; run this again");
         say!("The arbiter has the configuration of epoch {} again, for shard {}.", newest.epoch, shard.0);
         Ok(())
     })

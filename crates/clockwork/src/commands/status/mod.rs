@@ -145,6 +145,10 @@ impl<'a> Overview<'a> {
         self.arbiter.iter().flatten().any(|report| report.is_full)
     }
 
+    fn is_arbiter_sure(&self) -> bool {
+        self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.doubt.is_none()))
+    }
+
     fn has_every_configuration(&self) -> bool {
         self.arbiter.as_ref().is_ok_and(|reports| reports.iter().all(|report| report.configuration.is_some()))
     }
@@ -161,7 +165,8 @@ impl<'a> Overview<'a> {
     fn arbiter_state(&self) -> &'static str {
         match &self.arbiter {
             Ok(_) if self.has_full_arbiter() => "full",
-            Ok(_) if self.has_every_configuration() => "serving",
+            Ok(_) if self.is_arbiter_sure() => "serving",
+            Ok(_) if self.has_every_configuration() => "catching up",
             Ok(_) => "no configuration",
             Err(ArbiterError::Unreachable(_, net::NetError::OtherVersion(_))) => "incompatible",
             Err(_) => "down",
@@ -350,10 +355,15 @@ impl<'a> Overview<'a> {
         notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
         match &self.arbiter {
             Err(error) => notes.push(error.to_string()),
-            Ok(_) if self.has_every_configuration() => {}
+            Ok(_) if self.is_arbiter_sure() => {}
+            Ok(_) if self.has_every_configuration() => notes.push(
+                "arbiter: it has restarted, and no epoch changes until enough of the nodes and spares have caught it up; \
+                 start those that are down, or else run `clockwork recover rebuild-configuration`"
+                    .into(),
+            ),
             Ok(_) => notes.push(
-                "arbiter: for a new cluster run `clockwork init --configuration`, and for one that has run before \
-                 `clockwork recover rebuild-configuration`"
+                "arbiter: for a new cluster run `clockwork init --configuration`; one that has run before catches it up \
+                 once its nodes and spares are there, or else run `clockwork recover rebuild-configuration`"
                     .into(),
             ),
         }

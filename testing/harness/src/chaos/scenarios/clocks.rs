@@ -45,8 +45,7 @@ scenarios! {
         trial.start("arbiter")?;
         trial.expect_service()?;
         trial.start("r1s0")?;
-        trial.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-        trial.operate(&["recover", "rebuild-configuration"])
+        trial.wait_until_all_serve()
     }
 }
 

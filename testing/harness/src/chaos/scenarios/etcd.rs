@@ -49,16 +49,15 @@ scenarios! {
         harness.expect_service()
     }
 
-    /// etcd loses every disk. Service goes on until a tie needs breaking, and again once the configuration is rebuilt.
+    /// etcd loses every disk. Service goes on until a tie needs breaking, and again once both replicas are there.
     etcd_loses_the_configuration(harness: grid(2, 1).with_etcd()) {
         harness.allow_alarm("has no configuration");
         harness.kill_arbiter_while_all_serve()?;
         MEMBERS.iter().try_for_each(|member| harness.wipe(member))?;
-        MEMBERS.iter().try_for_each(|member| harness.start(member))?;
-        outlive_a_lost_configuration(harness)
+        outlive_a_lost_configuration(harness, &MEMBERS)
     }
 
-    /// All of etcd is put back to an older state. A node that saw a newer configuration raises the alarm, and waits.
+    /// All of etcd is put back to an older state. A node that saw a newer configuration raises the alarm, and waits for its peer.
     etcd_rolled_back(harness: grid(2, 1).with_etcd()) {
         harness.allow_alarm("has no configuration");
         harness.kill_together(MEMBERS);
@@ -68,18 +67,12 @@ scenarios! {
         harness.start("r1s0")?;
         harness.kill_arbiter_while_all_serve()?;
         MEMBERS.iter().try_for_each(|member| harness.roll_back(member))?;
-        MEMBERS.iter().try_for_each(|member| harness.start(member))?;
         harness.kill("r1s0");
+        MEMBERS.iter().try_for_each(|member| harness.start(member))?;
         harness.expect_log("r0s0", "the arbiter has no configuration of epoch")?;
         harness.expect_no_service("r0s0")?;
 
         harness.start("r1s0")?;
-        harness.expect_log("r1s0", "the arbiter has no configuration of epoch")?;
-        harness.kill_together(MEMBERS);
-        MEMBERS.iter().try_for_each(|member| harness.wipe(member))?;
-        MEMBERS.iter().try_for_each(|member| harness.start(member))?;
-        harness.etcd_leader()?;
-        harness.operate(&["recover", "rebuild-configuration"])?;
         harness.prove_alone("r1s0")
     }
 }

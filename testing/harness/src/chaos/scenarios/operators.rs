@@ -22,17 +22,16 @@ scenarios! {
         harness.prove_alone("r1s0")
     }
 
-    /// The arbiter loses its configuration. Service goes on until a tie needs breaking, and again once it is rebuilt.
+    /// The arbiter loses its configuration, and a replica is killed. No tie is broken until that replica is back.
     rebuild_the_configuration(harness: grid(2, 1)) {
         harness.allow_alarm("has no configuration");
         harness.kill_arbiter_while_all_serve()?;
         harness.wipe("arbiter")?;
-        harness.start("arbiter")?;
-        harness.expect_log("arbiter", "has no configuration")?;
-        outlive_a_lost_configuration(harness)
+        outlive_a_lost_configuration(harness, &["arbiter"])?;
+        harness.expect_log("arbiter", "has no configuration")
     }
 
-    /// The arbiter's configuration is rolled back. Nodes that saw a newer one raise the alarm, and wait for its rebuilding.
+    /// The arbiter's configuration is rolled back. A node that saw a newer one raises the alarm, and waits for its peer.
     configuration_rolled_back(harness: grid(2, 1).relaxed(Because::NothingMayBeDisturbed)) {
         const ALARM: &str = "the arbiter has no configuration of epoch";
         harness.allow_alarm("has no configuration");
@@ -43,27 +42,19 @@ scenarios! {
         harness.start("r1s0")?;
         harness.wait_until_all_serve()?;
         harness.roll_back("arbiter")?;
-        harness.start("arbiter")?;
         harness.expect_service()?;
         let seen = harness.status("r0s0")?.epoch;
         ensure!(seen > old.epoch, "the saved configuration is still the newest");
 
         harness.kill("r1s0");
+        harness.start("arbiter")?;
         harness.expect_log("r0s0", ALARM)?;
         harness.expect_no_service("r0s0")?;
-        harness.start("r1s0")?;
-        harness.expect_log("r1s0", ALARM)?;
-        harness.expect_no_service("r0s0")?;
-        for node in harness.nodes() {
-            ensure!(harness.status(&node)?.epoch == seen, "{node} has left epoch {seen}");
-        }
+        ensure!(harness.status("r0s0")?.epoch == seen, "r0s0 has left epoch {seen}");
         ensure!(harness.configuration() == Some(old), "a node has replaced the old configuration");
-        ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt over another");
+        ensure!(harness.operate(&["recover", "rebuild-configuration"]).is_err(), "a configuration was rebuilt without r1s0");
 
-        harness.wipe("arbiter")?;
-        harness.start("arbiter")?;
-        harness.expect_log("arbiter", "has no configuration")?;
-        harness.operate(&["recover", "rebuild-configuration"])?;
+        harness.start("r1s0")?;
         harness.prove_alone("r1s0")
     }
 
@@ -109,14 +100,14 @@ fn expect_the_same_commands(harness: &mut Harness, nodes: [&str; 2]) -> Result<(
     Ok(())
 }
 
-/// For a 2x1 whose arbiter has no configuration: it serves until a tie needs breaking, and again once the configuration is rebuilt.
-pub(super) fn outlive_a_lost_configuration(harness: &mut Harness) -> Result<()> {
+/// For a 2x1 whose `arbiters` are down and have lost the configuration: it serves until a tie needs breaking, and again once both
+/// replicas have caught the arbiter up.
+pub(super) fn outlive_a_lost_configuration(harness: &mut Harness, arbiters: &[&str]) -> Result<()> {
     harness.expect_service()?;
     harness.kill("r1s0");
+    arbiters.iter().try_for_each(|arbiter| harness.start(arbiter))?;
     harness.expect_log("r0s0", "the arbiter has no configuration")?;
     harness.expect_no_service("r0s0")?;
     harness.start("r1s0")?;
-    harness.wait_until("r1s0", "has read its disk", |status| status.epoch.0 > 0)?;
-    harness.operate(&["recover", "rebuild-configuration"])?;
     harness.prove_alone("r1s0")
 }

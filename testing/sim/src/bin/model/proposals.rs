@@ -80,6 +80,8 @@ impl Protocol {
         Plan { mut configuration, fetching, .. }: Plan,
         heard: &[Option<Heard>],
     ) -> Configuration {
+        // No arbiter here forgets a swap unseen, and states that differ only in their past are one.
+        configuration.lineage.clear();
         if self.has(Flaw::JoinerLowersCut) {
             for (node, heard) in fetching.iter().filter_map(|node| Some((node, heard[node.index()]?))) {
                 let ended = configuration.ended.last_mut().expect("a plan ends an epoch");

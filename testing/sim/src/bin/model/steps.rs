@@ -52,7 +52,11 @@ impl Protocol {
     pub fn take(&self, world: &World, step: Step) -> Option<World> {
         match step {
             Step::Swap(configuration) => {
-                arbiter::decide(&world.configuration(), &ArbiterRequest::Swap(configuration.0.clone()))?;
+                arbiter::decide(
+                    Some(&world.configuration()),
+                    None,
+                    &ArbiterRequest::Swap(configuration.0.clone()),
+                )?;
                 let records = [&world.records[..], &[configuration]].concat();
                 let (words, damaged, rolled_back) = (Vec::new(), ReplicaSet::EMPTY, ReplicaSet::EMPTY);
                 let mut next = World { records, words, damaged, rolled_back, ..world.clone() };

@@ -223,6 +223,7 @@ impl Witnesses {
             let view =
                 View { configuration: &configuration, sets, heard, shunned, overdue, lost, loss_accepted };
             let Ok(mut next) = plan(view).map(|plan| plan.configuration) else { continue };
+            next.lineage.clear();
             if self.bounds.forgets_cuts {
                 next.ended.drain(..next.ended.len() - 1);
             }

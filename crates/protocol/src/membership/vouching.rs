@@ -1,0 +1,158 @@
+//! Rule 21: when an arbiter that may have forgotten a swap can be believed again.
+//!
+//! An arbiter cannot tell an old disk from a sound one. So after every start it is *in doubt*: it grants no swap, and nobody
+//! adopts what it shows. Each node that learns of the doubt *vouches* for the newest configuration that it has. It can come by no
+//! other from then on, as only an arbiter that is sure gives one.
+//!
+//! A later epoch than the newest of those can have answered only if all its members adopted it: `min_copies` machines, with a
+//! replica among them. So the doubt ends when the processes that have not vouched are too few for that. A process that has
+//! restarted speaks only for its disk, which may have gone back like the arbiter's. As many of those count as silent as could have
+//! failed beside the arbiter.
+//!
+//! This is a pure function of the reports, however stale or few.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use types::planted::Bug;
+use types::{Configuration, Doubt, Grid, ReplicaId, ReplicaSet};
+
+use crate::membership::peers::Heard;
+use crate::transport::datagram::Standing;
+
+/// A node's word that it knows of the arbiter's doubt, and has no later configuration than the one in its report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The doubt.
+    pub doubt: Doubt,
+    /// Whether it has been running since an arbiter that was sure showed it a configuration. If not, it goes by its disk.
+    pub remembers: bool,
+}
+
+/// What a node knows when it asks whether a doubt may end.
+#[derive(Clone, Copy, Debug)]
+pub struct Inquiry<'a> {
+    /// The newer of its own configuration and the one that the arbiter has.
+    pub newest: &'a Configuration,
+    /// The doubt.
+    pub doubt: Doubt,
+    /// The shape of the cluster.
+    pub grid: Grid,
+    /// The latest word of each replica and witness that is alive, its own included.
+    pub heard: &'a BTreeMap<ReplicaId, Heard>,
+    /// The spares that were last heard to have a replica in this shard's pool.
+    pub placed_spares: ReplicaSet,
+    /// The machines of the arbiter.
+    pub arbiters: &'a [u32],
+}
+
+impl Inquiry<'_> {
+    /// Succeeds if no other epoch after or beside `newest` can ever answer. Otherwise names the processes that may know of one.
+    pub fn judge(&self) -> Result<(), ReplicaSet> {
+        let candidates = self.candidates();
+        let vouching = candidates.filter(|process| self.has_vouched(process));
+        let silent = candidates - vouching;
+        // The first epoch of a new or restored cluster waits for every replica, which no later one does.
+        let is_new = self.newest.lineage.is_empty() && (self.replicas() & silent).is_empty();
+        let is_settled = is_new || self.is_still_open() || !self.could_have_answered(silent, vouching);
+        if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(silent) }
+    }
+
+    fn replicas(&self) -> ReplicaSet {
+        self.newest.roster(self.grid.replicas) | self.newest.member_set().replicas()
+    }
+
+    fn spares(&self) -> ReplicaSet {
+        let shard = self.newest.shard;
+        self.grid.spares_of(shard).iter().filter_map(|spare| self.grid.replica_id(spare, shard)).collect()
+    }
+
+    /// The processes that a later epoch may have had, as far as their names are known.
+    fn candidates(&self) -> ReplicaSet {
+        let others = self.newest.listed().iter().chain(self.heard.keys().copied());
+        self.replicas() | self.spares() | others.map(ReplicaId::as_replica).collect()
+    }
+
+    fn parts_of(&self, process: ReplicaId) -> impl Iterator<Item = &Heard> {
+        [process, process.as_witness()].into_iter().filter_map(|part| self.heard.get(&part))
+    }
+
+    fn vouches(&self, Heard { epoch, report, .. }: &Heard) -> bool {
+        report.vouch.is_some_and(|it| it.doubt == self.doubt)
+            && *epoch <= self.newest.epoch
+            && report.configuration.is_none_or(|theirs| !self.newest.contradicts(*epoch, theirs))
+    }
+
+    /// A process may be a replica and a witness of one shard, and each has a configuration of its own.
+    fn has_vouched(&self, process: ReplicaId) -> bool {
+        let [replica, witness] = [process, process.as_witness()].map(|part| self.heard.get(&part));
+        let is_all_there = match (replica, witness) {
+            (None, None) => false,
+            (Some(_), Some(_)) => true,
+            (None, Some(witness)) => !(self.replicas().contains(process) && witness.report.has_place),
+            (Some(replica), None) => {
+                let is_blank = replica.report.standing == Standing::Empty;
+                !self.spares().contains(process) && (self.replicas().contains(process) || is_blank)
+            }
+        };
+        is_all_there && self.parts_of(process).all(|heard| self.vouches(heard))
+    }
+
+    /// An epoch has a successor only once a member has sealed or restarted.
+    fn is_still_open(&self) -> bool {
+        let is_open = |(member, &incarnation): (&ReplicaId, _)| {
+            self.heard.get(member).is_some_and(|it| {
+                (it.incarnation, it.epoch, it.report.standing)
+                    == (incarnation, self.newest.epoch, Standing::Open)
+                    && self.vouches(it)
+            })
+        };
+        self.newest.members.len() >= self.min_copies() && self.newest.members.iter().all(is_open)
+    }
+
+    /// The fewest machines that a later epoch can have answered with.
+    fn min_copies(&self) -> usize {
+        let wanted = self.heard.values().map(|it| it.report.min_copies).filter(|&copies| copies > 0);
+        wanted.fold(self.newest.settings.min_copies, u8::min).into()
+    }
+
+    fn could_have_answered(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let (replicas, needed) = (self.replicas(), self.min_copies());
+        let remembers = |heard: &Heard| heard.report.vouch.is_some_and(|it| it.remembers);
+        let restarted = vouching
+            .filter(|it| !self.parts_of(it).all(remembers) && !Bug::BelieveRestartedSpare.is_planted());
+        let beside_arbiter = restarted.filter(|it| {
+            let mut places = self.parts_of(it).map(|heard| heard.report.place);
+            places.any(|place| place.is_with_arbiter || self.arbiters.contains(&place.machine))
+        });
+        // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
+        let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
+        let fails_with_arbiter =
+            if is_replica_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
+        let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
+        let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
+
+        let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
+        has_replica && self.machines(silent) + self.strangers() + failures.min(may_be_old.len()) >= needed
+    }
+
+    fn machines(&self, processes: ReplicaSet) -> usize {
+        let place = |it: ReplicaId| self.newest.places.get(&it).or(self.newest.places.get(&it.as_witness()));
+        processes
+            .iter()
+            .map(|it| place(it).map(|place| place.machine).ok_or(it))
+            .collect::<BTreeSet<_>>()
+            .len()
+    }
+
+    /// How many processes may stand by under names that are not known. Each spare that has a place has made a spare of a node.
+    fn strangers(&self) -> usize {
+        let (spares, replicas) = (self.spares(), self.replicas());
+        let holders: ReplicaSet = self.newest.replacements.values().copied().collect();
+        let known = self.candidates() - spares - replicas;
+        (spares & (self.placed_spares | holders)).len().saturating_sub(known.len())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,128 @@
+//! Rule 21: watching the arbiter, catching it up when it may have forgotten something, and noticing when it has.
+
+use types::planted::Bug;
+use types::{ArbiterRequest, Configuration, Epoch, Point, ReplicaId, ReplicaSet};
+
+use super::{Node, ShardState};
+use crate::membership::arbiter_client::Doubting;
+use crate::membership::failure_detector::all_heard;
+use crate::membership::vouching::{Inquiry, Vouch};
+use crate::recovery::join::Rebuild;
+use crate::transport::datagram::{Report, Standing};
+use crate::{Disagreement, Event, Fatal};
+
+impl Node {
+    /// A node that has yet to read its disk does not know what it has.
+    pub(super) fn vouch(&self) -> Option<Vouch> {
+        let doubting = self.arbiter_client.doubting()?;
+        let remembers = self.arbiter_client.has_seen_configuration();
+        (!matches!(self.shard_state, ShardState::Recovering))
+            .then_some(Vouch { doubt: doubting.doubt, remembers })
+    }
+
+    /// Once a slot. An open epoch does not need the arbiter, but the arbiter can best be caught up while the epoch is open.
+    pub(super) fn watch_arbiter(&mut self) {
+        let timing = self.cx.timing;
+        if let Some(request) = self.catch_up_request() {
+            return self.arbiter_client.ask_now_and_then(&mut self.cx, request);
+        }
+        let is_doubted = self.arbiter_client.doubting().is_some()
+            || self.peers.all_heard().any(|(_, heard)| heard.report.vouch.is_some());
+        if is_doubted {
+            self.arbiter_client.read(&mut self.cx, timing.arbiter_retry);
+        } else if self.report.standing == Standing::Open && !self.cx.is_witness() {
+            self.arbiter_client.read(&mut self.cx, timing.arbiter_watch);
+        }
+    }
+
+    /// Whom the arbiter's configuration names, while the node does not adopt it. They must be asked to vouch.
+    pub(super) fn named_in_doubt(&self) -> ReplicaSet {
+        let stored = self.arbiter_client.doubting().and_then(|it| it.stored.as_ref());
+        let named = |it: &Configuration| it.roster(self.cx.grid().replicas) | it.member_set();
+        stored
+            .filter(|it| self.configuration.as_ref().is_none_or(|own| own.epoch < it.epoch))
+            .map_or(ReplicaSet::EMPTY, named)
+    }
+
+    fn catch_up_request(&mut self) -> Option<ArbiterRequest> {
+        if self.arbiter_client.lacks_own_configuration() {
+            return self.configuration.clone().map(ArbiterRequest::Swap);
+        }
+        let (doubting, _) = self.arbiter_client.doubting().zip(self.report.vouch)?;
+        let (newest, heard) =
+            (self.newest_in(doubting)?, all_heard(&self.cx, self.epoch(), &self.peers, &self.report));
+        // It is for the one that has the newest.
+        if heard.values().any(|it| it.epoch > newest.epoch) {
+            return None;
+        }
+        let walls = self.arbiter_client.latest_walls().map_or(&[][..], |(_, walls)| walls);
+        let inquiry = Inquiry {
+            newest,
+            doubt: doubting.doubt,
+            grid: self.cx.grid(),
+            heard: &heard,
+            placed_spares: self
+                .peers
+                .last_heard_such_that(|it| it.has_place)
+                .iter()
+                .map(ReplicaId::as_replica)
+                .collect(),
+            arbiters: &walls.iter().map(|&(machine, _)| machine).collect::<Vec<_>>(),
+        };
+        match inquiry.judge() {
+            Err(silent) if !self.may_believe_disk(doubting, newest) => {
+                let awaited = self.cx.names(silent);
+                self.arbiter_client.tell_awaited(&mut self.cx, awaited);
+                None
+            }
+            _ => Some(ArbiterRequest::CatchUp(doubting.doubt, newest.clone())),
+        }
+    }
+
+    /// The newer of its own configuration and the arbiter's. That of a restored folder is only for the folder.
+    fn newest_in<'a>(&'a self, doubting: &'a Doubting) -> Option<&'a Configuration> {
+        let own = self.configuration.as_ref().filter(|it| it.epoch == Epoch(0) || !it.lineage.is_empty());
+        doubting.stored.iter().chain(own).max_by_key(|it| it.epoch)
+    }
+
+    /// A test cluster in which one replica may answer alone has no other way to go on while a replica is away. It takes the
+    /// risk only if nothing speaks against the arbiter's disk, and this replica has not slept while it may have been replaced.
+    fn may_believe_disk(&self, doubting: &Doubting, newest: &Configuration) -> bool {
+        newest.settings.min_copies < self.cx.grid().replicas
+            && !self.cx.is_witness()
+            && doubting.stored.as_ref() == Some(newest)
+            && self.cx.since(doubting.since) >= self.cx.timing.settle
+            && !self.arbiter_client.has_slept_since_sure()
+    }
+
+    /// Whether a peer in `epoch` has a configuration that this node's does not come from. Two members of one epoch that differ
+    /// so may both have answered, so they stop (Rule 4).
+    pub(super) fn is_of_another_history(&mut self, from: ReplicaId, epoch: Epoch, report: &Report) -> bool {
+        let theirs = report.configuration.filter(|_| !Bug::CompareOnlyEpochs.is_planted());
+        let differs = match (&self.configuration, theirs) {
+            (Some(own), Some(_)) if epoch == own.epoch => theirs != self.fingerprint,
+            (Some(own), Some(theirs)) => own.contradicts(epoch, theirs),
+            _ => false,
+        };
+        if differs && epoch == self.epoch() && report.standing.is_member() && self.report.standing.is_member()
+        {
+            self.diverge(Disagreement::Configuration(self.cx.name(from)));
+        }
+        differs
+    }
+
+    /// Gives up a configuration that the shard has gone on without. A replica's log may then be the only record of some answers,
+    /// so it stops. A witness sets its log aside, and a blank node has nothing to lose.
+    pub(super) fn leave_history(&mut self, epoch: Epoch) {
+        let why = Fatal::OtherHistory { epoch };
+        match &self.shard_state {
+            ShardState::Loaded(..) if !self.cx.is_witness() => return self.cx.stop(why),
+            ShardState::Empty(rebuild) if rebuild.standing() != Standing::Empty => return self.cx.stop(why),
+            ShardState::Loaded(..) => self.handle_fork(why),
+            ShardState::Empty(_) => self.shard_state = ShardState::Empty(Rebuild::new(&self.cx, None)),
+            ShardState::Recovering | ShardState::Leaving(_) => {}
+        }
+        self.cx.tell(Event::OtherHistory { epoch });
+        (self.configuration, self.fingerprint, self.heard_committed) = (None, None, Point::default());
+    }
+}
