@@ -137,7 +137,8 @@ impl Rebuild {
         if Bug::NoThrottleForLostReplicas.is_planted() {
             return 0;
         }
-        self.replicas_lost.saturating_sub(1).min(MAX_THROTTLE)
+        // Each attempt takes a lap of that log, and frames are sized far above most loads, so single halvings take too long.
+        self.replicas_lost.saturating_sub(1).saturating_mul(3).min(MAX_THROTTLE)
     }
 
     /// Whether the disk has a job that no other may overlap, or is about to get one.
