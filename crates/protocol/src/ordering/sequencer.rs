@@ -16,7 +16,8 @@ use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, frame_cost};
 use crate::transport::session::SessionId;
 
-/// A throttled shard gets a frame in at least one of this many slots.
+/// A throttled shard gets a frame in at least one of this many slots. A lone member allows twice as many, as the frames of
+/// overdue requests come on top of those, and its joiner's copy must still fit one lap of the log.
 const LONGEST_SPACING: u64 = 64;
 
 /// The session on which a batch came, and on which its reply goes back.
@@ -242,7 +243,8 @@ impl Sequencer {
         let previous = self.frames.back().map(|frame| frame.slot);
         assert!(previous < Some(slot), "slots are framed once each, in order (Rule 2)");
         assert!(members.contains(self.me), "only a member sequences (Rule 8)");
-        self.next_frame = Slot(slot.0 + ((self.batch_cost / share) as u64).clamp(1, LONGEST_SPACING));
+        let longest = LONGEST_SPACING * if members.len() == 1 { 2 } else { 1 };
+        self.next_frame = Slot(slot.0 + ((self.batch_cost / share) as u64).clamp(1, longest));
         let mut commands = Vec::with_capacity(batches.iter().map(|queued| queued.batch.commands.len()).sum());
         batches.iter().for_each(|queued| commands.extend_from_slice(&queued.batch.commands));
         self.framed_cost += cost;
