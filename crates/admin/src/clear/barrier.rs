@@ -17,7 +17,7 @@ use crate::bulk::Sender;
 const BETWEEN_READS: Duration = Duration::from_millis(2);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// So many accounts for each shard all but surely include one of every shard.
-const MOST_TRIED_FOR_A_SHARD: u64 = 64;
+pub const MOST_TRIED_FOR_A_SHARD: u64 = 64;
 
 #[derive(Debug)]
 pub struct Barrier {

@@ -38,15 +38,18 @@ pub enum Stage {
     /// Each row has had its answer. The entries are the report's, if `is_reported`.
     Done { entries: Vec<Entry>, is_reported: bool },
     /// Some of its rows may have been sent.
-    Open(Claim),
+    Open { claim: Box<Claim>, markers: Vec<Marker> },
 }
 
 /// What every run does with an open batch.
+#[derive(Default)]
 pub struct Claim {
     millis: u64,
     left_out: RowSet,
     /// Those of them whose money has moved already.
     completed: RowSet,
+    /// Those of which an accepted loss has left no word whether they were left out.
+    unsure: RowSet,
     accounts: Vec<Option<AccountId>>,
 }
 
@@ -64,18 +67,43 @@ impl Batch {
 
     /// Claims it for the present time, unless some run has.
     pub fn begin(&self, reported: Option<Vec<Entry>>, poster: &mut Poster) -> anyhow::Result<Stage> {
-        if let Some(marked) = poster.sender.read(self.marker())?.filter(|marked| marked.is_done) {
+        let standing = poster.standing_of(self)?;
+        if let Some(marked) = standing.marked.filter(|marked| marked.is_done) {
             return self.recall(millis_in(marked.value), reported, poster);
         }
-        let accounts = poster.accounts_of(self)?;
-        let (own, batch, ledger) = (self.own_claim(accounts), self.marker(), &mut poster.sender);
-        let marked = ledger.claim(batch, u64::from(own.left_out.mask()) << TIME_BITS | own.millis)?;
-        let mask = (marked.value >> TIME_BITS) as u16;
-        let completed = own.completed.claim(mask, batch, COMPLETED, ledger)?;
-        let left_out = own.left_out.claim(mask, batch, LEFT_OUT, ledger)?;
+        let own = self.own_claim(poster.accounts_of(self)?);
+        let (batch, ledger) = (self.marker(), &mut poster.sender);
+        let value = standing.claim(u64::from(own.left_out.mask()) << TIME_BITS | own.millis, ledger)?;
+        if !standing.has_copies {
+            own.completed.claim(mask_in(value), batch, COMPLETED, ledger)?;
+            own.left_out.claim(mask_in(value), batch, LEFT_OUT, ledger)?;
+        }
+        let markers = standing.claim_copies(value, ledger)?;
+        let mut claim = self.read_claim(value, own.accounts, ledger)?;
         // The run that claimed it may have found a card that was linked just after we looked.
-        let accounts = if left_out == own.left_out { own.accounts } else { poster.accounts_of(self)? };
-        Ok(Stage::Open(Claim { millis: millis_in(marked.value), left_out, completed, accounts }))
+        if claim.left_out != own.left_out {
+            claim.accounts = poster.accounts_of(self)?;
+        }
+        Ok(Stage::Open { claim: claim.into(), markers })
+    }
+
+    /// The claim that stands, whose marker has this `value`.
+    fn read_claim(
+        &self,
+        value: u64,
+        accounts: Vec<Option<AccountId>>,
+        ledger: &mut impl Markers,
+    ) -> anyhow::Result<Claim> {
+        let (batch, mask) = (self.marker(), mask_in(value));
+        // A batch has declined rows and is open if an accepted loss has undone some of it.
+        let left_out = RowSet::read(batch, DECLINED, ledger)?;
+        let mut claim = Claim { millis: millis_in(value), left_out, accounts, ..Claim::default() };
+        if mask != 0 {
+            claim.left_out = left_out.with(RowSet::read(batch, LEFT_OUT, ledger)?);
+            claim.completed = RowSet::read(batch, COMPLETED, ledger)?;
+            claim.unsure = RowSet::missing(mask, batch, LEFT_OUT, ledger)?;
+        }
+        Ok(claim)
     }
 
     /// What this run would claim.
@@ -87,6 +115,7 @@ impl Batch {
                 indexes.clone().map(|it| unknown.contains(it) || self.completion(it).is_some()),
             ),
             completed: RowSet::of(indexes.map(|it| self.completion(it) == Some(Completion::Same))),
+            unsure: RowSet::default(),
             accounts,
         }
     }
@@ -97,18 +126,14 @@ impl Batch {
 
     /// What would become of its rows. It changes nothing.
     pub fn rehearse(&self, poster: &mut Poster) -> anyhow::Result<Vec<Entry>> {
-        let (batch, accounts) = (self.marker(), poster.accounts_of(self)?);
-        let ledger = &mut poster.sender;
-        let claim = match ledger.read(batch)? {
+        let (standing, accounts) = (poster.standing_of(self)?, poster.accounts_of(self)?);
+        let (batch, ledger) = (self.marker(), &mut poster.sender);
+        let claim = match standing.marked {
             None => self.own_claim(accounts),
             Some(marked) if marked.is_done => {
                 return Ok(self.done_entries(millis_in(marked.value), RowSet::read(batch, DECLINED, ledger)?));
             }
-            Some(_) => {
-                let (left_out, completed) =
-                    (RowSet::read(batch, LEFT_OUT, ledger)?, RowSet::read(batch, COMPLETED, ledger)?);
-                Claim { millis: 0, left_out, completed, accounts }
-            }
+            Some(marked) => self.read_claim(marked.value, accounts, ledger)?,
         };
         self.decide(&claim, |items| poster.rehearse(items))
     }
@@ -117,9 +142,10 @@ impl Batch {
         self.decide(claim, |items| poster.post(items))
     }
 
-    /// Notes which of its rows are `declined`. That must come before it is finished.
-    pub fn note_declines(&self, declined: &RowSet, ledger: &mut impl Markers) -> anyhow::Result<()> {
-        declined.claim(declined.mask(), self.marker(), DECLINED, ledger).map(drop)
+    /// Notes which of its rows are `declined`, and says whether it may now be finished. After an accepted loss the ledger may
+    /// have fewer of them, for good. It then stays open, so that no run calls the others done.
+    pub fn note_declines(&self, declined: &RowSet, ledger: &mut impl Markers) -> anyhow::Result<bool> {
+        Ok(declined.claim(declined.mask(), self.marker(), DECLINED, ledger)? == *declined)
     }
 
     /// A report may be of another cluster, or of rows that a restore has lost, so it counts only if the ledger agrees.
@@ -152,7 +178,8 @@ impl Batch {
         entries
     }
 
-    /// The entries that `send` makes of the rows that have an account.
+    /// The entries that `send` makes of the rows that are not left out. A row whose card has lost its link may have been
+    /// posted before that, so it stays in doubt.
     fn decide(
         &self,
         claim: &Claim,
@@ -162,7 +189,7 @@ impl Batch {
         for (index, ((_, row), entry)) in self.rows.iter().zip(&mut entries).enumerate() {
             match (row, claim.accounts[index]) {
                 _ if claim.left_out.contains(index) => entry.result = self.why_left_out(index, claim),
-                (Ok(row), Some(account)) => {
+                (Ok(row), Some(account)) if !claim.unsure.contains(index) => {
                     entry.account = Some(account.0);
                     items.push((row.order(account, entry.id()), entry));
                 }
@@ -170,12 +197,6 @@ impl Batch {
             }
         }
         send(items)?;
-        // The claim misses an unknown card if a restore has lost its link. Only finishing the batch makes that decline final.
-        let unknown = self.unknown_cards(&claim.accounts);
-        if entries.iter().enumerate().all(|(index, entry)| unknown.contains(index) || !entry.is_in_doubt()) {
-            let strays = entries.iter_mut().filter(|entry| entry.is_in_doubt());
-            strays.for_each(|entry| entry.result = Outcome::UNKNOWN_CARD.to_string());
-        }
         Ok(entries)
     }
 
@@ -208,6 +229,10 @@ pub fn is_id_of_a_row(id: RequestId) -> bool {
 fn with_signature(id: RequestId) -> RequestId {
     let high = id.0 >> 32;
     RequestId(high << 32 | u128::from(xxh3_128(&high.to_le_bytes()) as u32))
+}
+
+fn mask_in(value: u64) -> u16 {
+    (value >> TIME_BITS) as u16
 }
 
 fn millis_in(value: u64) -> u64 {

@@ -6,7 +6,7 @@
 
 use anyhow::{Context, bail};
 use client::{CardId, Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::{AccountId, LinkedCard};
+use types::{AccountId, LinkedCard, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bulk::Sender;
@@ -55,9 +55,9 @@ impl Marker {
         Self::called(&format!("fingerprint {hash:032x} {generation}"))
     }
 
-    /// One of the markers that keep a set of this batch's rows.
-    pub fn word(self, set: &str, index: usize) -> Self {
-        Self::called(&format!("{set} {:032x} {index}", self.0.0))
+    /// One of a series of markers about this batch.
+    pub fn word(self, series: &str, index: usize) -> Self {
+        Self::called(&format!("{series} {:032x} {index}", self.0.0))
     }
 
     fn called(name: &str) -> Self {
@@ -67,9 +67,7 @@ impl Marker {
 
 impl Markers for Sender {
     fn read_all(&mut self, markers: &[Marker]) -> anyhow::Result<Vec<Option<Marked>>> {
-        let reads = ask(self, markers, |client, _, marker| client.read_card(marker.0))?;
-        let marked = |card: LinkedCard| Marked { value: card.account.0, is_done: card.is_blocked };
-        Ok(reads.iter().map(|read| read.card().map(marked)).collect())
+        Ok(locate(markers, self)?.into_iter().map(|(_, marked)| marked).collect())
     }
 
     fn claim_all(&mut self, claims: &[(Marker, u64)]) -> anyhow::Result<Vec<Marked>> {
@@ -91,6 +89,13 @@ impl Markers for Sender {
             Some(block) => bail!("the ledger cannot note a batch as done, as it answers `{}`", block.outcome),
         }
     }
+}
+
+/// Reads each marker, and says which shard has its place.
+pub fn locate(markers: &[Marker], sender: &mut Sender) -> anyhow::Result<Vec<(ShardId, Option<Marked>)>> {
+    let reads = ask(sender, markers, |client, _, marker| client.read_card(marker.0))?;
+    let marked = |card: LinkedCard| Marked { value: card.account.0, is_done: card.is_blocked };
+    Ok(reads.iter().map(|read| (read.position.shard(), read.card().map(marked))).collect())
 }
 
 /// The ID has the present time, so a clock that is far off is refused here, before a batch is tied to it.

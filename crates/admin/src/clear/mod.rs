@@ -25,6 +25,7 @@ mod poster;
 mod report;
 mod row_set;
 mod rows;
+mod standing;
 mod summary;
 
 use std::time::UNIX_EPOCH;

@@ -39,6 +39,13 @@ pub struct Clearing<'a, O> {
     summary: Summary,
 }
 
+/// A batch that has no row in doubt, and is yet to be finished.
+struct Answered<'a> {
+    batch: &'a Batch,
+    declined: RowSet,
+    markers: Vec<Marker>,
+}
+
 impl<'a, O: Observer> Clearing<'a, O> {
     /// Makes the first pass, which needs no cluster.
     pub fn read(file: &'a Path, card_key: Option<&'a CardKey>, mut observer: O) -> anyhow::Result<Self> {
@@ -165,7 +172,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         while self.names_holds
             && let Some(batch) = self.next_batch(&mut rows, first_row)?
         {
-            if poster.sender.read(batch.marker())?.is_none() {
+            if poster.standing_of(&batch)?.marked.is_none() {
                 suspects.extend(poster.suspects_in(&batch)?);
             }
             first_row += BATCH_ROWS as u64;
@@ -206,7 +213,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
     ) -> anyhow::Result<Duration> {
         let begin = |batch: &Batch| batch.begin(report.read_batch(batch.rows.len())?, poster);
         let stages = batches.iter().map(begin).collect::<anyhow::Result<Vec<_>>>()?;
-        let is_any_open = stages.iter().any(|stage| matches!(stage, Stage::Open(_)));
+        let is_any_open = stages.iter().any(|stage| matches!(stage, Stage::Open { .. }));
         let mut waited = if is_any_open { poster.pass_barrier()? } else { Duration::ZERO };
 
         let (mut results, mut answered) = (Vec::new(), Vec::new());
@@ -216,10 +223,11 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     self.summary.resumed_after += if is_reported { entries.len() as u64 } else { 0 };
                     entries
                 }
-                Stage::Open(claim) => {
+                Stage::Open { claim, markers } => {
                     let entries = batch.post(&claim, poster)?;
                     if !entries.iter().any(Entry::is_in_doubt) {
-                        answered.push((batch, RowSet::of(entries.iter().map(Entry::is_declined))));
+                        let declined = RowSet::of(entries.iter().map(Entry::is_declined));
+                        answered.push(Answered { batch, declined, markers });
                     }
                     entries
                 }
@@ -237,20 +245,22 @@ impl<'a, O: Observer> Clearing<'a, O> {
     }
 
     /// Notes each batch's declined rows, and then that it is done. Returns how long it waited at barriers.
-    fn finish(&self, batches: &[(&Batch, RowSet)], poster: &mut Poster) -> anyhow::Result<Duration> {
+    fn finish(&self, batches: &[Answered], poster: &mut Poster) -> anyhow::Result<Duration> {
         if batches.is_empty() {
             return Ok(Duration::ZERO);
         }
         let mut waited = poster.pass_barrier()?;
-        let mut with_declines = batches.iter().filter(|(_, declined)| declined.mask() != 0).peekable();
-        if with_declines.peek().is_some() {
-            for (batch, declined) in with_declines {
-                batch.note_declines(declined, &mut poster.sender)?;
-                self.sample.give_up_rows(batch.first_row, declined, &mut poster.sender)?;
+        let mut finished = Vec::new();
+        for Answered { batch, declined, markers } in batches {
+            if batch.note_declines(declined, &mut poster.sender)? {
+                finished.extend(markers);
             }
+            self.sample.give_up_rows(batch.first_row, declined, &mut poster.sender)?;
+        }
+        if batches.iter().any(|batch| batch.declined.mask() != 0) {
             waited += poster.pass_barrier()?;
         }
-        poster.sender.finish_all(&batches.iter().map(|(batch, _)| batch.marker()).collect::<Vec<_>>())?;
+        poster.sender.finish_all(&finished)?;
         Ok(waited)
     }
 
@@ -302,7 +312,7 @@ fn check_for_doubts(entries: &[Entry]) -> anyhow::Result<()> {
     let Some(first) = lines.next() else { return Ok(()) };
     bail!(
         "an earlier run stopped within lines {first} to {}, too long ago for the ledger to tell which of them it posted; \
-         give an --archive that reaches back to then, or add --skip-errors to list them as in_doubt and go on",
+         give an --archive that reaches back to then and link any cards that the ledger has lost, or add --skip-errors to list them as in_doubt and go on",
         lines.next_back().unwrap_or(first)
     )
 }

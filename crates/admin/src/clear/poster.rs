@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Settlement};
 use client::feed::Sources;
-use client::{AccountId, Client, Outcome, Reply};
+use client::{AccountId, Client, ClusterId, Outcome, Reply};
+use config::Cluster;
 use edge::Order;
 
 use super::barrier::Barrier;
@@ -15,6 +16,7 @@ use super::completions::{Completions, Suspect};
 use super::history;
 use super::report::{Entry, READY};
 use super::rows::Holder;
+use super::standing::Standing;
 use crate::bulk::Sender;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
@@ -28,16 +30,23 @@ pub(super) type Item<'a> = (Order, &'a mut Entry);
 #[derive(Debug)]
 pub struct Poster {
     pub(super) sender: Sender,
+    cluster: ClusterId,
+    shards: u16,
     barrier: Barrier,
     archive: Option<Archive>,
     feed: Option<Sources>,
 }
 
 impl Poster {
-    /// `sender` has an issuer's certificate for a cluster with so many `shards`. The `archive` settles the rows whose IDs
+    /// `sender` has an issuer's certificate for the `cluster`. The `archive` settles the rows whose IDs
     /// the ledger has forgotten. It also tells what became of a hold that has ended, and without it the `feed` does.
-    pub fn new(sender: Sender, shards: u16, archive: Option<Archive>, feed: Option<Sources>) -> Self {
-        Self { sender, barrier: Barrier::new(shards), archive, feed }
+    pub fn new(sender: Sender, cluster: &Cluster, archive: Option<Archive>, feed: Option<Sources>) -> Self {
+        let (cluster, shards) = (cluster.id, cluster.grid.shards);
+        Self { sender, cluster, shards, barrier: Barrier::new(shards), archive, feed }
+    }
+
+    pub(super) fn standing_of(&mut self, batch: &Batch) -> anyhow::Result<Standing> {
+        Standing::read(batch.marker(), self.cluster, self.shards, &mut self.sender)
     }
 
     /// Has every backup that gets a later request get all the earlier ones too. Returns how long that took beyond one read.
@@ -119,14 +128,15 @@ impl Poster {
 
     /// Those of the `suspects` that are not to be sent.
     pub(super) fn completions_among(&self, suspects: &[Suspect]) -> anyhow::Result<Completions> {
+        let unchecked = || suspects.iter().filter_map(|it| Some((it.index, it.judge(&[], false)?))).collect();
         match (&self.archive, &self.feed) {
             _ if suspects.is_empty() => Ok(Completions::new()),
             (Some(archive), _) => history::ask_archive(archive, self.sender.latest_slot(), suspects),
-            (None, Some(feed)) => history::ask_feed(feed, suspects)
-                .context("cannot read in the feed what became of holds that have ended; give an --archive"),
-            (None, None) => {
-                Ok(suspects.iter().filter_map(|it| Some((it.index, it.judge(&[], false)?))).collect())
-            }
+            (None, Some(feed)) => Ok(history::ask_feed(feed, suspects).unwrap_or_else(|error| {
+                tracing::warn!("cannot read the feed: {error}");
+                unchecked()
+            })),
+            (None, None) => Ok(unchecked()),
         }
     }
 

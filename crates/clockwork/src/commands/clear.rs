@@ -110,7 +110,7 @@ fn poster(args: &Args) -> anyhow::Result<Poster> {
     let place = args.archive.as_deref().map(Place::at).transpose()?;
     let archive = place.map(|place| Archive::at(place).of_cluster(cluster.id));
     let client = connect(&cluster, cluster.credentials_for(Role::Issuer)?.watch()?)?;
-    Ok(Poster::new(Sender::new(client, args.rate, window), cluster.grid.shards, archive, feed(&cluster)))
+    Ok(Poster::new(Sender::new(client, args.rate, window), &cluster, archive, feed(&cluster)))
 }
 
 /// The nodes' feed, if this machine has settlement's certificate too.

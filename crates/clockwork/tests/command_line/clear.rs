@@ -88,12 +88,27 @@ fn rows_lie_between_the_claim_and_the_finish_of_their_batch_while_clocks_are_apa
             _ => {}
         }
     }
-    assert_eq!((finishes.len(), rows.len()), (12, 12 * 1_024));
+    // The batch's own, and a copy on each shard.
+    const MARKERS: usize = 3;
+    assert_eq!((finishes.len(), rows.len()), (12 * MARKERS, 12 * 1_024));
     for (index, slot) in rows.into_iter().enumerate() {
         let claimed = finishes.keys().filter(|marker| claims[marker] <= slot).count();
         let finished = finishes.values().filter(|&&finish| finish < slot).count();
-        assert!((finished * 1_024..claimed * 1_024).contains(&index), "row {index} in slot {slot}");
+        assert!(
+            (finished.div_ceil(MARKERS) * 1_024..claimed / MARKERS * 1_024).contains(&index),
+            "row {index} in slot {slot}"
+        );
     }
+}
+
+#[test]
+fn after_one_shard_has_lost_its_part_of_a_file_each_row_is_posted_once() {
+    let mut harness = with_accounts(Harness::started(&Layout::small(Grid::new(2, 2))), 32);
+    write(&harness, "day.csv", sales(8 * 1_024, 32));
+    harness.lose_what(|harness| _ = harness.run("clear day.csv").exits(0));
+    harness.run("clear day.csv").exits(0);
+    assert_eq!((1..=32).map(|account| taken(&harness, account)).collect::<Vec<_>>(), [256; 32]);
+    assert_eq!(harness.run("clear day.csv --json").exits(0).json()["resumed_after"], 8 * 1_024);
 }
 
 #[test]
