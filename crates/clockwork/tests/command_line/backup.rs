@@ -24,7 +24,7 @@ const ACCOUNTS: u64 = 4_000;
 const OPENING_BALANCE: i64 = 100_000;
 const LEDGER: &str = "--accounts 4000 --opening-balance 100000 --limit 0";
 const TRAFFIC: &str = "--profile-bytes 300 --gateways 4 --rate 4000";
-const SMALL: &str = "--set account_memory=64MiB --set id_memory=64MiB --set log_bytes=32MiB";
+pub const SMALL: &str = "--set account_memory=64MiB --set id_memory=64MiB --set log_bytes=32MiB";
 /// It is outside the load's accounts.
 const CARD: &str = "--account 4111111111111111";
 

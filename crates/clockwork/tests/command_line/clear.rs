@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use types::Grid;
 
+use crate::backup::SMALL;
 use crate::support::{Background, CommandLine, PAIR, eventually};
 
 const OPENING: i64 = 1_000_000;
@@ -58,12 +59,12 @@ fn the_same_command_posts_the_rows_that_a_restore_has_lost_and_keeps_the_old_rep
     run.end_with(Signal::KILL);
     old.run("clear day.csv").exits(0);
 
-    old.run("restore --from backup --dir new --spares 0 --set log_bytes=16MiB --set min_copies=1").exits(0);
+    old.run(&format!("restore --from backup --dir new {SMALL}")).exits(0);
     let new = Harness::restored(&old.path().join("new"));
-    let was_whole = taken(&new, 1) == 1_500;
+    let had_one_batch = taken(&new, 1) < 1_024;
     new.run("clear ../day.csv").exits(0);
     assert_eq!(taken(&new, 1), 1_500);
-    assert!(was_whole || old.path().join("day.csv.report.1").exists());
+    assert!(!had_one_batch || old.path().join("day.csv.report.1").exists());
     assert_eq!(new.run("clear ../day.csv --json").exits(0).json()["resumed_after"], 1_500);
 }
 

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use harness::Layout;
 use harness::rig::Harness;
 
+use crate::backup::SMALL;
 use crate::support::{CommandLine, PAIR, clockwork_with, command};
 
 /// A test cannot cut the power, but each sync of a name is logged.
@@ -21,7 +22,7 @@ fn commands_sync_the_names_of_the_files_and_folders_that_they_make() {
         (init, &["new/cluster.toml", "new/certificates", "new/certificates/holders"][..]),
         ("card new-key card.key", &["card.key"]),
         ("clear day.csv", &["day.csv.report"]),
-        ("restore --from backup --dir deep/restored --set log_bytes=16MiB", &["deep", "deep/restored"]),
+        (&format!("restore --from backup --dir deep/restored {SMALL}"), &["deep", "deep/restored"]),
     ] {
         let log = clockwork_with(harness.path(), line, &[("CLOCKWORK_LOG", "debug")]).exits(0).stderr;
         for name in names {
