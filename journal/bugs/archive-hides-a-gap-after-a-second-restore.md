@@ -10,4 +10,4 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `a_backup_with_changes_that_the_archive_has_given_up_leaves_a_gap`.
 
-**Cost.** Requests from before the gap that the archive lacks are `too_old`. Nothing is taken back from `lost/`.
+**Cost.** Requests from before the gap that the archive lacks are `too_old`. If an epoch began in the gap, it may have followed a loss, so the others are too. Nothing is taken back from `lost/`.

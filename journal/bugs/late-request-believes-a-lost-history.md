@@ -14,4 +14,4 @@ believes the archive, and the ledger checks the branch again in each late reques
 
 **Cost.** Each late request takes one more read, and so needs its shard to serve even if the archive has the answer. An archiver that is down for 16 epochs must run before any is settled. A block has 16 more bytes, a late request 32, and a checkpoint up to 400. A sender of the old header is refused.
 
-**What remains.** If the archiver never runs between an accepted loss, a later backup and a restore from that, nothing tells it what was lost. The restore leaves a gap, so reversals are refused, but a retry of a lost request gets its first answer.
+**What remains.** Python's and the command line's lookups ask no cluster, and an edge's answer while the shard does not. Those show lost changes until the archiver has run.

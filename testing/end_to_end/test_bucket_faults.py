@@ -66,8 +66,9 @@ def test_a_lost_reply_to_the_manifests_write_is_not_taken_for_another_writer(clu
 def test_a_replaced_archiver_that_was_taking_out_a_loss_leaves_its_successors_files_alone(cluster, bucket, tmp_path):
     cluster.run("backup --to saved")
     finish(cluster, bucket, ARCHIVE)
-    cluster.run(f"restore --from saved --dir {tmp_path} --spares 0 --set log_bytes=16MiB --set id_memory=32MiB --set account_memory=16MiB --set crash_after=5000")
-    with Cluster(tmp_path, crash_after=None) as restored:
+    sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB"
+    cluster.run(f"restore --from saved --dir {tmp_path}/new --spares 1 {sizes}")
+    with Cluster(tmp_path / "new", crash_after=5000, spares=1) as restored:
         is_repairing = lambda: json.loads(bucket.objects["feed/_manifest.jsonl"].splitlines()[0])["loss"]
         is_slow = lambda *call: call == ("first", "LIST", "feed/changes/") and is_repairing()
         may_go = threading.Event()

@@ -59,6 +59,9 @@ pub enum ArchiveError {
         .0.0
     )]
     OtherHistory(ShardId),
+    /// It may have changes that the shard has given up.
+    #[error("the archive is not known to have the history that shard {} has now; see that the archiver runs", .0.0)]
+    Unconfirmed(ShardId),
     /// The writer has yet to learn the ledger's time, at its first start or after a gap or a restore.
     #[error("the archive has only just been started; try again")]
     Starting,

@@ -11,7 +11,8 @@ use client::feed::FeedPosition;
 use client::{Decision, Reply};
 use types::{Branch, Late, LateStep, Lineage, NodeId, Outcome, Position, Request};
 
-use crate::{Archive, History, Result};
+use crate::manifest::Manifest;
+use crate::{Archive, ArchiveError, History, Result};
 
 /// What to do with a request that is too old for the ledger alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,19 +30,28 @@ impl Archive {
     pub fn settle(&self, request: &Request, lineage: &Reply) -> Result<Settlement> {
         let refusal = |outcome| Ok(Settlement::Reply(Reply::Refused(outcome)));
         let Reply::Decided(read) = lineage else { return refusal(Outcome::ARCHIVE_BEHIND) };
-        let (shard, lineage) = (FeedPosition::from(read.position).shard(), Lineage::decode(&read.payload));
         self.with_manifest(|manifest| {
             let history = self.history_in(manifest, request.account, request.id)?;
-            let branch = manifest.lineages.get(shard.index()).and_then(|it| it.at(manifest.complete_slot));
-            let Some(branch) = branch.filter(|&branch| lineage.is_ok_and(|it| it.has(branch))) else {
-                return refusal(Outcome::ARCHIVE_BEHIND);
-            };
+            let Some(branch) = shared_branch(manifest, read) else { return refusal(Outcome::ARCHIVE_BEHIND) };
             if history.changes.iter().any(|change| change.position.slot <= manifest.unconfirmed_through) {
                 return refusal(Outcome::TOO_OLD);
             }
             Ok(history.settle(request, branch))
         })
     }
+
+    /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].
+    pub fn expect_history(&self, lineage: &Decision) -> Result<()> {
+        let unconfirmed = || ArchiveError::Unconfirmed(FeedPosition::from(lineage.position).shard());
+        self.with_manifest(|manifest| shared_branch(manifest, lineage).map(drop).ok_or_else(unconfirmed))
+    }
+}
+
+/// The branch that vouches for all that the archive has of a shard, if that shard has it too.
+fn shared_branch(manifest: &Manifest, lineage: &Decision) -> Option<Branch> {
+    let read = manifest.lineages.get(FeedPosition::from(lineage.position).shard().index())?;
+    let (branch, theirs) = (read.at(manifest.complete_slot)?, Lineage::decode(&lineage.payload).ok()?);
+    theirs.has(branch).then_some(branch)
 }
 
 impl History {

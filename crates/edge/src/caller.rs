@@ -6,8 +6,9 @@ use std::time::Instant;
 use archive::Settlement;
 use client::{Annotations, CardKey, Client, Kind, Outcome, Reply, Request, Role};
 use tokio::sync::oneshot;
+use types::{AccountId, Lineage};
 
-use crate::archived::Archived;
+use crate::archived::{Archived, Unanswered};
 use crate::metrics::Metrics;
 use crate::share::Share;
 use crate::{ListenerKind, Order};
@@ -104,9 +105,7 @@ impl Caller {
     /// request needs only the edge's own role.
     async fn settle(self, order: Order, done: impl FnOnce(Reply) + Send + 'static) {
         let (archive, asked) = (self.archive.as_ref().expect("the edge has one"), order.clone());
-        let (deliver, lineage) = oneshot::channel();
-        self.client.submit(types::Lineage::request(order.request().account), |reply| _ = deliver.send(reply));
-        let lineage = lineage.await.expect("the client ends every request");
+        let lineage = self.read_lineage(order.request().account).await;
         match archive.look(&self.share, move |archive| archive.settle(&asked.request(), &lineage)).await {
             Ok(Settlement::Reply(reply)) => done(reply),
             Ok(Settlement::Send(late)) => {
@@ -116,6 +115,30 @@ impl Caller {
                 );
             }
             Err(_) => done(Reply::Refused(Outcome::ARCHIVE_BEHIND)),
+        }
+    }
+
+    /// Which history the account's shard has. The edge asks in its own role, whoever is calling.
+    async fn read_lineage(&self, account: AccountId) -> Reply {
+        let (deliver, reply) = oneshot::channel();
+        self.client.submit(Lineage::request(account), |reply| _ = deliver.send(reply));
+        reply.await.expect("the client ends every request")
+    }
+
+    /// Fails if the account's shard answers, and may have given up what the archive has. While a shard is down, the archive has the
+    /// last that is known of it.
+    pub(crate) async fn expect_same_history(
+        &self,
+        archive: &Arc<Archived>,
+        account: AccountId,
+    ) -> Result<(), Unanswered> {
+        let charge = self.share.admit(Lineage::request(account).cost());
+        if charge.is_none() && self.name.is_some() {
+            return Err(Unanswered::Slow);
+        }
+        match self.read_lineage(account).await {
+            Reply::Decided(lineage) => archive.look(&self.share, move |it| it.expect_history(&lineage)).await,
+            _ => Ok(()),
         }
     }
 

@@ -9,7 +9,9 @@
 //! The result depends on nothing but the old shards, their order and the arguments, so the replicas of a new shard
 //! can be built on separate machines and still have one digest.
 
-use types::{AccountId, Epoch, HashKey, Origin, Point, Reader, ReplicaId, Settings, ShardId, UnixTime};
+use types::{
+    AccountId, ClusterId, Epoch, HashKey, Origin, Point, Reader, ReplicaId, Settings, ShardId, Slot, UnixTime,
+};
 
 use crate::accounts::{Account, AccountKey};
 use crate::idempotency::{Detail, StoredResponse};
@@ -45,6 +47,8 @@ pub enum Places {
 pub struct Resharder {
     ledger: Ledger,
     time: UnixTime,
+    /// See [`Origin::settled`].
+    settled: Slot,
 }
 
 impl Resharder {
@@ -58,7 +62,7 @@ impl Resharder {
         time: UnixTime,
     ) -> Result<Self, OutOfMemory> {
         let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
-        Ok(Self { ledger: Ledger::at(&image, shard, settings, hash_key, memory)?, time })
+        Ok(Self { ledger: Ledger::at(&image, shard, settings, hash_key, memory)?, time, settled: Slot(0) })
     }
 
     /// Takes over the accounts of `old` that are `wanted`. No other old shard may have had them.
@@ -70,6 +74,7 @@ impl Resharder {
         places: Places,
         wanted: impl Fn(AccountId) -> bool,
     ) -> Result<(), Misfit> {
+        self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         let (new, old) = (&mut self.ledger.state, old.state);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
@@ -96,10 +101,10 @@ impl Resharder {
         )
     }
 
-    /// Has the new shard's lineage name the backup that it comes from.
+    /// Has the new shard's lineage name the backup that it comes from, once every old shard has been taken.
     #[must_use]
-    pub fn with_origin(mut self, origin: Origin) -> Self {
-        self.ledger.set_origin(origin);
+    pub fn with_origin(mut self, cluster: ClusterId) -> Self {
+        self.ledger.set_origin(Origin { cluster, slot: self.ledger.applied().slot, settled: self.settled });
         self
     }
 

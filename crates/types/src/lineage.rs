@@ -43,6 +43,8 @@ pub struct Origin {
     pub cluster: ClusterId,
     /// Its slot.
     pub slot: Slot,
+    /// The old shards that this one comes from began no branch between this slot and the backup's, and so accepted no loss.
+    pub settled: Slot,
 }
 
 /// The latest branches of a log.
@@ -81,8 +83,8 @@ impl FromIterator<Branch> for Lineage {
 impl Lineage {
     /// How many branches it keeps. What was last read so many epochs ago can no longer be confirmed by it.
     pub const BRANCHES: usize = 16;
-    /// The longest encoding: `origin's cluster u64 | origin's slot u64, or 0 | branches, oldest first`.
-    pub const MAX_BYTES: usize = 16 + Self::BRANCHES * Branch::BYTES;
+    /// The longest encoding: `origin's cluster u64 | origin's slot u64, or 0 | origin's settled slot u64 | branches, oldest first`.
+    pub const MAX_BYTES: usize = 24 + Self::BRANCHES * Branch::BYTES;
 
     /// The read that returns the lineage of the shard that has `account`.
     pub fn request(account: AccountId) -> Request<'static> {
@@ -130,7 +132,7 @@ impl Lineage {
 
     /// Appends it to `out`, as the payload of an answer.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let origin = self.origin.map_or([0; 2], |origin| [origin.cluster.0, origin.slot.0]);
+        let origin = self.origin.map_or([0; 3], |origin| [origin.cluster.0, origin.slot.0, origin.settled.0]);
         out.extend(origin.map(u64::to_le_bytes).as_flattened());
         self.branches().for_each(|branch| branch.encode(out));
     }
@@ -138,7 +140,11 @@ impl Lineage {
     /// Reads such a payload.
     pub fn decode(payload: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader::new(payload);
-        let origin = Origin { cluster: ClusterId(reader.u64()?), slot: Slot(reader.u64()?) };
+        let origin = Origin {
+            cluster: ClusterId(reader.u64()?),
+            slot: Slot(reader.u64()?),
+            settled: Slot(reader.u64()?),
+        };
         let mut lineage = Self { origin: (origin.slot > Slot(0)).then_some(origin), ..Self::default() };
         while !reader.is_empty() {
             lineage.reach(Branch::decode(&mut reader)?);
@@ -165,7 +171,7 @@ mod tests {
 
     #[test]
     fn it_keeps_the_newest_branches_and_survives_its_encoding() {
-        let origin = Some(Origin { cluster: ClusterId(7), slot: Slot(1) });
+        let origin = Some(Origin { cluster: ClusterId(7), slot: Slot(2), settled: Slot(1) });
         let lineage = Lineage { origin, ..(2..40).map(|slot| branch(slot, slot, slot)).collect() };
         assert_eq!(lineage.branches().next(), Some(branch(24, 24, 24)));
         let mut payload = Vec::new();

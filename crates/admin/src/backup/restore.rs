@@ -18,8 +18,8 @@ use config::Cluster;
 use ledger::{Ledger, Resharder, SnapshotStep};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, PartId, Recovery, Store};
 use types::{
-    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Origin, Point, Schedule,
-    ShardId, ShardMap,
+    Configuration, Digest, Ended, Epoch, HashKey, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId,
+    ShardMap,
 };
 
 use crate::backup::{Backup, BackupError, Manifest, Rebuilt};
@@ -128,14 +128,13 @@ impl Backup {
             &self.memory,
             cut,
             manifest.time,
-        )?
-        .with_origin(Origin { cluster: manifest.cluster, slot: manifest.slot });
+        )?;
         for old in map.overlap(shard, &ShardMap::new(manifest.hash_key, manifest.settings.shards)).iter() {
             resharder
                 .take_from(self.replay(old)?, manifest.places(), |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
-        Ok(resharder.finish())
+        Ok(resharder.with_origin(manifest.cluster).finish())
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use client::feed::{FeedError, FeedPosition, FeedReader, Sources};
 use crossbeam_channel::bounded;
 use place::Place;
-use types::{ClusterId, Origin, ShardId};
+use types::{ClusterId, Origin};
 
 use super::batcher::Batch;
 use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
@@ -134,7 +134,8 @@ impl Writer {
 }
 
 fn origin_of(sources: &Sources) -> Result<Origin> {
-    sources.lineage(ShardId(0))?.origin.ok_or(ArchiveError::NotRestored)
+    let origins = sources.lineages()?.into_iter().filter_map(|lineage| lineage.origin);
+    origins.max_by_key(|origin| origin.settled).ok_or(ArchiveError::NotRestored)
 }
 
 fn read_feed(

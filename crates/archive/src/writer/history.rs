@@ -51,6 +51,7 @@ impl Writer {
                 resume_after = resume_after.min(kept);
             }
             let resumed = first_from(complete.next())?.map_or_else(|| sources.answered(), Ok)?;
+            self.manifest.given_up.retain(|slots| !(slots.0 == kept.next() && slots.1 <= resumed));
             self.manifest.given_up.push(Span(kept.next(), resumed));
             self.give_up(Loss { shard: Some(shard), kept, is_read_again: false })?;
             tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
@@ -138,7 +139,10 @@ impl Writer {
         let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
         manifest.origins = forebears.copied().chain([origin]).collect();
         manifest.given_up.retain(|slots| slots.0 <= origin.slot);
-        manifest.unconfirmed_through = manifest.unconfirmed_through.min(kept);
+        // A branch that began in the gap may have followed a loss, of which the archive has never heard.
+        let is_confirmed = origin.settled <= reached;
+        manifest.unconfirmed_through =
+            if is_confirmed { manifest.unconfirmed_through.min(kept) } else { kept };
         // The new cluster may have other shards, and its first entry tells the time.
         manifest.lineages.clear();
         (manifest.cluster, manifest.complete_slot, manifest.complete_time) =

@@ -4,11 +4,19 @@
 //! which stops lookups, and every step can be repeated. So a writer that is killed here leaves the rest to the next.
 
 use client::feed::Change;
+use place::Version;
 use types::Slot;
 
 use super::{Writer, read_run, write_run};
 use crate::manifest::{self, Entry, Extent, Loss, PUBLISHED, Role};
 use crate::{ArchiveError, Result, table};
+
+/// A published file's changes that are lost, and the others.
+struct Divided {
+    lost: Vec<Change>,
+    kept: Vec<Change>,
+    version: Version,
+}
 
 impl Writer {
     /// Takes `loss` out. Whatever else has been changed in the manifest is committed together with the first step.
@@ -61,19 +69,22 @@ impl Writer {
 
     /// Replaces the file under its own name, so that no query finds a change twice.
     fn repair_published(&self, name: &str, loss: Loss) -> Result<()> {
-        let Some((lost, kept)) = self.divide(name, loss)? else { return Ok(()) };
+        let Some(Divided { lost, kept, version }) = self.divide(name, loss)? else { return Ok(()) };
         self.set_aside(&lost, loss)?;
         if kept.is_empty() {
             self.place.remove(name)?;
         } else if !lost.is_empty() {
-            self.place.write(name, &table::encode(&kept))?;
+            // A replaced writer must not bring back what its successor has since taken out.
+            self.place.swap(name, Some(&version), &table::encode(&kept))?;
         }
         Ok(())
     }
 
     /// What takes the place of a published run's entry, unless nothing is left of it.
     fn repair_published_entry(&self, entry: Entry, loss: Loss) -> Result<Option<Entry>> {
-        let Some((lost, kept)) = self.divide(&entry.name, loss)?.filter(|_| entry.losses.is_empty()) else {
+        let Some(Divided { lost, kept, .. }) =
+            self.divide(&entry.name, loss)?.filter(|_| entry.losses.is_empty())
+        else {
             return Ok(with_loss(entry, loss));
         };
         // An interrupted repair may have seen to the entry already.
@@ -93,10 +104,12 @@ impl Writer {
         write_run(&self.place, entry.role, kept.iter())
     }
 
-    /// A file's changes that are lost, and the others. `None` if it has been taken away.
-    fn divide(&self, name: &str, loss: Loss) -> Result<Option<(Vec<Change>, Vec<Change>)>> {
-        let changes = self.place.read(name)?.map(|file| table::decode(name, file)).transpose()?;
-        Ok(changes.map(|changes| changes.into_iter().partition(|change| loss.covers(change))))
+    /// `None` if the file has been taken away.
+    fn divide(&self, name: &str, loss: Loss) -> Result<Option<Divided>> {
+        let Some(file) = self.place.read_tail(name, None)? else { return Ok(None) };
+        let (lost, kept) =
+            table::decode(name, file.bytes)?.into_iter().partition(|change| loss.covers(change));
+        Ok(Some(Divided { lost, kept, version: file.version }))
     }
 
     fn set_aside(&self, lost: &[Change], loss: Loss) -> Result<()> {

@@ -5,17 +5,18 @@ use std::path::Path;
 use std::time::Duration;
 
 use client::feed::{FeedPosition, Progress};
+use client::{Decision, Reply};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Kind, Origin, Outcome, Position, ReplicaId,
-    RequestId, ShardId,
+    AccountId, Annotations, Branch, Currency, Digest, EncodedAnnotations, Kind, Lineage, NodeId, Origin,
+    Outcome, Point, Position, ReplicaId, Request, RequestId, ShardId,
 };
 
 use super::*;
 use crate::manifest::Loss;
-use crate::{Archive, Query};
+use crate::{Archive, Query, Settlement};
 
 const ACCOUNTS: [u64; 6] = [0, 1, 7, 1 << 63, u64::MAX - 1, u64::MAX];
 /// Ten seconds before a midnight, in slots of a millisecond.
@@ -426,14 +427,46 @@ fn a_backup_with_changes_that_the_archive_has_given_up_leaves_a_gap() {
         let slots: Vec<_> = rig.expected.iter().map(|change| change.position.slot).collect();
         let writer = rig.writer();
         writer.manifest.gapless_since = Some(UnixTime(0));
-        writer.cross_restore(ClusterId(2), Origin { cluster: ClusterId(1), slot: slots[10] }).unwrap();
+        let backup =
+            |index: usize| Origin { cluster: ClusterId(1), slot: slots[index], settled: slots[index - 1] };
+        writer.cross_restore(ClusterId(2), backup(10)).unwrap();
         writer.manifest.complete_slot = slots[10].first_after_restore(ClusterId(2));
-        let stranger = Origin { cluster: ClusterId(9), slot: slots[5] };
+        let stranger = Origin { cluster: ClusterId(9), ..backup(5) };
         assert!(matches!(writer.cross_restore(ClusterId(3), stranger), Err(ArchiveError::NotRestored)));
-        writer
-            .cross_restore(ClusterId(3), Origin { cluster: ClusterId(1), slot: slots[second_backup] })
-            .unwrap();
+        writer.cross_restore(ClusterId(3), backup(second_backup)).unwrap();
         assert_eq!(writer.manifest.gapless_since.is_none(), has_gap);
+        assert_eq!(writer.manifest.unconfirmed_through, if has_gap { slots[10] } else { Slot(0) });
         assert_eq!(rig.files_of(PUBLISHED).len(), second_backup.min(10) + 1);
     }
+}
+
+#[test]
+fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
+    let mut rig = Rig::new(10, 60_000);
+    rig.feed(1).unwrap();
+    let (change, end) = (rig.expected[0].clone(), Slot(rig.slot));
+    let branch = |digest, through| Branch { first: Point { slot: Slot(1), digest: Digest(digest) }, through };
+    rig.writer().manifest.lineages = vec![[branch(1, end)].into_iter().collect(); 2];
+    rig.writer().commit().unwrap();
+    let (archive, later) = (Archive::at(rig.place()), branch(2, end.next()));
+    let is_refused = |branches: [Branch; 2]| {
+        let mut payload = Vec::new();
+        Lineage::from_iter(branches).encode(&mut payload);
+        let read = Decision {
+            outcome: Outcome::OK,
+            position: Position::default(),
+            balance: 0,
+            payload,
+            node: NodeId(0),
+        };
+        let request =
+            Request { kind: Kind::REVERSE, id: change.id, account: change.account, amount: 0, payload: &[] };
+        let settlement = archive.settle(&request, &Reply::Decided(read.clone())).unwrap();
+        let is_refused = settlement == Settlement::Reply(Reply::Refused(Outcome::ARCHIVE_BEHIND));
+        assert_eq!(archive.expect_history(&read).is_err(), is_refused);
+        is_refused
+    };
+    assert!(!is_refused([branch(1, end), later]), "an ordinary change of epoch");
+    assert!(is_refused([branch(1, Slot(end.0 - 1)), later]), "a loss");
+    assert!(is_refused([branch(3, end), later]), "another history in the same slots");
 }

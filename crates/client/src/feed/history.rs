@@ -55,6 +55,11 @@ impl Sources {
         Replicas::new(self, shard).ask(Call::Lineage, open)
     }
 
+    /// Those of every shard.
+    pub fn lineages(&self) -> Result<Vec<Lineage>, FeedError> {
+        self.of_each_shard(|shard| self.lineage(shard))
+    }
+
     /// The shard's first entry in `slot` or a later one. An idle shard commits one.
     pub fn entry_from(&self, shard: ShardId, slot: Slot) -> Result<BlockHeader, FeedError> {
         self.block_from(shard, slot).map(|block| block.head)

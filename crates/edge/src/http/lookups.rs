@@ -274,6 +274,7 @@ async fn find_authorization(
 /// What the archive has under `id`, once it has the request or has got far enough to say that there was none.
 async fn current_history(caller: &Caller, account: AccountId, id: RequestId) -> Result<History, Problem> {
     let archive = archive_for(caller, Kind::AUTHORIZE)?;
+    caller.expect_same_history(archive, account).await?;
     let look = || archive.look(caller.share(), move |archive| archive.history(account, id));
     let (mut history, deadline) = (look().await?, Instant::now() + LONGEST_WAIT);
     if history.original().is_some()
@@ -311,6 +312,7 @@ async fn list_transactions(
 ) -> Result<Json<Transactions>, Problem> {
     let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
     let query = Paging::parse(&text.unwrap_or_default())?;
+    caller.expect_same_history(archive, AccountId(account)).await?;
     let page =
         archive.look(caller.share(), move |archive| archive.transactions(AccountId(account), &query)).await?;
     Ok(Json(Transactions {
