@@ -470,3 +470,12 @@ fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
     assert!(is_refused([branch(1, Slot(end.0 - 1)), later]), "a loss");
     assert!(is_refused([branch(3, end), later]), "another history in the same slots");
 }
+
+/// The sample was written by the release of that format: two accounts were opened, and the first paid twice.
+#[test]
+fn an_archive_of_format_2_is_still_read() {
+    let archive = Archive::at(Place::at(concat!(env!("CARGO_MANIFEST_DIR"), "/samples/format-2")).unwrap());
+    let changes = all_pages(&archive, AccountId(1), None, None, 2);
+    assert!(changes.iter().map(|change| change.balance).eq([8_700, 9_000, 10_000]));
+    assert_eq!(archive.history(AccountId(1), changes[1].id).unwrap().changes, changes[1..2]);
+}
