@@ -64,7 +64,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     assert_eq!(Raw::connect_as("operator", &node).goodbye(), Reason::WRONG_ROLE);
     let mut gateway = Raw::greet_as("gateway", &node);
     // As docs/wire.md lists them.
-    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=45);
+    let is_allowed = |kind: Kind| matches!(kind.0, 1 | 3..=15 | 40..=47 | 49..=52);
     let late = Late {
         complete_before_millis: 0,
         is_reversed: false,
@@ -75,7 +75,7 @@ fn a_role_gets_only_its_own_requests_to_the_core() {
     };
     let mut allowed = Vec::new();
     for kind in (0..Kind::ANNOTATED).map(Kind) {
-        let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16), (0, 8)];
+        let shapes = [(0, 0), (1, 0), (1, 4), (1, 16), (0, 16), (0, 8), (1, 1), (1, 8)];
         let shapes =
             shapes.map(|(amount, bytes)| Request { payload: &[1; 16][..bytes], ..request(kind, amount) });
         let plain = shapes.into_iter().find(Request::is_valid).unwrap_or(request(kind, 0));
