@@ -65,6 +65,16 @@ pub struct ReliableChannel {
 }
 
 impl ReliableChannel {
+    /// The memory for the payloads that the other end has yet to confirm.
+    pub fn capacity(&self) -> usize {
+        self.kept.capacity()
+    }
+
+    /// Gives back the memory that is not in use.
+    pub fn shrink(&mut self) {
+        self.kept.shrink();
+    }
+
     /// Whether batches go by datagram.
     #[inline]
     pub fn is_open(&self) -> bool {

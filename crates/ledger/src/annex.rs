@@ -5,6 +5,7 @@
 
 use types::packed::{pack, unpack};
 use types::{AccountId, Alias, Budgets, Malformed, NO_CAP, Reader, RequestId, Statement};
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::accounts::Account;
@@ -18,6 +19,8 @@ pub const HOLD_BYTES: u64 = 240;
 pub const CONTROLS_BYTES: u64 = size_of::<Controls>() as u64;
 /// Gateways place holds. They get only this part of `account_memory`, and cannot crowd out the issuer's accounts.
 pub const HOLDS_PART_OF_MEMORY: u64 = 4;
+/// Beyond that part, there is a reserve of one hold for so many, so that one gateway cannot shut the others out for weeks.
+const HOLDS_FOR_ONE_IN_RESERVE: u64 = 4;
 
 /// Tells one period of counting against an account's daily cap from the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
@@ -60,6 +63,7 @@ const IS_REFUND: u16 = 1 << 15;
 /// The flags with which an annex begins.
 const HAS_CONTROLS: u8 = 1;
 const HAS_PROVENANCE: u8 = 1 << 1;
+const HAS_AUTHORS: u8 = 1 << 7;
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,6 +77,21 @@ pub struct Hold {
     /// A pending refund is named, reversed and expired as a hold is, but is in neither balance.
     pub is_refund: bool,
     pub provenance: Provenance,
+    pub author: Author,
+}
+
+/// Stands for the name in the certificate that has placed a hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Author(u32);
+
+impl Author {
+    /// That of a hold from before the third rules.
+    pub const UNKNOWN: Self = Self(0);
+
+    /// The authority chooses names, and no caller does, so the hash needs no key.
+    pub fn named(name: &str) -> Self {
+        if name.is_empty() { Self::UNKNOWN } else { Self(xxh3_64(name.as_bytes()) as u32 | 1) }
+    }
 }
 
 /// What matches a card network's messages to a hold, long after the idempotency table has forgotten its request.
@@ -111,6 +130,8 @@ pub struct Annexes {
     controls: Array<Region<Controls>>,
     holds: Map<(AccountId, RequestId), Hold>,
     expiries: Map<(u64, AccountId, RequestId), ()>,
+    /// How many open holds each author has, if any.
+    authors: Map<Author, u64>,
     most_holds: u64,
 }
 
@@ -123,6 +144,7 @@ impl Annexes {
             )?),
             holds: Map::new(),
             expiries: Map::new(),
+            authors: Map::new(),
             most_holds: 0,
         })
     }
@@ -132,18 +154,37 @@ impl Annexes {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { controls, holds, expiries, most_holds: _ } = self;
+        let Self { controls, holds, expiries, authors, most_holds: _ } = self;
         controls.undo_step(undo_step);
         holds.undo_step(undo_step);
         expiries.undo_step(undo_step);
+        authors.undo_step(undo_step);
     }
 
     pub fn hold_count(&self) -> u64 {
         self.holds.len() as u64
     }
 
-    pub fn is_full_of_holds(&self) -> bool {
-        self.hold_count() >= self.most_holds
+    /// An author may use the reserve while it has fewer holds than there are places left.
+    pub fn has_space_for_hold(&self, author: Author) -> bool {
+        self.hold_count() < self.most_holds
+            || (author != Author::UNKNOWN && self.holds_of(author) < self.places_left())
+    }
+
+    /// With the reserve.
+    fn places_left(&self) -> u64 {
+        (self.most_holds + self.most_holds / HOLDS_FOR_ONE_IN_RESERVE).saturating_sub(self.hold_count())
+    }
+
+    fn holds_of(&self, author: Author) -> u64 {
+        self.authors.get(&author).copied().unwrap_or(0)
+    }
+
+    fn count_holds(&mut self, author: Author, change: i64) {
+        match self.holds_of(author).checked_add_signed(change).expect("a hold is closed once") {
+            0 => self.authors.remove(author),
+            count => self.authors.insert(author, count),
+        }
     }
 
     pub fn charged_bytes(&self) -> u64 {
@@ -181,7 +222,10 @@ impl Annexes {
         let before = self.hold(account, id);
         let (key, expiry) = ((account.number(), id), (hold.expires_millis, account.number(), id));
         account.held = account.held - before.map_or(0, |before| before.held()) + hold.held();
+        // A hold stays its first author's, whoever changes it.
+        let hold = Hold { author: before.map_or(hold.author, |before| before.author), ..hold };
         if hold.remaining == 0 {
+            self.count_holds(hold.author, -1);
             self.holds.remove(key);
             self.expiries.remove(expiry);
             account.open_holds -= 1;
@@ -189,6 +233,7 @@ impl Annexes {
         }
         self.holds.insert(key, hold);
         if before.is_none() {
+            self.count_holds(hold.author, 1);
             self.expiries.insert(expiry, ());
             account.open_holds += 1;
             account.next_expiry_millis = account.next_expiry_millis.min(hold.expires_millis);
@@ -201,12 +246,13 @@ impl Annexes {
     }
 
     /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID and packed fields, and
-    /// then those of its provenance if any hold has one.
+    /// then those of its provenance if any hold has one, and likewise its author.
     pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
         let has_provenance = self.holds(account).any(|(_, hold)| hold.provenance != Provenance::default());
         let flags =
             (HAS_CONTROLS * u8::from(account.controls != 0)) | (HAS_PROVENANCE * u8::from(has_provenance));
-        out.extend([flags, account.open_holds]);
+        let has_authors = self.holds(account).any(|(_, hold)| hold.author != Author::UNKNOWN);
+        out.extend([flags | (HAS_AUTHORS * u8::from(has_authors)), account.open_holds]);
         if account.controls != 0 {
             let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
                 self.controls(account);
@@ -214,7 +260,7 @@ impl Annexes {
             append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), 0, out);
             append([today.0, spent_today, day_starts.into(), frozen.into()], 0, out);
         }
-        for (id, Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance }) in
+        for (id, Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance, author }) in
             self.holds(account)
         {
             out.extend(id.0.to_le_bytes());
@@ -226,6 +272,9 @@ impl Annexes {
             if has_provenance {
                 let Provenance { asked, granted, ceiling, alias, is_repeated } = provenance;
                 append([asked, granted, ceiling, alias.0, is_repeated.into()], 0, out);
+            }
+            if has_authors {
+                out.extend(author.0.to_le_bytes());
             }
         }
     }
@@ -255,14 +304,16 @@ impl Annexes {
                 if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
             let provenance =
                 Provenance { asked, granted, ceiling, alias: Alias(alias), is_repeated: is_repeated != 0 };
-            let hold = Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance };
+            let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
+            let hold =
+                Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance, author };
             let is_possible = remaining > 0
                 && holds <= Statement::MOST_HOLDS
                 && account.posted().checked_add_unsigned(hold.held()).is_some();
             if !is_possible || self.hold(account, id).is_some() {
                 return Err(Malformed("an account has a hold that it cannot have"));
             }
-            if self.is_full_of_holds() {
+            if self.places_left() == 0 {
                 return Err(NO_SPACE);
             }
             self.set_hold(account, id, hold);

@@ -14,7 +14,7 @@ use types::{
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::Day;
+use crate::annex::{Author, Day};
 use crate::earlier::{Earlier, Reversal};
 use crate::idempotency::{
     Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse, has_whole_second,
@@ -117,6 +117,8 @@ struct Valid<'a> {
     terms: u64,
     currency: Option<Currency>,
     is_card_blocked: bool,
+    /// The name in its sender's certificate, if it records one.
+    author: &'a str,
     framed: Framed,
     now_millis: u64,
 }
@@ -401,8 +403,8 @@ impl State {
             .filter(|_| is_timely(request.id, now_millis))
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, .. } = annotations;
-        let valid = Valid { command, change, terms, currency, is_card_blocked, framed, now_millis };
+        let Annotations { currency, is_card_blocked, author, .. } = annotations;
+        let valid = Valid { command, change, terms, currency, is_card_blocked, author, framed, now_millis };
         if let Change::FollowUp(FollowUp::FindOriginal) = change {
             let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
             let answer =
@@ -608,8 +610,10 @@ impl State {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
         }
+        let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
+        live.author = author;
         let (before, arrears) = (live.balances(), live.arrears());
         // A reversal in full names no amount. It is decided once, so a decline would leave the money where it is for good.
         let currency = valid.currency.filter(|_| !matches!(kind, Kind::REVERSE | Kind::REVERSE_REFUND));

@@ -119,7 +119,8 @@ impl<C: Cipher> Connection<C> {
 
     /// The memory that its buffers take, whether or not it is in use.
     pub fn buffer_bytes(&self) -> usize {
-        self.inbox.capacity() + self.response_batch.capacity() + self.outbox.capacity()
+        let unconfirmed = self.path.as_ref().map_or(0, Path::capacity);
+        self.inbox.capacity() + self.response_batch.capacity() + self.outbox.capacity() + unconfirmed
     }
 
     /// Gives back what is not in use.
@@ -127,6 +128,7 @@ impl<C: Cipher> Connection<C> {
         self.inbox.shrink();
         self.response_batch.shrink();
         self.outbox.shrink();
+        self.path.iter_mut().for_each(Path::shrink);
     }
 
     pub fn in_flight(&self) -> usize {

@@ -38,6 +38,14 @@ impl<C: Cipher> Path<C> {
         Self { channel: ReliableChannel::default(), keys, gateway }
     }
 
+    pub(crate) fn capacity(&self) -> usize {
+        self.channel.capacity()
+    }
+
+    pub(crate) fn shrink(&mut self) {
+        self.channel.shrink();
+    }
+
     pub(crate) fn offer(&self, stream: &mut Outbox) {
         datagram::offer(self.keys.number(), stream);
     }

@@ -214,9 +214,11 @@ impl Kind {
         is_listed && !self.is_late()
     }
 
-    /// Whether the feed says who sent it: any change that takes an issuer, and any that cannot be declined.
+    /// Whether the feed says who sent it: any change that takes an issuer, any that cannot be declined, and any that
+    /// opens a hold, which takes memory for weeks.
     pub fn records_author(self) -> bool {
         self.base().is_forced()
+            || self.base().opens_hold()
             || self.base() == Self::OVERRULE_HOLD
             || !(self.is_for_gateways() || self.is_read())
     }

@@ -19,7 +19,7 @@ use types::{
 };
 
 use crate::accounts::{Account, Status};
-use crate::annex::{Annexes, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
+use crate::annex::{Annexes, Author, CONTROLS_BYTES, Controls, Day, HOLD_BYTES, Hold};
 use crate::idempotency::Detail;
 use crate::trail::{Balances, Expiry};
 
@@ -35,6 +35,8 @@ pub struct LiveAccount<'a> {
     free_bytes: u64,
     /// Whether the request that is being decided was made with a blocked card.
     pub is_card_blocked: bool,
+    /// Who has sent it.
+    pub author: Author,
 }
 
 impl<'a> LiveAccount<'a> {
@@ -46,7 +48,14 @@ impl<'a> LiveAccount<'a> {
         free_bytes: u64,
         expired: impl FnMut(Expiry),
     ) -> Self {
-        let mut live = Self { account, annexes, now_millis, free_bytes, is_card_blocked: false };
+        let mut live = Self {
+            account,
+            annexes,
+            now_millis,
+            free_bytes,
+            is_card_blocked: false,
+            author: Author::UNKNOWN,
+        };
         let controls = live.controls();
         if controls.day_ends_millis <= now_millis {
             let day_ends_millis = live.end_of_day(controls.day_starts);
@@ -248,8 +257,13 @@ impl<'a> LiveAccount<'a> {
         self.check_new_hold(expires_millis)?;
         let amount = self.approvable(least, most, 0)?;
         self.check_space_for_hold()?;
-        self.set_aside(id, Hold { expires_millis, ..Hold::default() }, amount);
+        self.set_aside(id, self.new_hold(expires_millis), amount);
         Ok(Detail::moved(amount))
+    }
+
+    /// One with nothing in it yet.
+    fn new_hold(&self, expires_millis: u64) -> Hold {
+        Hold { expires_millis, author: self.author, ..Hold::default() }
     }
 
     fn check_new_hold(&self, expires_millis: u64) -> Result<(), Outcome> {
@@ -263,7 +277,7 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn check_space_for_hold(&self) -> Result<(), Outcome> {
-        if self.free_bytes < HOLD_BYTES || self.annexes.is_full_of_holds() {
+        if self.free_bytes < HOLD_BYTES || !self.annexes.has_space_for_hold(self.author) {
             Err(Outcome::LEDGER_FULL)
         } else {
             Ok(())

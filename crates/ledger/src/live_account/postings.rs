@@ -30,11 +30,7 @@ impl LiveAccount<'_> {
         self.check_new_hold(expires_millis)?;
         self.check_space_for_hold()?;
         self.overdraw(amount)?;
-        self.annexes.set_hold(
-            self.account,
-            id,
-            Hold { remaining: amount, expires_millis, ..Hold::default() },
-        );
+        self.annexes.set_hold(self.account, id, Hold { remaining: amount, ..self.new_hold(expires_millis) });
         Ok(self.posting(amount, arrears, 0))
     }
 
@@ -47,7 +43,7 @@ impl LiveAccount<'_> {
         if Bug::SpendPendingRefund.is_planted() {
             self.credit(amount)?;
         }
-        let pending = Hold { remaining: amount, expires_millis, is_refund: true, ..Hold::default() };
+        let pending = Hold { remaining: amount, is_refund: true, ..self.new_hold(expires_millis) };
         self.annexes.set_hold(self.account, id, pending);
         Ok(Detail::moved(amount))
     }

@@ -1,7 +1,9 @@
 //! Holds, partial approvals and controls, in the scenarios that a card network tells.
 
+use std::iter;
+
 use types::Instruction::{self, *};
-use types::{Kind, Outcome, RequestId, Settings, Statement};
+use types::{Annotations, Kind, Outcome, RequestId, Settings, Statement};
 
 use crate::support::{Ask, Shard, tiny};
 
@@ -148,4 +150,27 @@ fn the_sweep_does_bounded_work_and_no_answer_waits_for_it() {
 
     let asks: Vec<_> = (2..2 + ACCOUNTS).map(|it| Ask::instruct(it, card.0.new_id(), hold(10, 5))).collect();
     assert!(card.0.apply_frames(&[&asks]).iter().all(|reply| reply.outcome == Outcome::OK));
+}
+
+#[test]
+fn an_author_who_fills_the_memory_for_holds_leaves_a_reserve_for_the_others_which_none_can_take_whole() {
+    let mut card =
+        Card::new(Settings { account_memory: 4 * clockwork_ledger::HOLD_BYTES * 64, ..Settings::default() });
+    let fill = |card: &mut Card, author, instruction| {
+        let annotations = Annotations { author, ..Annotations::default() };
+        let mut send = || {
+            let ask = Ask::instruct(1, card.0.new_id(), instruction);
+            card.ask(&ask.request().annotate(&annotations, &mut Vec::new()).into()).0
+        };
+        iter::repeat_with(&mut send).take_while(|&outcome| outcome != Outcome::LEDGER_FULL).take(100).count()
+    };
+    let refund = AuthorizeRefund { amount: 1, lifetime_millis: DAY_MILLIS };
+    assert_eq!(fill(&mut card, "rogue", refund), 64);
+    assert_eq!(fill(&mut card, "first", hold(1, 10)), 8);
+    card.0.snapshot(100);
+    card.0.ledger = card.0.load().unwrap();
+    let more = ["rogue", "first", "second"].map(|author| fill(&mut card, author, hold(1, 10)));
+    assert_eq!(more, [0, 0, 4]);
+    card.0.now_millis += 10;
+    assert_eq!(fill(&mut card, "first", hold(1, 10)), 8);
 }
