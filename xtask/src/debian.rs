@@ -122,7 +122,10 @@ impl Program {
         let Self { name, variable, .. } = *self;
         let folder = self.folder();
         let launcher = folder.join(name);
-        let known = env::var_os(variable).into_iter().chain([name.into(), launcher.clone().into()]);
+        // A program in `sbin` may be installed and yet not on the path.
+        let installed = Path::new("/").join(self.path);
+        let known =
+            env::var_os(variable).into_iter().chain([name.into(), installed.into(), launcher.clone().into()]);
         let runs = |program: &OsString| {
             let answers = |word| Command::new(program).arg(word).output().is_ok_and(|it| it.status.success());
             ["--version", "-V", "version"].into_iter().any(answers)
