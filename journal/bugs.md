@@ -863,7 +863,9 @@ A node that started alone took the earlier of its own wall clock and etcd's, whi
 given. No answer was wrong. We had documented that as a limit, and the outside audit would not accept it. A node now takes its own clock if that fits the rounded reading. The test is
 `a_lone_node_sets_its_slot_clock_by_its_own_wall_clock_if_a_rounded_reading_of_the_arbiters_allows`.
 
-## Open: a replacement can put two replicas on one machine
+## A replacement could put two replicas on one machine
+
+This has since been [fixed](bugs/two-replicas-on-one-machine.md).
 
 `cargo xtask sim --seed 1591899201 --profile storm` fails ([finding 44](audit.md)). Two of three replicas count as lost. A spare on the machine of one is recruited for the other's place, since a plan knows only the machines of those that it
 hears. The first then returns, and the shard has three replicas on two machines. A witness keeps new answers on three, but the older state is on two, so destroying those would lose it. Nothing was lost in that run.

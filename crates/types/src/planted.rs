@@ -343,6 +343,12 @@ pub enum Bug {
     FixedMinCopies,
     /// A witness that is blamed for two epochs and restarts is not named again, even if there is no other.
     ShunRestartedWitness,
+    /// A joiner leaves the next epoch to a member that cannot propose it.
+    AwaitHelplessMember,
+    /// A replica that was once slow counts as slow at every later eviction.
+    SlowOnceIsSlowAgain,
+    /// A witness stays retired although the member witnesses have all of its stretch.
+    RetireCoveredWitness,
     /// Rule 21: an arbiter that has restarted is believed without the word of the shard's processes.
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.

@@ -23,12 +23,20 @@ struct History {
     was_slow: bool,
     /// Who it was then, if that is known.
     incarnation: Option<Incarnation>,
+    /// When it was admitted again.
+    back_at: Option<Moment>,
 }
 
 impl History {
     fn wait(&self, cx: &Context) -> Duration {
         (if self.was_slow { cx.timing.slow_readmission } else { cx.timing.readmission })
             * (1 << self.doublings)
+    }
+
+    /// Whether it was slow, and has since been a member for long enough to be found slow again.
+    fn has_passed_trial(&self, cx: &Context) -> bool {
+        let has_served = self.back_at.is_some_and(|at| cx.since(at) >= cx.timing.slow_window * 3 / 2);
+        self.was_slow && has_served && !Bug::SlowOnceIsSlowAgain.is_planted()
     }
 
     fn is_forgiven(&self, cx: &Context) -> bool {
@@ -51,10 +59,12 @@ impl BackOff {
             let was_slow = slow.contains(replica);
             let recent =
                 self.histories.get(&replica).filter(|it| !it.is_forgiven(cx) && (it.was_slow || !was_slow));
+            let recent = recent.filter(|it| was_slow || !it.has_passed_trial(cx));
             let was_slow = was_slow || recent.is_some_and(|it| it.was_slow);
             let incarnation = recent.and_then(|it| it.incarnation).filter(|_| !slow.contains(replica));
             let doublings = recent.map_or(0, |history| (history.doublings + 1).min(Timing::MAX_DOUBLINGS));
-            self.histories.insert(replica, History { doublings, last: cx.awake, was_slow, incarnation });
+            self.histories
+                .insert(replica, History { doublings, last: cx.awake, was_slow, incarnation, back_at: None });
         }
     }
 
@@ -65,6 +75,13 @@ impl BackOff {
                 continue;
             };
             history.was_slow = *history.incarnation.get_or_insert(heard.incarnation) == heard.incarnation;
+        }
+    }
+
+    /// Once a slot. Notes when the trial of a slow replica begins.
+    pub fn note_members(&mut self, cx: &Context, members: ReplicaSet) {
+        for (_, history) in self.histories.iter_mut().filter(|(replica, _)| members.contains(**replica)) {
+            history.back_at.get_or_insert(cx.awake);
         }
     }
 

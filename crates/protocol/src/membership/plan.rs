@@ -322,13 +322,14 @@ impl View<'_> {
                 |it| members.iter().all(|member| self.hears(member, it) && self.hears(it, member));
             let fits =
                 |&it: &ReplicaId| !members.contains(it) && self.adds_a_copy(members, it) && is_in_touch(it);
-            // Best is the one that is there already, and then one that can fail only on its own.
+            // Best is the one that is there already, then one that reaches back to every retired replica, and then one that can fail only on its own.
             let drawbacks = |&it: &ReplicaId| {
                 let report = self.report(it).expect("a candidate has reported");
                 let is_on_retired = self.configuration.listed().contains(it.as_replica());
                 let (place, is_busy) = (report.place, !report.can_replace);
                 (
                     !anchors.contains(it),
+                    self.configuration.floor().is_some_and(|floor| report.log_from > floor.slot),
                     place.is_with_arbiter,
                     self.shares_zone(members, it),
                     is_on_retired,

@@ -64,7 +64,7 @@ pub enum Step {
 pub struct Situation<'a> {
     pub evidence: Evidence<'a>,
     pub arbiter: &'a ArbiterClient,
-    /// Whether some replica that it can talk with is a member.
+    /// Whether some replica that it can talk with is a member, and could propose the next epoch.
     pub has_member_peer: bool,
     /// Whether it is draining, and its routers have moved.
     pub has_handed_over: bool,
@@ -147,6 +147,7 @@ impl Reconfiguration {
         self.absences.tick(cx, evidence);
         self.slowness.tick(cx, late);
         self.back_off.forget_slowness_of_restarted(evidence.peers);
+        self.back_off.note_members(cx, evidence.configuration.member_set());
         if evidence.own.standing != Standing::Open {
             return;
         }

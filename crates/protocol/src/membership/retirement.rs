@@ -85,6 +85,13 @@ impl View<'_> {
         lists.retired.retain(|&it, _| !broken.contains(it));
 
         let floor = lists.floor().filter(|_| !Bug::RetireNoWitness.is_planted());
+        // Whichever member witness outlives the replicas then has all that a retired replica lacks.
+        let is_covered = |floor: &Point| {
+            self.copies(members) >= self.min_copies()
+                && members.witnesses().iter().all(|it| lists.bases[&it] <= floor.slot)
+                && !Bug::RetireCoveredWitness.is_planted()
+        };
+        let floor = floor.filter(|floor| !is_covered(floor));
         let Retirement { retired, bases } = &mut lists;
         retired.retain(|it, last| !it.is_witness() || floor.is_some_and(|floor| last.slot > floor.slot));
         bases.retain(|&it, _| members.contains(it) || retired.contains_key(&it));

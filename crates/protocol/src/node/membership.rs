@@ -11,8 +11,8 @@ use crate::membership::reconfiguration::{Situation, Step};
 use crate::membership::recover::{Consent, Testimony};
 use crate::ordering::open::OpenEpoch;
 use crate::recovery::join::CatchUp;
-use crate::transport::datagram::Standing;
-use crate::{Drain, Event, Fatal, Now, Reason, Stuck};
+use crate::transport::datagram::{Report, Standing};
+use crate::{Drain, Event, Fatal, Now, Reason, Stuck, Unhealthy};
 
 impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
@@ -214,7 +214,7 @@ impl Node {
         let situation = Situation {
             evidence,
             arbiter: &self.arbiter_client,
-            has_member_peer: !self.member_sources().replicas().is_empty(),
+            has_member_peer: self.has_member_peer(),
             has_handed_over: self.has_handed_over(),
             has_closed_ahead: self.has_closed_ahead(now),
         };
@@ -226,6 +226,18 @@ impl Node {
                 self.arbiter_client.ask(&mut self.cx, ArbiterRequest::Swap(proposal))
             }
         }
+    }
+
+    /// Whether it can talk with a replica that is a member, and could propose the next epoch. One whose seal never reaches its
+    /// disk cannot, and neither can one without the arbiter.
+    fn has_member_peer(&self) -> bool {
+        let is_helpless = |report: &Report| {
+            report.standing != Standing::Open
+                && matches!(report.unhealthy, Some(Unhealthy::Disk | Unhealthy::Arbiter))
+                && !Bug::AwaitHelplessMember.is_planted()
+        };
+        let members = self.member_sources().replicas();
+        !(members - self.peers.such_that(members, self.epoch(), is_helpless)).is_empty()
     }
 
     /// What the node knows, for an operator who is about to [`recover`](crate::recover) from a disaster.
