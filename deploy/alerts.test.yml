@@ -619,6 +619,22 @@ tests:
               summary: "Changes are missing from the feed of a"
               runbook: docs/runbook.md#clockworkfeedhasgap
 
+  - name: fires early when the archive falls behind, but not for the newest files
+    interval: 15s
+    input_series:
+      - series: clockwork_feed_unarchived_ratio{job="clockwork", instance="a"}
+        values: 0.3x20
+      - series: clockwork_feed_unarchived_ratio{job="clockwork", instance="b"}
+        values: 0.15x20
+    alert_rule_test:
+      - alertname: ClockworkFeedUnarchived
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: critical }
+            exp_annotations:
+              summary: "a will refuse payments unless the archive catches up"
+              runbook: docs/runbook.md#clockworkfeedunarchived
+
   - name: fires while a member lacks a part of the feed, but not for a moment's lack
     interval: 15s
     input_series:

@@ -235,6 +235,14 @@ groups:
           summary: "Changes are missing from the feed of {{ $labels.instance }}"
           runbook: docs/runbook.md#clockworkfeedhasgap
 
+      - alert: ClockworkFeedUnarchived
+        expr: clockwork_feed_unarchived_ratio > 0.25
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will refuse payments unless the archive catches up"
+          runbook: docs/runbook.md#clockworkfeedunarchived
+
       - alert: ClockworkFeedIsShort
         expr: clockwork_feed_is_short == 1
         for: 2m

@@ -125,6 +125,9 @@ keys! {
         /// Each node's disk for the feed of changes, besides disk_budget: allow 25 bytes for each change in a shard,
         /// for as long as a reader may be away. With 0 there is no feed.
         feed_bytes: Size = Size(0),
+        /// The name in the certificate of `clockwork archive`, such as "settlement", if the cluster has an archive. Nodes then keep
+        /// the feed until it has archived that, and refuse payments rather than drop any.
+        archiver: Option<String> = None,
         /// The folder with the certificates. Its files are read again whenever they change.
         certificates: PathBuf = "certificates".into(),
         /// The largest packet between nodes, such as 1500. By default each route's own.

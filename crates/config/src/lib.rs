@@ -62,6 +62,8 @@ pub struct Cluster {
     pub disk_budget: Option<u64>,
     /// Who keeps the configuration.
     pub arbiter: ArbiterConfig,
+    /// The name in the certificate of the archiver for which nodes keep the feed, if there is one.
+    pub archiver: Option<String>,
     /// Where the certificates are.
     pub certificates: Certificates,
     /// How many bytes of frames one key encrypts before it is replaced.

@@ -86,6 +86,7 @@ pub(crate) fn cluster(file: &File, path: &Path) -> Result<Cluster, Mistake> {
             file.longest_send_window_micros,
             0..=8_000,
         )?,
+        archiver: file.archiver.clone(),
         allow_faults: file.testing.allow_faults,
         fault_seed: file.testing.fault_seed,
     };
@@ -220,6 +221,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             Size(0) => 0,
             size => size_within("feed_bytes", size, MIB, TIB)?,
         },
+        feed_awaits_archiver: file.archiver.is_some(),
         enforce_retry_window: file.testing.enforce_retry_window,
     })
 }

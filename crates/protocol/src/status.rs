@@ -85,6 +85,8 @@ pub struct Status {
     pub feed_has_gap: bool,
     /// Whether it is a member that lacks changes which another replica has, or may have. Its shard is then short of a copy.
     pub feed_is_short: bool,
+    /// How much of the feed it keeps for the archiver. From 1 on it refuses all but reads.
+    pub feed_unarchived: f64,
     /// Whether it has what it takes to make changes again that its feed lacks. A restart does that, if nothing else has.
     pub can_remake_feed: bool,
     /// Whether it has lost its place, and keeps its folder because the members lack some of its feed.

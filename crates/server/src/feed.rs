@@ -14,8 +14,12 @@ use crate::inbox::{Inbox, Input, Responder};
 /// They are apart from the operators' connections, so that no number of readers locks an operator out.
 const MAX_CONNECTIONS: usize = 32;
 
-pub(crate) fn add_to(server: Server, inbox: Inbox) -> Server {
-    server.also(Terms::FEED, MAX_CONNECTIONS, move |_, (shard, call): (ShardId, Call)| {
+pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> Server {
+    server.also(Terms::FEED, MAX_CONNECTIONS, move |session, (shard, call): (ShardId, Call)| {
+        let is_confirmation = matches!(call, Call::Archived(_));
+        if is_confirmation && archiver.as_deref() != Some(session.peer().identity().name()) {
+            return Some(Reply::Archived(false));
+        }
         let found = inbox.ask(Terms::FEED.timeout, |responder| Input::Frontier(shard, call, responder))?;
         let Some((store, service)) = found else { return Some(Reply::NoReplica) };
         let Some(store) = store.get() else { return Some(Reply::NotServing) };
@@ -24,6 +28,9 @@ pub(crate) fn add_to(server: Server, inbox: Inbox) -> Server {
             FeedService::NotNow => None,
             FeedService::Displaced(frontier) => return Some(blocks_of_displaced(store, call, frontier)),
         };
+        if is_confirmation && frontier.is_some() {
+            return Some(Reply::Archived(true));
+        }
         if call == Call::Lineage && store.has_feed() {
             let lineage = inbox.ask(Terms::FEED.timeout, |responder| Input::Lineage(shard, responder))?;
             return Some(lineage.map_or(Reply::NotServing, Reply::Lineage));

@@ -132,6 +132,8 @@ pub enum Job {
     },
     /// Add committed entries to what was kept, or without any, fill what it can of the gap.
     Remake(Vec<Entry>),
+    /// Let the feed drop its entries up to this slot, which the archiver has confirmed. One runs at a time.
+    NoteArchived(Slot),
     /// Say which entries the feed has. It needs no recovered folder.
     ListFeed {
         /// Comes back with the result.
@@ -230,6 +232,11 @@ pub enum Done {
     KeptForRemake,
     /// Of `Remake`: what is left to do.
     Remade(Option<Remake>),
+    /// Of `NoteArchived`.
+    ArchivedNoted {
+        /// The size of the files that the feed must still keep.
+        unconfirmed_bytes: u64,
+    },
     /// Of `ListFeed`.
     FeedListed {
         /// As in the job.

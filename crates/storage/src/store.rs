@@ -78,7 +78,7 @@ impl<D: Disk> Store<D> {
         parts.clear_scratch(&folder)?;
         let has_feed = tuning.feed_bytes > 0 && !identity.is_witness;
         Ok(Self {
-            feed: has_feed.then(|| Feed::open(&folder, tuning.feed_bytes)).transpose()?,
+            feed: has_feed.then(|| Feed::open(&folder, &tuning)).transpose()?,
             folder,
             identity,
             terms: LedgerTerms { shard: identity.shard, settings, memory },
@@ -186,6 +186,9 @@ impl<D: Disk> Store<D> {
             Job::KeepForRemake { committed, through } => {
                 // What is damaged cannot be kept.
                 survive(self.keep_for_remake(committed, through)).map(|_| Done::KeptForRemake)?
+            }
+            Job::NoteArchived(slot) => {
+                Done::ArchivedNoted { unconfirmed_bytes: self.feed().note_archived(folder, slot)? }
             }
             Job::Remake(entries) => Done::Remade(self.feed().remake(folder, &self.terms, &entries)?),
             Job::ListFeed { reader, ended } => {

@@ -106,6 +106,8 @@ pub struct Tuning {
     pub scrub_bytes_per_s: u64,
     /// The space for the feed's files. With none, the node keeps no feed.
     pub feed_bytes: u64,
+    /// Whether the feed keeps what the archiver has not confirmed, and refuses payments rather than outgrow that space.
+    pub feed_awaits_archiver: bool,
     /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
 }
@@ -140,6 +142,7 @@ impl Default for Tuning {
             copy_streams: 4,
             scrub_bytes_per_s: 8 * MIB,
             feed_bytes: 0,
+            feed_awaits_archiver: false,
             enforce_retry_window: false,
         }
     }

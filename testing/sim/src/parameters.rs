@@ -351,6 +351,7 @@ fn tuning(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration) 
         copy_streams: rng.random_range(1..=4),
         scrub_bytes_per_s: part_bytes * rng.spread(30..=500),
         feed_bytes: 0,
+        feed_awaits_archiver: false,
         enforce_retry_window: false,
         ..Tuning::default()
     }

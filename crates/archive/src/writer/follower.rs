@@ -1,15 +1,15 @@
 //! Following the feed into an archive, through failovers and losses.
 //!
 //! The caller's thread reads the feed and divides it into batches. Each batch is staged on a thread of its own, and one
-//! more thread commits them in order. If those fall behind, the reading waits: nodes keep nothing for a reader.
+//! more thread commits them in order. If those fall behind, the reading waits.
 
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use client::feed::{FeedError, FeedPosition, FeedReader, Sources};
-use crossbeam_channel::bounded;
+use crossbeam_channel::{Receiver, bounded, unbounded};
 use place::Place;
-use types::{ClusterId, Origin};
+use types::{ClusterId, Origin, Slot};
 
 use super::batcher::Batch;
 use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
@@ -28,6 +28,8 @@ pub struct Options {
     pub until_now: bool,
     /// Go on if the feed no longer reaches back to where the archive ends.
     pub accept_gap: bool,
+    /// Tell the nodes how far the archive has got, as they keep the feed until then.
+    pub confirms: bool,
 }
 
 /// Follows the feed of `cluster` until `is_stopped`. Whatever has come by then is published.
@@ -112,7 +114,17 @@ impl Writer {
         let (followed, rewinds) = (reader.followed(), self.manifest.rewinds);
         let (queue, queued) = bounded::<JoinHandle<Result<Staged>>>(QUEUED_BATCHES);
         thread::scope(|scope| {
-            let committer = scope.spawn(|| queued.into_iter().try_for_each(|staged| self.add(join(staged)?)));
+            let (report, reported) = unbounded();
+            scope.spawn(move || confirm(sources, &reported));
+            let committer = scope.spawn(move || {
+                queued.into_iter().try_for_each(|staged| {
+                    self.add(join(staged)?)?;
+                    if options.confirms {
+                        _ = report.send(self.manifest.complete_slot);
+                    }
+                    Ok(())
+                })
+            });
             // It fails only if the committer has, and that tells why.
             let submit = move |mut batch: Batch| {
                 batch.lineages = Some(followed.through(batch.progress.slot));
@@ -130,6 +142,20 @@ impl Writer {
             drop(submit);
             committer.join().expect("the committer does not panic").and(read).and(submitted)
         })
+    }
+}
+
+/// Passes on each slot up to which the archive is `complete`, or only the latest of those that have come meanwhile.
+fn confirm(sources: &Sources, complete: &Receiver<Slot>) {
+    let mut is_failing = false;
+    while let Ok(slot) = complete.recv() {
+        let is_taken = sources.confirm_archived(complete.try_iter().last().unwrap_or(slot));
+        if !is_taken && !is_failing {
+            tracing::warn!(
+                "a shard is not told how far the archive has got; is this the `archiver` of the cluster file?"
+            );
+        }
+        is_failing = !is_taken;
     }
 }
 

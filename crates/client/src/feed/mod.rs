@@ -219,6 +219,17 @@ impl Sources {
         reaches.into_iter().flatten().collect()
     }
 
+    /// Lets every replica drop the changes up to `slot`. Returns whether some replica of each shard has taken that, which it does
+    /// only from the `archiver` of its cluster file, and passes on to the others.
+    pub fn confirm_archived(&self, slot: Slot) -> bool {
+        let open = |reply| if let Reply::Archived(is_taken) = reply { Ok(is_taken) } else { Err(UNFITTING) };
+        let Ok(taken) = self.of_each_shard(|shard| {
+            let replies = Replicas::new(self, shard).ask_each(Call::Archived(slot), open);
+            Ok::<_, Infallible>(replies.iter().any(|(_, reply)| matches!(reply, Ok(true))))
+        });
+        !taken.contains(&false)
+    }
+
     /// Exactly which entries of `shard` the feed of `node` has.
     pub fn ranges(&self, shard: ShardId, node: NodeId) -> Result<Ranges, Refusal> {
         let open = |reply| if let Reply::Ranges(ranges) = reply { Ok(ranges) } else { Err(UNFITTING) };

@@ -74,7 +74,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             .spawn(move || http::serve(listener, move |path| page(&archive, path)))?;
     }
     let &Args { until_now, accept_gap, .. } = args;
-    let options = Options { until_now, accept_gap };
+    let options = Options { until_now, accept_gap, confirms: cluster.archiver.is_some() };
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -341,6 +341,34 @@ fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
 }
 
 #[test]
+fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up() {
+    let harness =
+        Harness::started(&Layout::small(PAIR).set("feed_bytes", "1MiB").set("archiver", "settlement"));
+    let refuses = || harness.run("status").stdout.matches("so it refuses payments").count();
+    let fill = || {
+        eventually("both replicas to refuse", || {
+            harness.run(&format!("load {TERMS} --gateways 2 --rate 30000 --seconds 1 --settle-seconds 0"));
+            (refuses() == 2).then_some(())
+        });
+    };
+    let pay = || harness.run("credit --account 1 --amount 1");
+    fill();
+    assert!(pay().stdout.contains("unavailable"));
+    read(&harness, "--from start");
+
+    harness.run("certificate issue other --role settlement").exits(0);
+    let give_up = format!("feed --give-up-through {}", u64::MAX);
+    harness.run(&format!("{give_up} --identity certificates/holders/other.pem")).fails_with("`archiver`");
+    harness.run("archive --to out --until-now").exits(0);
+    eventually("the refusals to end", || (refuses() == 0).then_some(()));
+    harness.decide("credit --account 1 --amount 1").exits(0);
+
+    fill();
+    harness.run(&give_up).exits(0);
+    eventually("the refusals to end", || (refuses() == 0).then_some(()));
+}
+
+#[test]
 fn a_stalled_reader_holds_up_nothing_and_is_told_when_it_has_fallen_behind() {
     let harness = start(PAIR, "1MiB");
     let mut stalled = Follower::start(harness.path(), "--from start --format binary", Stdio::piped());

@@ -71,6 +71,11 @@ impl Gaps {
         self.has_gap
     }
 
+    /// How far any other replica knows the archiver to have got.
+    pub fn archived(&self) -> Slot {
+        self.theirs.values().map(|theirs| theirs.archived).max().unwrap_or_default()
+    }
+
     /// The replicas whose ranges it remembers.
     pub fn holders(&self) -> ReplicaSet {
         self.theirs.keys().copied().collect()

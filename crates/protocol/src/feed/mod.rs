@@ -7,6 +7,7 @@ mod fetch;
 mod gaps;
 mod handover;
 mod remake;
+mod retention;
 mod survey;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::gaps::Gaps;
 pub use self::gaps::Holders;
 pub use self::handover::{HANDOVER_READER, Handover};
 use self::remake::Remaking;
+use self::retention::Retention;
 pub use self::survey::Survey;
 use crate::context::{Context, Pace};
 
@@ -52,6 +54,7 @@ pub struct Feed {
     next_write: Moment,
     scrub: Scrub,
     pub gaps: Gaps,
+    pub retention: Retention,
     pub remaking: Option<Remaking>,
 }
 
@@ -64,6 +67,7 @@ impl Feed {
             next_write: cx.awake,
             scrub: Scrub { next: Some(Slot::NEVER), is_first_round: true, pace: Pace::default() },
             gaps: Gaps::new(),
+            retention: Retention::default(),
             remaking: remake.map(|left| Remaking::new(cx, left)),
         })
     }

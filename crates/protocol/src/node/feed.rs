@@ -1,13 +1,14 @@
 //! The feed between replicas: whom this node asks for what it lacks, what it gives the others, and when it may let go.
 
 use storage::Job;
-use types::ReplicaId;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
+use types::{ReplicaId, Requests};
 
 use super::{Node, ShardState};
 use crate::feed::{Feed, HANDOVER_READER, Holders};
 use crate::ordering::replica::Replica;
+use crate::ordering::sequencer::Batch;
 use crate::transport::datagram::{Report, Standing};
 use crate::{Action, CallId, TransferReply, TransferRequest, Unhealthy};
 
@@ -30,6 +31,12 @@ impl Node {
             self.want_entry(needed);
             is_awaited = self.feed().is_some_and(|feed| feed.gaps.is_awaited(after));
         }
+        if let Call::Archived(slot) = call
+            && let Some(Replica { feed: Some(feed), ledger, .. }) = self.shard_state.replica_mut()
+        {
+            // Nobody can have archived what is yet to be decided.
+            feed.retention.confirm(slot.min(ledger.applied().slot));
+        }
         match self.frontier() {
             _ if self.is_displaced() => FeedService::Displaced(self.last_frontier()),
             Some(frontier) if !is_awaited => FeedService::Member(frontier),
@@ -43,6 +50,16 @@ impl Node {
 
     pub(super) fn feed(&self) -> Option<&Feed> {
         self.shard_state.replica()?.feed.as_ref()
+    }
+
+    /// How much of the feed the archiver has yet to confirm, as a share of what stops payments.
+    pub(super) fn unarchived_share(&self) -> f64 {
+        self.feed().map_or(0.0, |feed| feed.retention.fullness())
+    }
+
+    /// Reads add no change, and the archiver needs them to catch up.
+    pub(super) fn has_space_in_feed_for(&self, batch: &Batch) -> bool {
+        self.unarchived_share() < 1.0 || Requests::new(&batch.commands).all(|request| request.kind.is_read())
     }
 
     /// Whether it is a member that has yet to fetch a part of the feed.
@@ -59,6 +76,8 @@ impl Node {
             feed.write(&mut self.cx, ledger);
             feed.scrub(&mut self.cx);
             feed.gaps.advance(&mut self.cx, holders);
+            feed.retention.confirm(feed.gaps.archived());
+            feed.retention.advance(&mut self.cx);
         }
         self.remake_feed();
         self.hand_over_feed();

@@ -242,6 +242,7 @@ impl Node {
                 .map_or(self.report.throttle, |it| it.throttle().for_joiners),
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
+            feed_unarchived: self.unarchived_share(),
             feed_is_short: self.is_short_of_feed(),
             can_remake_feed: self.feed().and_then(|it| it.remaking.as_ref()).is_some_and(|it| it.can_fill()),
             keeps_feed_for_members: self.is_displaced() && self.handover.is_needed(),

@@ -64,7 +64,8 @@ impl Node {
 
     /// `now` must have been read after the batch arrived (Rule 14).
     fn accept(&mut self, now: Now, origin: Origin, batch: Batch) {
-        let Some(configuration) = self.configuration.as_ref().filter(|_| self.takes_requests) else {
+        let is_taken = self.takes_requests && self.has_space_in_feed_for(&batch);
+        let Some(configuration) = self.configuration.as_ref().filter(|_| is_taken) else {
             return self.sequencer.refuse(origin, &batch, Outcome::UNAVAILABLE);
         };
         // A router keeps itself within the limit, but may have given up on attempts that still wait here.

@@ -151,6 +151,9 @@ impl Replica {
             (Done::FeedAppended, Some(feed)) => feed.handle_appended(),
             (Done::FeedRepaired(repair), Some(feed)) => feed.gaps.handle_repaired(cx, repair),
             (Done::Remade(left), Some(feed)) => feed.handle_remade(left),
+            (Done::ArchivedNoted { unconfirmed_bytes }, Some(feed)) => {
+                feed.retention.handle_noted(cx, unconfirmed_bytes)
+            }
             (Done::FeedScrubbed(scrubbed), Some(feed)) => feed.handle_scrubbed(cx, scrubbed),
             (Done::Synced(synced), _) => self.log.handle_synced(cx, synced),
             (other, _) => self.checkpoints.handle_disk(cx, &mut self.ledger, other),

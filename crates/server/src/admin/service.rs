@@ -38,7 +38,11 @@ pub(crate) fn serve(
 ) -> Result<(), NodeError> {
     let me = credentials.identity().clone();
     let server = Server::new(listener, TERMS, credentials, MAX_CONNECTIONS).map_err(NodeError::Resources)?;
-    let server = if disk_faults.is_some() { feed::add_to(server, inbox.clone()) } else { server };
+    let server = if disk_faults.is_some() {
+        feed::add_to(server, cluster.archiver.clone(), inbox.clone())
+    } else {
+        server
+    };
     let admin_service =
         AdminService { cluster: cluster.clone(), me, disk_faults, inbox, leaving_since: Mutex::default() };
     threads::spawn("admin-accept", Priority::Normal, move || {

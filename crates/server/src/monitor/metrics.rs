@@ -359,6 +359,8 @@ impl Subject<'_> {
         page.counter("corruption_found", "Files in which corruption was found", counters.corruption_found);
         let has_gap = u8::from(status.feed_has_gap);
         page.gauge("feed_has_gap", "1 if changes are missing from the middle of this node's feed", has_gap);
+        let help = "How much of the feed the archiver has yet to confirm. At 1 this node refuses payments";
+        page.gauge("feed_unarchived_ratio", help, status.feed_unarchived);
         let is_short = u8::from(status.feed_is_short);
         page.gauge("feed_is_short", "1 if this member lacks changes that another replica has", is_short);
         if let Some(checkpoint) = status.checkpoint {

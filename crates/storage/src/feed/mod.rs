@@ -12,6 +12,7 @@ mod history;
 mod reading;
 mod remake;
 mod repair;
+mod retention;
 mod segment;
 mod segment_set;
 
@@ -20,7 +21,7 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use ledger::Trail;
 use types::feed::Block;
-use types::{Ended, Epoch, Slot};
+use types::{Ended, Epoch, Slot, Tuning};
 
 pub use self::remake::Remake;
 pub use self::repair::FeedRepair;
@@ -50,6 +51,7 @@ struct Tip<F> {
 
 pub(crate) struct Feed<D: Disk> {
     budget: u64,
+    awaits_archiver: bool,
     /// The only lock that readers take. Nobody holds it while reading or writing a file's contents.
     segment_set: Mutex<SegmentSet>,
     /// Taken before that by whoever needs both.
@@ -60,10 +62,12 @@ pub(crate) struct Feed<D: Disk> {
 }
 
 impl<D: Disk> Feed<D> {
-    /// Finds the segments in `folder`, which may take `budget` bytes.
-    pub fn open(folder: &Folder<D>, budget: u64) -> Result<Self, StoreError> {
+    /// Finds the segments in `folder`.
+    pub fn open(folder: &Folder<D>, tuning: &Tuning) -> Result<Self, StoreError> {
         let (mut segment_set, mut tip) = (SegmentSet::default(), None);
-        for named in folder.list(FEED)?.iter().filter_map(|name| Segment::named(name)) {
+        let names = folder.list(FEED)?;
+        segment_set.archived = retention::archived_in(&names);
+        for named in names.iter().filter_map(|name| Segment::named(name)) {
             match survive(Self::examine(folder, named))? {
                 Ok(found) => {
                     segment_set.insert(found.segment);
@@ -73,7 +77,8 @@ impl<D: Disk> Feed<D> {
             }
         }
         Ok(Self {
-            budget,
+            budget: tuning.feed_bytes,
+            awaits_archiver: tuning.feed_awaits_archiver,
             segment_set: Mutex::new(segment_set),
             tip: Mutex::new(tip),
             mending: Mutex::default(),
@@ -237,8 +242,9 @@ impl<D: Disk> Feed<D> {
         loop {
             let mut segment_set = self.segment_set();
             let is_over = segment_set.bytes() + bytes > self.budget;
-            let Some(oldest) = segment_set.oldest().filter(|oldest| is_over && Some(oldest.name()) != tip)
-            else {
+            let last = self.last_to_drop(segment_set.archived);
+            let may_go = |it: &Segment| Some(it.name()) != tip && (it.through <= last || it.is_empty());
+            let Some(oldest) = segment_set.oldest().filter(|oldest| is_over && may_go(oldest)) else {
                 return Ok(());
             };
             segment_set.remove(&oldest);

@@ -86,7 +86,9 @@ impl<D: Disk> Feed<D> {
         let is_full = segment_set.bytes() + self.segment_bytes() > self.budget;
         let oldest = segment_set.oldest().filter(|_| is_full).map_or(Slot(0), |oldest| oldest.after);
         let (runs, is_damaged) = (segment_set.runs(), !segment_set.damage.is_empty());
-        Ranges { runs, dropped_through: oldest.max(segment_set.removed_through), is_damaged }
+        let archived = segment_set.archived;
+        let dropped_through = oldest.max(segment_set.removed_through).min(self.last_to_drop(archived));
+        Ranges { runs, dropped_through, archived, is_damaged }
     }
 
     /// The last entry of the newest segment that ends before `slot`.

@@ -25,6 +25,8 @@ pub(super) struct SegmentSet {
     pub removed_through: Slot,
     /// The blocks up to this slot are known to be the ledger's. Later ones may be of a history that was given up.
     pub vouched: Slot,
+    /// The archiver has confirmed the entries up to this slot.
+    pub archived: Slot,
 }
 
 impl SegmentSet {

@@ -62,6 +62,8 @@ pub enum Call {
     Scrub(Slot),
     /// Which history does your log have?
     Lineage,
+    /// The archive has every change up to this slot, or an operator gives them up. Only the cluster's archiver may say so.
+    Archived(Slot),
     /// Exactly which entries do you have?
     Ranges,
     /// Send the next piece of a block that is too long for one page.
@@ -101,6 +103,8 @@ pub enum Reply {
     NoReplica,
     /// To [`Call::Lineage`].
     Lineage(Box<Lineage>),
+    /// To [`Call::Archived`]: whether the caller is the cluster's archiver.
+    Archived(bool),
     /// To [`Call::Ranges`].
     Ranges(Ranges),
 }

@@ -20,6 +20,8 @@ pub struct Ranges {
     pub runs: Vec<Run>,
     /// `feed_bytes` leaves it no space for the entries up to this slot.
     pub dropped_through: Slot,
+    /// The archiver has confirmed the entries up to this slot.
+    pub archived: Slot,
     /// Whether some of those files are known to be damaged, so that it may have less.
     pub is_damaged: bool,
 }
@@ -68,7 +70,7 @@ mod tests {
 
     fn ranges(dropped_through: u64, runs: &[(u64, u64)]) -> Ranges {
         let runs = runs.iter().map(|&(after, through)| Run { after: Slot(after), through: Slot(through) });
-        Ranges { runs: runs.collect(), dropped_through: Slot(dropped_through), is_damaged: false }
+        Ranges { runs: runs.collect(), dropped_through: Slot(dropped_through), ..Ranges::default() }
     }
 
     #[test]

@@ -8,20 +8,21 @@ use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use client::feed::{Change, FeedPosition, FeedReader, Sources};
 use tls::Role;
 use types::Slot;
 
 use crate::cluster_file::ClusterFile;
 use crate::feed_survey::FeedSurvey;
+use crate::output::say;
 use crate::stop::Stop;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("task").required(true).args(["from", "after", "reach"]))]
+#[command(group = clap::ArgGroup::new("task").required(true).args(["from", "after", "reach", "give_up_through"]))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
@@ -44,6 +45,9 @@ pub struct Args {
     /// Only show how far back each node's feed reaches, after each has read all of it in search of damage
     #[arg(long)]
     reach: bool,
+    /// Only let the nodes drop the changes up to this slot, although the archive lacks them. It takes the archiver's certificate
+    #[arg(long, value_name = "SLOT")]
+    give_up_through: Option<u64>,
     /// With --reach, answer at once, from the damage that the nodes already know of
     #[arg(long, requires = "reach")]
     no_scrub: bool,
@@ -86,6 +90,14 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
     let sources = Sources::follow(credentials, cluster.follow_feed())?
         .with_patience(Duration::from_secs(args.patience_seconds));
+    if let Some(slot) = args.give_up_through {
+        ensure!(
+            sources.confirm_archived(Slot(slot)),
+            "not every shard took that; each must serve, and --identity must be that of the `archiver` in the cluster file"
+        );
+        say!("The nodes may drop the changes up to slot {slot}.");
+        return Ok(ExitCode::SUCCESS);
+    }
     if args.reach {
         let survey = FeedSurvey::take(&cluster, &sources, |_, _| !args.no_scrub);
         return Ok(reach::show(&cluster, &survey, args.json));

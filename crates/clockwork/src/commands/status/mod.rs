@@ -439,6 +439,10 @@ impl<'a> Overview<'a> {
             status.feed_is_short.then(|| "it has yet to fetch the older feed, so its shard is short of a copy; erase no disk".into()),
             status.feed_has_gap.then(|| "its feed has a gap; see ClockworkFeedHasGap in docs/runbook.md".into()),
             status.can_remake_feed.then(|| "it can make a part of its feed again; if this lasts, restart it".into()),
+            (status.feed_unarchived > 0.25).then(|| {
+                let when = if status.feed_unarchived < 1.0 { "will come to refuse" } else { "refuses" };
+                format!("the archive is behind, so it {when} payments; see ClockworkFeedUnarchived in docs/runbook.md")
+            }),
             status.keeps_feed_for_members.then(|| "it has lost its place, and keeps its disk until the members have its feed".into()),
             (replicas != self.cluster.grid.replicas)
                 .then(|| format!("it knows of {replicas} replicas; give every host the same cluster file")),
