@@ -279,6 +279,8 @@ pub enum Bug {
     CopierSkipsFeed,
     /// A retired replica asks for ever for a part of the feed that its source lacks.
     CopierWaitsForLostFeed,
+    /// A recruit is admitted before it has the part of the feed that only the witnesses' stretches could make again.
+    RecruitFreesWitnessBeforeFeed,
     /// A retired replica gives up its old state, although its source's feed has a gap that only this could fill.
     CopierKeepsNoOldState,
     /// A witness that is no longer listed gives up entries from which a replica could fill a gap in the feed.

@@ -351,9 +351,8 @@ fn nodes_keep_the_feed_for_the_archiver_and_refuse_payments_until_it_catches_up(
             (refuses() == 2).then_some(())
         });
     };
-    let pay = || harness.run("credit --account 1 --amount 1");
     fill();
-    assert!(pay().stdout.contains("unavailable"));
+    harness.run("credit --account 1 --amount 1 --deadline-ms 20000").exits(4);
     read(&harness, "--from start");
 
     harness.run("certificate issue other --role settlement").exits(0);

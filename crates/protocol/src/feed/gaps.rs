@@ -20,10 +20,12 @@ use crate::{CallId, Event, TransferReply, TransferRequest};
 #[derive(Clone, Copy)]
 pub struct Holders {
     pub epoch: Epoch,
-    /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch.
+    /// The replicas that it may ask. It asks nobody unless it is a member of an open epoch, or joins one that has a floor.
     pub heard: Option<ReplicaSet>,
     /// Those that have no folder any more, or no place in the cluster file.
     pub gone: ReplicaSet,
+    /// Whether its shard waits for it, so that it fetches as fast as it would copy a checkpoint.
+    pub is_hurried: bool,
 }
 
 enum Step {
@@ -49,6 +51,9 @@ pub struct Gaps {
     asked_for: Slot,
     /// Whether every replica that it heard answered the last survey, if there has been one.
     is_informed: Option<bool>,
+    /// Whether a round has asked for all that its sources had.
+    has_had_round: bool,
+    is_hurried: bool,
     has_gap: bool,
 }
 
@@ -62,6 +67,8 @@ impl Gaps {
             sources: ReplicaSet::EMPTY,
             asked_for: Slot::NEVER,
             is_informed: None,
+            has_had_round: false,
+            is_hurried: false,
             has_gap: false,
         }
     }
@@ -88,6 +95,12 @@ impl Gaps {
             || self.theirs.values().any(|theirs| self.own.lacking_of(theirs).next().is_some())
     }
 
+    /// Whether it has the entries after `slot`, or has asked every replica that had them.
+    pub fn has_fetched_after(&self, slot: Slot) -> bool {
+        let lacks_none = !self.own.runs.is_empty() && self.own.gaps().all(|gap| gap.through <= slot);
+        lacks_none || self.has_had_round || self.asked_for <= slot
+    }
+
     /// Whether a reader should wait for what follows the slot `after`, or ask elsewhere, as the older feed is on its way.
     /// It is then not told that the changes are gone, nor given old blocks that have yet to be joined to the ledger's.
     pub fn is_awaited(&self, after: Slot) -> bool {
@@ -97,7 +110,8 @@ impl Gaps {
     }
 
     /// Once a slot.
-    pub fn advance(&mut self, cx: &mut Context, Holders { epoch, heard, gone }: Holders) {
+    pub fn advance(&mut self, cx: &mut Context, Holders { epoch, heard, gone, is_hurried }: Holders) {
+        self.is_hurried = is_hurried;
         self.theirs.retain(|&peer, _| !gone.contains(peer));
         let is_new_member = self.is_informed.is_none() && heard.is_some();
         match (&mut self.step, heard) {
@@ -129,7 +143,10 @@ impl Gaps {
                 self.step = Step::Fetching(Fetch::new(cx, source, TransferRequest::Feed(end)));
             }
             Some(_) => {}
-            None => self.rest(cx),
+            None => {
+                self.has_had_round = true;
+                self.rest(cx);
+            }
         }
     }
 
@@ -138,7 +155,12 @@ impl Gaps {
             Step::Surveying(survey) => survey.handle_reply(call, reply),
             Step::Fetching(fetch) => match fetch.handle_reply(cx, call, reply) {
                 Some(Fetched::Blocks(blocks)) => {
-                    self.pace.spend(cx.awake, blocks.len() as u64, repair_bytes_per_s(cx));
+                    let rate = if self.is_hurried {
+                        cx.config.tuning.copy_bytes_per_s
+                    } else {
+                        repair_bytes_per_s(cx)
+                    };
+                    self.pace.spend(cx.awake, blocks.len() as u64, rate);
                     self.step = Step::Storing;
                     cx.run(Job::RepairFeed { gap: self.asked_for, blocks });
                 }

@@ -3,7 +3,7 @@
 use storage::Job;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
-use types::{ReplicaId, Requests};
+use types::{Configuration, ReplicaId, Requests};
 
 use super::{Node, ShardState};
 use crate::feed::{Feed, HANDOVER_READER, Holders};
@@ -62,6 +62,14 @@ impl Node {
         self.unarchived_share() < 1.0 || Requests::new(&batch.commands).all(|request| request.kind.is_read())
     }
 
+    /// Whether a joiner has yet to fetch the feed that follows a retired replica's. Its admission would free the witnesses, whose
+    /// stretches are the only other source of that. The older feed can wait, as the retired replica keeps it.
+    pub(super) fn lacks_feed_after_floor(&self) -> bool {
+        let floor = self.configuration.as_ref().and_then(Configuration::floor);
+        self.feed().zip(floor).is_some_and(|(feed, floor)| !feed.gaps.has_fetched_after(floor.slot))
+            && !Bug::RecruitFreesWitnessBeforeFeed.is_planted()
+    }
+
     /// Whether it is a member that has yet to fetch a part of the feed.
     pub(super) fn is_short_of_feed(&self) -> bool {
         self.is_member() && self.feed().is_some_and(|feed| feed.gaps.is_short())
@@ -117,8 +125,9 @@ impl Node {
         let is_gone =
             |it: ReplicaId| !known.contains(it) || alive.contains(it.as_witness()) && !alive.contains(it);
         let asked = self.feed().map(|feed| feed.gaps.holders()).unwrap_or_default();
-        let heard = (self.report.standing == Standing::Open).then_some(heard);
-        Holders { epoch: self.epoch(), heard, gone: asked.filter(is_gone) }
+        let is_hurried = !self.is_member() && !self.has_lost_place() && self.lacks_feed_after_floor();
+        let heard = (self.report.standing == Standing::Open || is_hurried).then_some(heard);
+        Holders { epoch: self.epoch(), heard, gone: asked.filter(is_gone), is_hurried }
     }
 
     fn hand_over_feed(&mut self) {

@@ -64,10 +64,13 @@ impl Node {
 
     /// `now` must have been read after the batch arrived (Rule 14).
     fn accept(&mut self, now: Now, origin: Origin, batch: Batch) {
-        let is_taken = self.takes_requests && self.has_space_in_feed_for(&batch);
-        let Some(configuration) = self.configuration.as_ref().filter(|_| is_taken) else {
+        let Some(configuration) = self.configuration.as_ref().filter(|_| self.takes_requests) else {
             return self.sequencer.refuse(origin, &batch, Outcome::UNAVAILABLE);
         };
+        // A router would send it again and again if it were `unavailable`, as this replica says that it serves.
+        if !self.has_space_in_feed_for(&batch) {
+            return self.sequencer.refuse(origin, &batch, Outcome::OVERLOADED);
+        }
         // A router keeps itself within the limit, but may have given up on attempts that still wait here.
         let limit = 2 * sequencer_limit(&self.cx.config.settings, &self.cx.config.tuning);
         self.sequencer.accept(
