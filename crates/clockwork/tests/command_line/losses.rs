@@ -36,6 +36,24 @@ fn a_loss_names_the_silent_witness_and_its_log_is_kept() {
 }
 
 #[test]
+fn a_replica_that_was_given_up_keeps_even_its_last_answer() {
+    let mut harness = Harness::serving();
+    harness.wait_until_in_service(PAIR.nodes()).unwrap();
+    harness.wait_until_replicas_agree().unwrap();
+    harness.kill("r1s0");
+    let id = new_id();
+    harness.decide(&format!("authorize --account 1 --amount 7 --id {id}")).exits(0);
+    harness.kill("r0s0");
+    harness.start("r1s0").unwrap();
+    let accept = || Some(harness.run("recover accept-loss --lose-acknowledged-answers").code? == 0);
+    eventually("the consent", || accept().filter(|&is_given| is_given));
+
+    harness.start("r0s0").unwrap();
+    eventually("r0s0 to stop", || harness.exit_status("r0s0"));
+    harness.run("inspect r0s0 --commands").says(&format!(" authorize 1 {id} 7\n"));
+}
+
+#[test]
 fn inspect_finds_a_replica_that_has_anothers_place() {
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 1_000);
     let mut harness = Harness::started(&layout);

@@ -39,7 +39,7 @@ impl Node {
         };
         let (log, waiting) = (&replica.log, &mut self.holdups.waiting);
         let committed = log.committed().slot;
-        let is_waiting = log.end().slot > committed || log.is_out_of_space();
+        let is_waiting = log.end().slot > committed || log.is_out_of_space() || !self.sequencer.is_idle();
         let since = waiting.filter(|&(slot, _)| slot == committed).map_or(self.cx.awake, |(_, since)| since);
         *waiting = is_waiting.then_some((committed, since));
         let is_stuck = is_waiting && self.cx.since(since) > self.cx.timing.hung * 2;

@@ -1,10 +1,11 @@
 //! A node's copy of its shard, for the code that treats replicas and witnesses alike.
 
-use types::{Configuration, Epoch, Slot};
+use types::{Configuration, Epoch, Loss, Slot};
 
 use crate::Fatal;
 use crate::context::Context;
 use crate::feed::Feed;
+use crate::membership::trim::Mark;
 use crate::ordering::replica::Replica;
 use crate::ordering::shard_log::ShardLog;
 use crate::ordering::witness::Witness;
@@ -62,9 +63,21 @@ impl LocalCopy {
 
     /// Rule 9.
     pub fn trim(&mut self, cx: &mut Context, configuration: &Configuration) -> Result<(), Fatal> {
+        if self.may_have_answers_given_up(configuration) {
+            return Err(Fatal::Forked { slot: self.log().end().slot });
+        }
         match self {
             Self::Replica(replica) => replica.trim(cx, configuration),
             Self::Witness(witness) => witness.trim(cx, configuration),
         }
+    }
+
+    /// The last answers before an accepted loss may not be known here to be committed, but they are not to be trimmed away.
+    /// A replica would stop for that, so it does not if another member of that epoch, which has them too, was heard.
+    fn may_have_answers_given_up(&self, configuration: &Configuration) -> bool {
+        let last = self.log().tail().back().map_or(self.log().settled(), Mark::of);
+        let mut passed =
+            configuration.ended.iter().filter(|it| it.epoch >= last.epoch && it.cut.slot < last.point.slot);
+        passed.any(|it| it.loss.is_some_and(|loss| loss == Loss::MembersMayRun || self.witness().is_some()))
     }
 }

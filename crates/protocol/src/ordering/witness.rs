@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use storage::{Checkpoint, Done, Job, LogPosition, Stretch};
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Point};
+use types::{Configuration, Epoch, Point};
 
 use crate::context::Context;
 use crate::membership::keep;
@@ -101,13 +101,6 @@ impl Witness {
     }
 
     pub fn trim(&mut self, cx: &mut Context, configuration: &Configuration) -> Result<(), Fatal> {
-        // The last answers before an accepted loss may not be known here to be committed, but they are not to be cut off.
-        let last = self.log.tail().back().map_or(self.log.settled(), Mark::of);
-        let is_given_up =
-            |it: &Ended| it.loss.is_some() && it.epoch >= last.epoch && it.cut.slot < last.point.slot;
-        if configuration.ended.iter().any(is_given_up) {
-            return Err(Fatal::Forked { slot: last.point.slot });
-        }
         let entries = self.log.trim(cx, configuration)?;
         if entries > 0 {
             cx.tell(Event::Trimmed { keep: self.log.end().slot, entries, undone: 0 });

@@ -19,6 +19,8 @@ const STATES: [State; 6] =
 /// All that the metrics are made from.
 pub(super) struct Subject<'a> {
     pub(super) cluster: &'a Cluster,
+    /// As the cluster file has them now, since the first may have been added while this process ran.
+    pub(super) spares: u16,
     pub(super) me: NodeId,
     pub(super) report: &'a ProcessReport,
     pub(super) disk_fault: DiskFault,
@@ -112,7 +114,7 @@ impl Subject<'_> {
     fn copies(&self, status: &Status, page: &mut Exposition) {
         let (grid, lineup, shard) = (self.cluster.grid, Lineup::known_to(status), status.shard.0.to_string());
         page.gauge("min_copies", "On how many machines every answer is synced", lineup.min_copies);
-        page.gauge("spares", "How many spares the cluster should have", grid.spares);
+        page.gauge("spares", "How many spares the cluster should have", self.spares);
         let lost = (lineup.lost()
             | (status.overdue - lineup.recruits).filter(|_| lineup.recruits.is_empty()))
         .filter(|_| !lineup.is_whole);

@@ -82,6 +82,7 @@ impl Monitor {
     fn metrics(&self, report: &ProcessReport) -> Response {
         let subject = Subject {
             cluster: &self.cluster,
+            spares: self.directory.grid().spares,
             me: self.me,
             report,
             disk_fault: self.disk_faults.as_ref().map_or(DiskFault::None, DiskFaults::get),

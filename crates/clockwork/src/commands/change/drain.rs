@@ -100,7 +100,7 @@ pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<N
         members = members | lineup.members & nodes;
         let least = usize::from(configuration.settings.min_copies);
         let (replicas, without) = (lineup.replicas() - nodes, names(cluster, nodes));
-        let mut asked = replicas.iter().filter(|_| cluster.grid.spares > 0);
+        let mut asked = (replicas & cluster.grid.with_disks()).iter().filter(|_| cluster.grid.spares > 0);
         let standbys =
             asked.find_map(|replica| admin::status(cluster, replica).ok()).map(|it| it.status.standbys);
         let (copies, shard) =

@@ -327,7 +327,12 @@ fn with_replicas(file: &ClusterFile, cluster: &Cluster, replicas: u8) -> anyhow:
 pub fn write(draft: &Draft, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Result<Cluster> {
     let cluster = draft.write(&file.path)?;
     output_mode.say(format!("Wrote {}.", file.path.display()));
-    Placement::of(&cluster).warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    let placement = Placement::of(&cluster);
+    placement.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+    // A change may take several steps, so a layout that `init` would refuse gets only a warning here.
+    for weakness in placement.weaknesses().into_iter().filter(|_| !cluster.allow_faults) {
+        eprintln!("warning: {}", weakness.advice());
+    }
     Ok(cluster)
 }
 

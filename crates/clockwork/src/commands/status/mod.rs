@@ -362,7 +362,8 @@ impl<'a> Overview<'a> {
                     .into(),
             ),
             Ok(_) => notes.push(
-                "arbiter: for a new cluster run `clockwork init --configuration`; one that has run before catches it up \
+                "arbiter: for a new cluster run `clockwork init --configuration`, and for one that was just restored \
+                 `clockwork restore --configuration`; one that has run before catches it up \
                  once its nodes and spares are there, or else run `clockwork recover rebuild-configuration`"
                     .into(),
             ),
