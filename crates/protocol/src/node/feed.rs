@@ -68,6 +68,7 @@ impl Node {
         let floor = self.configuration.as_ref().and_then(Configuration::floor);
         self.feed().zip(floor).is_some_and(|(feed, floor)| !feed.gaps.has_fetched_after(floor.slot))
             && !Bug::RecruitFreesWitnessBeforeFeed.is_planted()
+            && !Bug::CopierSkipsFeed.is_planted()
     }
 
     /// Whether it is a member that has yet to fetch a part of the feed.
