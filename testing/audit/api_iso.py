@@ -106,8 +106,10 @@ def read_answer(attempt, fields):
         payload = (amounts["01"] - amounts["02"]).to_bytes(8, "little")
     elif outcome == OK and kind not in (AUTHORIZE, CREDIT):
         payload = int(fields[4]).to_bytes(8, "little")
+    # A blocked card is told no balance, although this decline comes before `card_blocked`.
+    balance = amounts.get("02", None if outcome == ALREADY_REVERSED else 0)
     return attempt._replace(answered=now(), outcome=outcome, position=(int(position[:20]), int(position[20:])),
-                            balance=amounts.get("02", 0), payload=payload, wording=(code, 63 in fields))
+                            balance=balance, payload=payload, wording=(code, 63 in fields))
 
 
 class IsoApi:

@@ -32,7 +32,7 @@ class Debtor:
             yield self
             return
         outcomes, payload = self.apply(attempt.request)
-        if attempt.outcome in outcomes and attempt.balance == max(self.funds, LIMIT) and payload in (None, attempt.payload):
+        if attempt.outcome in outcomes and attempt.balance in (None, max(self.funds, LIMIT)) and payload in (None, attempt.payload):
             yield self
 
     def remember(self, attempt):

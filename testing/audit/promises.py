@@ -42,7 +42,8 @@ def retries_get_the_first_answer(record):
         first = firsts.setdefault(identity(attempt), attempt)
         if attempt.tells_amount() and amounts.setdefault(identity(attempt), attempt.moved()) != attempt.moved():
             yield f"{attempt} moved another amount than {first}"
-        if first.answer() != attempt.answer() or first.request.kind != attempt.request.kind:
+        length = 2 if None in (first.balance, attempt.balance) else 3
+        if first.answer()[:length] != attempt.answer()[:length] or first.request.kind != attempt.request.kind:
             yield f"{attempt} differs from {first}"
         elif attempt.request.kind != REVERSE and first.request != attempt.request:
             yield f"{attempt} was taken for a retry of {first}"
@@ -154,7 +155,7 @@ def one_order_explains_every_answer(record):
 
 
 def no_balance_is_below_its_limit(record):
-    return (f"{attempt}" for attempt in decided(record) if attempt.balance < LIMIT)
+    return (f"{attempt}" for attempt in decided(record) if attempt.balance is not None and attempt.balance < LIMIT)
 
 
 def is_invalid(attempt):

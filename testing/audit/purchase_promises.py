@@ -31,7 +31,7 @@ def lookups_give_the_first_answer(record):
     first = firsts(record)
     for name, found in record.lookups.items():
         # ISO 8583 tells no balance to a blocked card.
-        length = 2 if found[0] == CARD_BLOCKED else 3
+        length = 2 if found[0] == CARD_BLOCKED or first[name].balance is None else 3
         if found[:length] != first[name].answer()[:length]:
             yield f"the archive has {found} for {first[name]}"
 
@@ -42,6 +42,10 @@ def blocked_cards_pay_nothing(record):
     for attempt in purchases(record):
         if not attempt.is_refused():
             sent[attempt.request.name()] = min(attempt.sent, sent.get(attempt.request.name(), attempt.sent))
+    for attempt in record.attempts:
+        block = blocks.get(record.cards.get(attempt.request.name()))
+        if attempt.balance is None and not (block and block.sent < attempt.answered):
+            yield f"{attempt} gave no balance, although it showed no blocked card"
     for name, attempt in firsts(record).items():
         block = blocks.get(record.cards.get(name))
         if attempt.outcome == CARD_BLOCKED and not (block and block.sent < attempt.answered):

@@ -65,6 +65,7 @@ class Shoppers:
         self.record, self.seed, self.random, names = record, seed, Random(f"{seed} {number}"), {}
         self.own, self.common = Till(names, f"OWN {number}"), Till(names, "COMMON")
         self.recent, self.decided, self.in_doubt = deque(maxlen=30), [], {}
+        self.placed, self.early = set(), set()
         record.apis = APIS
         rust = RustApi(record, self.note)
         await rust.open(cluster, number, ballast)
@@ -89,11 +90,17 @@ class Shoppers:
             self.in_doubt.pop(request, None)
         if attempt.is_decided():
             self.decided.append(request)
+            if request.kind in (PLACE_HOLD, PLACE_HOLD_UP_TO) and attempt.outcome == OK:
+                self.placed.add(request.id)
         elif not attempt.is_refused():
             self.in_doubt[request] = None
 
     def send(self, request):
-        weights = [weight * api.carries(request) for api, weight in zip(self.apis, self.weights)]
+        # In ISO 8583 a partial reversal that finds no hold waits for it, so only after the hold is it a plain `reduce_hold`.
+        if request.kind == REDUCE_HOLD and request.hold() not in self.placed:
+            self.early.add(request)
+        carries = [api.carries(request) and not (request in self.early and isinstance(api, IsoApi)) for api in self.apis]
+        weights = [weight * does for does, weight in zip(carries, self.weights)]
         self.random.choices(self.apis, weights)[0].send(request)
 
     async def send_for_ever(self):

@@ -14,6 +14,16 @@ use super::action::{Action, Part};
 use super::{Ending, Task};
 use crate::order::{HOLD_MILLIS, Order};
 
+/// A payment with a blocked card has one of these only as a repeat, which gets the response that its original had.
+const GIVEN_ONLY_BEFORE_A_BLOCK: [Outcome; 6] = [
+    Outcome::OK,
+    Outcome::FROZEN,
+    Outcome::IN_ARREARS,
+    Outcome::OVER_PAYMENT_CAP,
+    Outcome::OVER_DAILY_CAP,
+    Outcome::INSUFFICIENT_FUNDS,
+];
+
 impl Task {
     /// Its request, if that is usually all and the card's number is the account's.
     pub(super) fn only_order(&self) -> Option<Order> {
@@ -43,8 +53,7 @@ impl Task {
             reply => reply,
         };
         let Reply::Decided(Decision { outcome, .. }) = reply else { return reply.into() };
-        // An approval is from before the block, and its repeat gets the same response.
-        if card.is_blocked && !(action.is_new_payment() && outcome == Outcome::OK) {
+        if card.is_blocked && !(action.is_new_payment() && GIVEN_ONLY_BEFORE_A_BLOCK.contains(&outcome)) {
             return Ending { hides_balance: true, ..reply.into() };
         } else if action.names_an_amount() && outcome != Outcome::ALREADY_REVERSED {
             return reply.into();
@@ -227,9 +236,9 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             return reduced;
         }
         match self.follow_up(hold, FollowUp::CapHold(total)).await {
-            // The hold has ended, or is yet to come.
-            capped if matches!(capped.outcome(), Outcome::ID_CONFLICT | Outcome::UNKNOWN_HOLD) => reduced,
-            capped => capped,
+            // What it quotes is an increment.
+            refusal @ Reply::Refused(Outcome::INVALID) => refusal,
+            capped => unless_unfinished(reduced, &capped),
         }
     }
 

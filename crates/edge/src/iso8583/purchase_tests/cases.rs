@@ -98,6 +98,17 @@ fn the_reversal_of_a_forgotten_increment_is_refused() {
 }
 
 #[test]
+fn a_partial_reversal_keeps_its_first_answer_if_its_hold_comes_between_its_steps() {
+    let (bank, stay) = (&mut Bank::new(), Wire::new(100, 1, 3_000));
+    let reversal = stay.quoted_by(420, 2).leaving(2_000);
+    bank.requests_left = 1;
+    assert_eq!(bank.code(&reversal), "68");
+    bank.requests_left = usize::MAX;
+    assert_eq!(codes(bank, [&stay, &reversal]), ["00", "25"]);
+    assert_eq!(bank.books(), books(0, 2_000));
+}
+
+#[test]
 fn no_part_of_a_message_is_ignored() {
     let (bank, hold) = (&mut Bank::new(), Wire::new(100, 1, 4_000));
     assert_eq!(codes(bank, [&hold, &hold.again(120).of(0).with(39, "91")]), ["00"; 2]);
@@ -113,12 +124,14 @@ fn no_part_of_a_message_is_ignored() {
 fn a_balance_has_its_accounts_currency_and_is_kept_from_a_blocked_card() {
     let bank = &mut Bank::new();
     let in_yen = Wire::new(200, 1, 2_000).with(49, "392").with(51, "978").with(6, "000000001250");
-    let approval = bank.ask(&in_yen);
+    let too_much = Wire::new(200, 7, 20_000);
+    let responses = [&in_yen, &too_much].map(|wire| bank.ask(wire));
     assert_eq!(text(&bank.ask(&in_yen.quoted_by(420, 2)), 54), "0002978C000000010000");
     bank.block_card();
-    assert_eq!(bank.ask(&in_yen), approval);
+    assert_eq!([&in_yen, &too_much].map(|wire| bank.ask(wire)), responses);
     let unseen = Wire::new(100, 3, 1);
-    for probe in [unseen.quoted_by(100, 4), unseen.quoted_by(420, 5), Wire::new(100, 6, 1).with(3, "200000")]
+    for probe in
+        [unseen.quoted_by(100, 4), unseen.quoted_by(420, 5), unseen, Wire::new(100, 6, 1).with(3, "200000")]
     {
         assert_eq!(text(&bank.ask(&probe), 54), "");
     }
