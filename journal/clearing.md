@@ -35,4 +35,7 @@ Rows a second, for the whole command, against 2x2 with 100,000 accounts, in the 
 Batches go one after another, and each takes three round trips (four with cards) and a sync of the report, which is probably the limit. A network that authorizes 3 million payments a second would need many files at once, or
 several batches in flight, which was not built. The effect on payments' latency was not measured.
 
+The barriers, the copies of markers and the sample came later, and each adds round trips. With them, three files of 50,000 rows on 2x2, on three cores of a busy
+machine, went at 24,359, 26,474 and 23,767 rows a second. At `e3b3163`, just afterward, they went at 70,871, 69,769 and 60,045.
+
 The tests kill the command three times, tear its report, run a renamed copy beside it and kill a node, and then count the postings in the feed. With a fresh time planted for a resumed batch, both tests of resuming failed.

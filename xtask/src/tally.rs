@@ -71,7 +71,7 @@ impl Tally {
             match word {
                 "passed" => self.passed += count,
                 "failed" | "timed" | "exec" | "error" | "errors" => self.failed += count,
-                "skipped" | "ignored" | "filtered" | "deselected" => self.skipped += count,
+                "skipped" | "xfailed" | "ignored" | "filtered" | "deselected" => self.skipped += count,
                 _ => {}
             }
         }
