@@ -85,3 +85,8 @@ On separate machines a partition took 0.8 s to reach them all. The two replicas 
 and those shards then had no copy. Each of those evictions was right on what could be known: nothing tells a majority that it will be cut off next.
 Waiting longer before an eviction is what `crash_after` already sets, and an evicted copy cannot take over, as it lacks answers. So we changed
 nothing, and docs/guarantees.md lists it as more than f failures.
+
+## Later: machines, and leaps
+
+A majority of clocks proved too little. [One machine could count twice](bugs/one-machines-clock-counts-twice.md), and [two wrong clocks outvoted a right one](bugs/two-clocks-carry-ledger-time-ahead.md).
+Rule 5 now counts clocks by machine, and a leap takes every clock that is not behind the ledger. The model has no wall clocks, so the simulator's scenarios `rule-5-*` are what checks it.
