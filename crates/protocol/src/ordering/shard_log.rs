@@ -200,6 +200,12 @@ impl ShardLog {
         }
     }
 
+    /// Gives the ring before `keep` free at once. What found no space earlier has yet to be tried again.
+    pub fn free_up_to(&mut self, keep: LogPosition) {
+        self.file.keep_from(keep);
+        (self.is_blocked, self.is_write_refused) = (false, false);
+    }
+
     /// The picture at the top of this file. It is checked before every write, so that a broken node stops before its
     /// disk takes on the damage.
     fn assert_invariants(&self) {

@@ -217,7 +217,7 @@ impl Witness {
                 }
                 // At once, or the next look at the ring would find it as full as before.
                 if !Bug::FullAfterBaseMoved.is_planted() {
-                    self.log.file.keep_from(to.position);
+                    self.log.free_up_to(to.position);
                 }
             }
             done => self.handle_scrubbed(cx, done),
@@ -231,5 +231,53 @@ impl Witness {
         if !std::mem::replace(&mut self.is_corrupt, true) {
             cx.tell(Event::StretchCorrupt);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use storage::{Identity, MemoryDisk, Recovery, Store};
+    use types::{ClusterId, Entry, HashKey, NodeId, Settings, ShardId, Slot, Tuning, UnixTime};
+
+    use super::*;
+    use crate::Action;
+
+    fn finish_jobs(cx: &mut Context, store: &Store<MemoryDisk>, witness: &mut Witness) {
+        while let Some(action) = cx.actions.pop_front() {
+            if let Action::Disk(job) = action {
+                witness.handle_disk(cx, store.run(job).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_log_whose_base_has_moved_is_no_longer_out_of_space() {
+        let (mut cx, cluster, shard) = (Context::example(), ClusterId(7), ShardId(0));
+        let configuration =
+            Configuration::genesis(cluster, shard, Settings::default(), HashKey::new([1; 16]));
+        let identity = Identity { cluster, node: NodeId::spare(0), shard, is_witness: true };
+        let tuning = Tuning { witness_bytes: 64 << 10, ..Tuning::default() };
+        let store =
+            Store::open(MemoryDisk::new(0), identity, Settings::default(), tuning, Default::default())
+                .unwrap();
+        let install =
+            Job::Install { checkpoint: Arc::new(Checkpoint::empty()), configuration: configuration.clone() };
+        let Ok(Done::Recovered(Recovery::Stretch(stretch))) = store.run(install) else {
+            panic!("it is a witness")
+        };
+        let mut witness = Witness::new(&cx, *stretch);
+
+        while witness.log.admits(0) {
+            let end = witness.log.end();
+            let entry = Entry::new(end.digest, Epoch(0), end.slot.next(), UnixTime(0), Default::default());
+            witness.log.append(&mut cx, entry);
+            witness.log.write(&mut cx, LogPosition::default(), false);
+            finish_jobs(&mut cx, &store, &mut witness);
+        }
+        assert!(witness.log.is_out_of_space());
+        witness.log.commit(witness.log.end().slot);
+        witness.write(&mut cx, &configuration, true);
+        finish_jobs(&mut cx, &store, &mut witness);
+        assert!(witness.base().slot > Slot(0) && !witness.log.is_out_of_space());
     }
 }
