@@ -627,6 +627,7 @@ tests:
       - series: clockwork_feed_unarchived_ratio{job="clockwork", instance="b"}
         values: 0.15x20
     alert_rule_test:
+      - { alertname: ClockworkFeedUnarchived, eval_time: 30s, exp_alerts: [] }
       - alertname: ClockworkFeedUnarchived
         eval_time: 2m
         exp_alerts:
