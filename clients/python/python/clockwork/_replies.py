@@ -51,6 +51,8 @@ class Outcome(enum.Enum):
     INVALID = 68
     FORBIDDEN = 69
     ARCHIVE_BEHIND = 70
+    RENAMED = 72
+    TOO_EARLY = 73
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:
