@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use harness::Layout;
 use harness::rig::Harness;
+use harness::{Layout, Process};
 use types::Grid;
 
 use crate::support::{CommandLine, PAIR, eventually, new_id, status_when};
@@ -64,4 +64,21 @@ fn inspect_finds_a_replica_that_has_anothers_place() {
     assert!(status["nodes"][1]["replica_dir"].as_str().unwrap().ends_with("spare0/members/s0-replica"));
     harness.kill_everything();
     harness.run("inspect spare0 --accounts").exits(0).says("\n1 1000 ");
+}
+
+#[test]
+fn a_loss_waits_for_an_arbiter_that_is_in_doubt_and_says_how_to_end_that() {
+    let mut harness = Harness::started(&Layout::small(Grid { spares: 1, ..PAIR }));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.wait_until_all_serve().unwrap();
+    harness.kill_everything();
+    harness.start(Process::Arbiter).unwrap();
+    ["r0s0", "spare0"].into_iter().for_each(|name| harness.start(name).unwrap());
+
+    let accept = "recover accept-loss --lose-acknowledged-answers";
+    eventually("the advice", || harness.run(accept).stderr.contains("rebuild-configuration").then_some(()));
+    for line in ["recover rebuild-configuration --risk-lost-answers-without r1s0", accept] {
+        eventually(line, || harness.run(line).code.filter(|&code| code == 0));
+    }
+    assert_eq!(harness.balance(), 1_000);
 }

@@ -8,6 +8,7 @@ use config::Cluster;
 use protocol::recover::{Consent, LossRefusal, Testimonies, accept_loss, why_waiting, with_displaced};
 use protocol::{Holdup, Stuck};
 use server::admin;
+use tls::Role;
 use types::{NodeSet, ReplicaId, ShardId, Slot};
 
 use super::{each_shard, gather_testimonies, involved};
@@ -16,6 +17,8 @@ use crate::output::say;
 use crate::survey::survey;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Nodes that can end the arbiter's doubt have done so by then.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
@@ -47,6 +50,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
     let outcome = each_shard(&shards, |shard| {
         let (consent, running) = examine(cluster, shard)?;
+        expect_arbiter_sure(cluster, shard)?;
         if args.lose_acknowledged_answers { go_on(cluster, consent, running) } else { Ok(()) }
     });
     if args.lose_acknowledged_answers {
@@ -59,6 +63,22 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "nothing was changed; if no better replica can be brought back, add --shard {} --lose-acknowledged-answers",
         numbers.join(",")
     );
+    Ok(())
+}
+
+/// An arbiter that is in doubt grants no swap (Rule 21), and a later epoch than the nodes know may have answered.
+fn expect_arbiter_sure(cluster: &Cluster, shard: ShardId) -> anyhow::Result<()> {
+    let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
+    let deadline = Instant::now() + TIME_TO_CATCH_UP;
+    while arbiter.report(shard).context("no shard can go on without the arbiter")?.doubt.is_some() {
+        ensure!(
+            Instant::now() < deadline,
+            "nothing was changed, as the arbiter has restarted and too few of the processes of shard {} are there to catch it up; \
+             start them, or run `clockwork recover rebuild-configuration` first",
+            shard.0
+        );
+        thread::sleep(BETWEEN_LOOKS);
+    }
     Ok(())
 }
 
