@@ -82,8 +82,9 @@ impl Writer {
             FeedError::LostInRecovery { .. } | FeedError::OtherHistory(_) => self.rejoin(sources, accept_gap),
             FeedError::Behind { oldest, .. } if accept_gap => {
                 // A loss may have been accepted meanwhile, and beyond the gap nothing would show it.
+                let complete = self.manifest.complete_slot;
                 self.rejoin(sources, accept_gap)?;
-                self.skip_to(oldest)
+                if self.manifest.complete_slot == complete { self.skip_to(oldest) } else { Ok(()) }
             }
             FeedError::Behind { oldest, .. } => {
                 Err(ArchiveError::Behind { complete: self.manifest.complete_slot, oldest })
