@@ -12,5 +12,5 @@ By reading, a router's overlapping pieces, a backup's unread replies and an edge
 
 **Tests.** `router/src/sessions/tests.rs`, `net/tests/calls.rs`, `protocol/src/transport/link/incoming.rs` and `edge/src/share.rs`.
 
-**Cost.** A ninth call of one reader waits. Under the same attacks a node now grew by 720 MiB in a minute, and by 740 MiB and 37 threads in 40 s. That is more
+**Cost.** A ninth call of one reader waits. Under the same attacks a node now grew by up to 830 MiB in a minute, and by up to 770 MiB and 41 threads in 40 s. That is more
 than the budgets, as TLS has buffers of its own and the allocator keeps what was freed. The kernel's socket buffers are not counted.
