@@ -345,6 +345,8 @@ pub enum Bug {
     FixedMinCopies,
     /// A witness that is blamed for two epochs and restarts is not named again, even if there is no other.
     ShunRestartedWitness,
+    /// Rule 18: a replica that a new shard's first epoch leaves out is not retired.
+    FirstEpochRetiresNobody,
     /// A joiner leaves the next epoch to a member that cannot propose it.
     AwaitHelplessMember,
     /// A replica that was once slow counts as slow at every later eviction.

@@ -19,7 +19,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Place, Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot};
 
 use crate::membership::plan::View;
 use crate::transport::datagram::{Report, Standing};
@@ -66,7 +66,10 @@ impl View<'_> {
     /// The lists for an epoch with these `members`, which begins after `cut`.
     pub(super) fn retirement(&self, members: ReplicaSet, cut: Point) -> Retirement {
         let is_whole = self.copies(members.replicas()) >= self.min_copies();
-        let leavers = self.configuration.listed() - members - self.lost;
+        // A new shard's state is on all its replicas, although none has been a member.
+        let is_new = self.configuration.epoch == Epoch(0) && !Bug::FirstEpochRetiresNobody.is_planted();
+        let counted = if is_new { self.configuration.roster(self.sets) } else { self.configuration.listed() };
+        let leavers = counted - members - self.lost;
         let leavers = leavers.filter(|_| !is_whole && !Bug::RetireNobody.is_planted());
         let retired: BTreeMap<_, _> =
             leavers.iter().filter_map(|it| Some((it, self.last_entry_of(it, cut)?))).collect();

@@ -16,6 +16,7 @@
 
 mod attempts;
 mod bounds;
+mod doubts;
 mod model;
 mod operator;
 mod promises;
@@ -46,7 +47,7 @@ use crate::witnesses::Witnesses;
 #[command(bin_name = "cargo xtask model")]
 struct Args {
     /// Such as replicas=2,entries=2,epochs=3,restarts=2,bad_disks=1,cuts_kept=1,reads=1. Add recover=accept-loss or
-    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14 and 16 to 19.
+    /// recover=rebuild-configuration for an operator who runs that command. By default, the full suite, with the models of Rules 13, 14, 16 to 19 and 21.
     bounds: Vec<Bounds>,
     /// Checks only the model of Rules 16 to 19.
     #[arg(long, conflicts_with = "bounds")]
@@ -88,6 +89,7 @@ fn main() -> ExitCode {
     if args.bounds.is_empty() && holds && !args.witnesses {
         args.bounds = SUITE.map(|bounds| bounds.parse().expect("the suite is well written")).into();
         holds = Attempts::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)))
+            && doubts::Doubts::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)))
             && Skew::SUITE.into_iter().all(|it| report(&it.to_string(), || search(it, threads)));
     }
     holds =

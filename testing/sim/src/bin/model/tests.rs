@@ -3,6 +3,7 @@
 use types::planted::Bug;
 
 use crate::attempts::{self, Attempts};
+use crate::doubts::{self, Doubts};
 use crate::model::{Flaw, Protocol};
 use crate::search::{Findings, search};
 use crate::skew::{self, Skew};
@@ -164,6 +165,21 @@ fn mistakes_with_witnesses_are_caught() {
         model.bug = Some(bug);
         println!("{bug:?}");
         assert_eq!(broken_promise(search(model, 1)), promise, "{bug:?}");
+    }
+}
+
+#[test]
+fn an_arbiter_that_goes_back_forgets_no_answer() {
+    for model in [Doubts { changes: 1, ..Doubts::ONE_SPARE }, Doubts { restarts: 0, ..Doubts::TWO_SPARES }] {
+        assert_kept(&model.to_string(), search(model, 1), &["caught up without a replica"]);
+    }
+}
+
+#[test]
+fn believing_a_restarted_arbiter_or_spare_is_caught() {
+    for bug in [Bug::BelieveRestartedArbiter, Bug::BelieveRestartedSpare] {
+        let model = Doubts { bug: Some(bug), ..Doubts::ONE_SPARE };
+        assert_eq!(broken_promise(search(model, 1)), doubts::NO_ANSWER_IS_FORGOTTEN, "{bug:?}");
     }
 }
 
