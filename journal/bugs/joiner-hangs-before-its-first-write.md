@@ -12,3 +12,6 @@ loading a large ledger is one job of minutes.
 **Test.** The scenario `joiner-hangs-before-its-first-write`.
 
 **Cost.** Two atomic additions for each call to the disk.
+
+**What failed.** At first a write that gave way to another folder's hung log did not count as waiting, so a recruit beside a hung witness seemed sound.
+Only `testing/regressions/membership/recruit_with_a_hung_disk_is_never_replaced.py` shows that.

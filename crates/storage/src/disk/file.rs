@@ -220,7 +220,8 @@ impl DiskFile for OpenFile {
         if self.is_log {
             self.io_priority.note_log_write(bytes.len());
         } else {
-            self.io_priority.give_way(bytes.len());
+            // This waits for as long as the sync of any log on the device hangs.
+            self.activity.count(|| self.io_priority.give_way(bytes.len()));
         }
         self.activity.count(|| self.file.write_all_at(bytes, offset))
     }
