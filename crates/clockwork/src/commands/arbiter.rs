@@ -38,6 +38,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if let Some((inner, parent)) = args.guard.zip(args.guard_of) {
         return guard(&cluster, member, inner, parent);
     }
+    // For etcd and its guard alike, as each connection takes a descriptor of both.
+    net::host::raise_descriptor_limit();
     let MemberStart { mut etcd, guarded } = MemberStart::prepare(&cluster, member, &args.flags)?;
     if let Some((listener, inner)) = guarded {
         start_guard(args, member, listener, inner).context("cannot start the guard of etcd")?;
@@ -67,6 +69,5 @@ fn guard(cluster: &Cluster, member: usize, inner: SocketAddr, parent: u32) -> an
     if parent_id() != parent {
         return Ok(ExitCode::SUCCESS);
     }
-    net::host::raise_descriptor_limit();
     Guard::new(cluster, member, inner)?.run(&io::stdin().as_fd().try_clone_to_owned()?.into())
 }

@@ -53,7 +53,8 @@ impl Guard {
     pub fn new(cluster: &Cluster, index: usize, inner: SocketAddr) -> Result<Self, ArbiterError> {
         let (member, files) = own_member(cluster, index)?;
         let credentials = MemberCredentials::for_holders(&files, &cluster.certificates.folder)?;
-        let (credentials, callers) = (Mutex::new((credentials, Instant::now())), Callers::default());
+        let credentials = Mutex::new((credentials, Instant::now()));
+        let callers = Callers::new(net::descriptor_limit());
         Ok(Self { cluster: cluster.clone(), url: member.url.clone(), files, inner, credentials, callers })
     }
 
@@ -107,11 +108,8 @@ impl Guard {
         let deadline = Instant::now() + CALL_TIMEOUT;
         // What was checked is written out anew, so etcd cannot read the caller's bytes in another way.
         let post = |path, body: &Value| etcd.post(path, &body.to_string(), deadline).map_err(Refusal::Failed);
-        let stored = |key: Key| {
-            let found =
-                Found::in_reply(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed)?;
-            Ok(key.configuration_of(&found).ok().flatten().filter(|_| found.doubt().is_none()))
-        };
+        let stored =
+            |key: Key| Found::in_reply(&post(transaction::PATH, &key.read())?.body).map_err(Refusal::Failed);
         permission::check(&self.cluster, caller.ok_or(Refusal::Forbidden)?, request, stored)?;
         post(&request.path, &request.body)
     }

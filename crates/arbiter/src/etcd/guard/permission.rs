@@ -2,19 +2,18 @@
 
 use config::Cluster;
 use tls::{Identity, Role};
-use types::Configuration;
 
 use super::request::{Refusal, Request};
 use crate::etcd::member::STATUS_PATH;
-use crate::etcd::transaction::{self, Key};
+use crate::etcd::transaction::{self, Found, Key};
 use crate::part::{has_part, is_at_home};
 
-/// `stored` reads a shard's configuration, if the answer depends on that. One that is in doubt counts as none.
+/// `stored` reads a shard's key, if the answer depends on that.
 pub(super) fn check(
     cluster: &Cluster,
     caller: &Identity,
     Request { path, body }: &Request,
-    stored: impl FnOnce(Key) -> Result<Option<Configuration>, Refusal>,
+    stored: impl FnOnce(Key) -> Result<Found, Refusal>,
 ) -> Result<(), Refusal> {
     let allow_if = |is_allowed: bool| is_allowed.then_some(()).ok_or(Refusal::Forbidden);
     let is_operator = caller.role() == Role::Operator;
@@ -28,10 +27,15 @@ pub(super) fn check(
         return Ok(());
     }
     allow_if(key.confines(body))?;
+    let configuration_in = |found: &Found| key.configuration_of(found).ok().flatten();
     if is_operator {
         // No person replaces a configuration that is sure.
-        return allow_if(key.is_creation(body) || key.is_pinning(body) || stored(key)?.is_none());
+        let is_unsure = |found: Found| found.doubt().is_some() || configuration_in(&found).is_none();
+        return allow_if(key.is_creation(body) || key.is_pinning(body) || is_unsure(stored(key)?));
     }
     let (grid, shard) = (cluster.grid, key.shard());
-    allow_if(is_at_home(caller, grid, shard) || has_part(caller, grid, shard, stored(key)?.as_ref()))
+    allow_if(
+        is_at_home(caller, grid, shard)
+            || has_part(caller, grid, shard, configuration_in(&stored(key)?).as_ref()),
+    )
 }
