@@ -10,8 +10,9 @@ pub(crate) fn is_at_home(caller: &Identity, grid: Grid, shard: ShardId) -> bool 
 
 /// Whether it is at home there, is a spare that stands by for it, or has been given a part by the `stored` configuration.
 ///
-/// Another shard's node may come to serve this one, but only once this shard's own replicas have named it. If nothing is
-/// stored, nothing says who was named.
+/// Another shard's node may come to serve this one, but only once this shard's own replicas have named it. What is stored
+/// counts even while it is in doubt. If it is too old to name a node, one of the shard's own or a spare catches the arbiter up. If nothing
+/// is stored, nothing says who was named.
 pub(crate) fn has_part(
     caller: &Identity,
     grid: Grid,

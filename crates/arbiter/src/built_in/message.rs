@@ -41,9 +41,9 @@ impl Call {
         match self {
             Self::Ask(ArbiterRequest::Read(_)) => caller.role().has_disk() || is_operator,
             Self::Ask(ArbiterRequest::Swap(next)) => has_part(caller, grid, next.shard, stored),
-            // What is stored may be too old to name the caller.
+            // The caller wrote `newest`, so it counts for nothing that it is named there.
             Self::Ask(ArbiterRequest::CatchUp(_, newest)) => {
-                is_operator || has_part(caller, grid, newest.shard, Some(newest))
+                is_operator || has_part(caller, grid, newest.shard, stored)
             }
             Self::Create(_) => is_operator,
         }

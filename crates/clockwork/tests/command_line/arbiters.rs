@@ -13,8 +13,12 @@ use crate::support::{CommandLine, eventually};
 
 /// A running arbiter with a new cluster's configuration, and no nodes.
 pub fn start(arbiter_kind: ArbiterKind) -> Harness {
+    start_with(Grid::new(2, 3), arbiter_kind)
+}
+
+fn start_with(grid: Grid, arbiter_kind: ArbiterKind) -> Harness {
     let mut harness = Harness::laid_out(
-        &Layout::small(Grid::new(2, 3)).hashed_with(types::HashKey::new([1; 16])).with_arbiter(arbiter_kind),
+        &Layout::small(grid).hashed_with(types::HashKey::new([1; 16])).with_arbiter(arbiter_kind),
     );
     start_again(&mut harness);
     harness
@@ -69,6 +73,31 @@ fn create(cluster: &Cluster, configuration: &Configuration) -> Result<(), Arbite
         Err(ArbiterError::Unreachable(..) | ArbiterError::EtcdUnreachable(_)) => None,
         outcome => Some(outcome),
     })
+}
+
+/// With a spare, any node of the pool may come to serve any of its shards.
+fn a_doubt_gives_no_part_to_another_shards_node(arbiter_kind: ArbiterKind) {
+    let mut harness = start_with(Grid { spares: 1, ..Grid::new(2, 3) }, arbiter_kind);
+    let cluster = &harness.cluster().clone();
+    let stored = swap(cluster, configuration(cluster, 1, 0));
+    harness.kill_everything();
+    start_again(&mut harness);
+    let (mut intruder, mut forged) = (connect(cluster, "r1s1"), configuration(cluster, 2, 0));
+    let itself = cluster.grid.replica_id(cluster.grid.find("r1s1").unwrap(), ShardId(0));
+    forged.recruits.insert(0, itself.unwrap());
+    let doubt = eventually("a reply", || intruder.report(ShardId(0)).ok()).doubt.expect("it is in doubt");
+    assert!(intruder.ask(&ArbiterRequest::CatchUp(doubt, forged)).is_err());
+    assert_eq!(read(cluster), stored);
+}
+
+#[test]
+fn a_doubt_of_the_built_in_arbiter_gives_no_part_to_another_shards_node() {
+    a_doubt_gives_no_part_to_another_shards_node(ArbiterKind::BuiltIn);
+}
+
+#[test]
+fn a_doubt_of_etcd_gives_no_part_to_another_shards_node() {
+    a_doubt_gives_no_part_to_another_shards_node(ArbiterKind::OwnEtcd);
 }
 
 /// Declares each test once, and runs it on both backends.
