@@ -42,7 +42,7 @@ pub trait Arbiter: Send {
     /// Stores `configuration` if its shard has none.
     fn offer(&mut self, configuration: &Configuration) -> Result<Report, ArbiterError>;
 
-    /// From now on, does between calls whatever makes the next one quick.
+    /// From now on, does between calls whatever makes the next one quick. This may itself take as long as a call.
     fn keep_warm(&mut self) -> io::Result<()> {
         Ok(())
     }

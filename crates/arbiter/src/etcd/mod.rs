@@ -299,7 +299,14 @@ impl Arbiter for Etcd {
         self.commit(key, &key.replace(None, configuration, term))
     }
 
+    /// A reply has the clocks only of the members that have been heard. The first would otherwise lack those that are further away,
+    /// and one of them may be all that forbids a leap of ledger time after a cold start (Rule 5).
     fn keep_warm(&mut self) -> io::Result<()> {
+        thread::scope(|scope| {
+            let hear =
+                |member| thread::Builder::new().spawn_scoped(scope, move || Member::status(member)).map(drop);
+            self.members.iter().map(Arc::as_ref).try_for_each(hear)
+        })?;
         self.members.iter().try_for_each(|member| member.keep_warm(self.nodes))
     }
 }

@@ -1,0 +1,17 @@
+# Ledger time leapt before the one right clock had been heard
+
+Severity: wrong money. Status: fixed.
+
+**How it showed.** Both replicas shared machines with members of etcd, and restarted with clocks eight days ahead. The third member's clock was right, but its replies took 300 ms.
+Held money was spent in that time.
+
+**Cause.** A reply of etcd has the clocks of the members that have been heard, and a new process had heard only the nearest. That counted as the arbiter's word.
+
+**Fix.** A process asks every member once, all at the same time, before its first call.
+
+**Test.** `dependencies/cold_start_leaps_before_a_far_etcd_member_is_heard.py`.
+
+**Cost.** While a member of etcd is silent, a node starts half a second later.
+
+**What remains.** By reading, a member can also be missing from the first reply after a pause or a partition of over 3 s, and from some replies in a cluster of over 375 nodes, whose
+members are asked less often than that.
