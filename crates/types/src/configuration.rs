@@ -213,6 +213,11 @@ impl Configuration {
         self.ended.last().map_or_else(Point::default, |ended| ended.cut)
     }
 
+    /// The slot that ledger time had reached by then. After a restore that is not the cut's, which is of the old schedule.
+    pub fn last_slot_before(&self) -> Slot {
+        Slot(self.first_slot.0.saturating_sub(1))
+    }
+
     /// Whether members that may still run have been given up, and no epoch has added to the log since (Rule 20).
     pub fn needs_fence(&self) -> bool {
         self.ended.iter().any(|ended| ended.loss == Some(Loss::MembersMayRun) && ended.cut == self.last_cut())

@@ -26,6 +26,8 @@ pub enum Bug {
     WaitForClosedSlots,
     /// Rule 5: the arbiter's clock counts as a machine of its own, wherever it runs.
     CountArbitersMachineTwice,
+    /// Rule 5: a replica takes an old reading from the witness in its own process for its machine's.
+    HeedOwnOlderReading,
     /// Rule 5: most clocks are enough for a leap of ledger time.
     LeapOnMajority,
     /// Rule 5: a leap is measured from the last commit, so small ones do not add up.

@@ -106,6 +106,7 @@ fn every_restore_has_one_schedule_that_goes_on_from_the_backup_in_slots_of_its_o
         assert!(configurations.iter().all(|it| (it.schedule(), it.first_slot) == (schedule, first)));
         assert!(first.0 >= manifest.slot.0 + (1 << 40), "the old cluster may have used that slot");
         assert_eq!(schedule.slot_at(manifest.time).next(), first, "ledger time goes on from the backup's");
+        assert_eq!(configurations[0].last_slot_before(), schedule.slot_at(manifest.time));
         assert!(offsets.insert(configurations[0].slot_offset));
     }
 }

@@ -83,7 +83,9 @@ impl Node {
     }
 
     fn wall_of(&self, node: ReplicaId, now: Now) -> Option<OfMachine> {
-        if node == self.cx.me() {
+        // A process may be a replica and a witness of one shard. What its other part last said is no newer reading.
+        let is_own_part = node.as_replica() == self.cx.me().as_replica();
+        if node == self.cx.me() || (is_own_part && !Bug::HeedOwnOlderReading.is_planted()) {
             let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
             return Some((self.cx.config.place.machine, own));
         }
@@ -107,7 +109,7 @@ impl Node {
             self.steady.run(elapsed, most);
         }
         let Some(configuration) = &self.configuration else { return };
-        let last_slot = self.report.committed.slot.max(configuration.last_cut().slot);
+        let last_slot = self.report.committed.slot.max(configuration.last_slot_before());
         let committed = configuration.schedule().time_of(last_slot);
         if self.is_member() && self.steady.time().is_none() {
             // No member was left to tell it, so only the log can. A ledger with no entry has no time to leap from.
