@@ -10,4 +10,6 @@ Severity: wrong money. Status: fixed.
 
 **Test.** `every_order::a_debit_with_its_advice_and_its_reversals` and `a_completion_that_is_asked_for_and_then_advised`.
 
-**Cost.** A new kind in the feed. What an earlier build posted under a second ID is not found after a restore, by a repeat or by a reversal.
+**Cost.** A new kind in the feed. An 0220 that overrules, and a debit's reversal that finds nothing, take one more request, for the reason below.
+
+**A bug in the first fix.** After a restore, what an earlier release had posted under the second ID was posted again by its repeat, and its reversal got `25`. Both now look under that ID too. The test is `an_advice_that_an_earlier_release_posted_is_found_by_its_repeat_and_its_reversals`.

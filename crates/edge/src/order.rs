@@ -45,6 +45,11 @@ impl Order {
         Self::copy_of(follow_up.request(account, id, &mut Vec::new()))
     }
 
+    /// The search for the request that this one repeats with a later time.
+    pub fn search(&self) -> Self {
+        Self::copy_of(FollowUp::search_for(self.request(), &mut Vec::new()))
+    }
+
     /// The same under another ID.
     pub fn renamed(self, id: RequestId) -> Self {
         Self { head: Request { id, ..self.head }, ..self }

@@ -17,7 +17,7 @@ use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Day};
 use crate::earlier::{Earlier, Reversal};
 use crate::idempotency::{
-    Detail, Framed, IdempotencyTable, Recalled, RequestKey, StoredResponse, has_whole_second,
+    Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, StoredResponse, has_whole_second,
 };
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
@@ -119,6 +119,7 @@ struct Valid<'a> {
     is_card_blocked: bool,
     /// The name in its sender's certificate, if it records one.
     author: &'a str,
+    retrieval_number: &'a str,
     framed: Framed,
     now_millis: u64,
 }
@@ -403,8 +404,18 @@ impl State {
             .filter(|_| is_timely(request.id, now_millis))
             .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
-        let Annotations { currency, is_card_blocked, author, .. } = annotations;
-        let valid = Valid { command, change, terms, currency, is_card_blocked, author, framed, now_millis };
+        let Annotations { currency, is_card_blocked, author, retrieval_number, .. } = annotations;
+        let valid = Valid {
+            command,
+            change,
+            terms,
+            currency,
+            is_card_blocked,
+            author,
+            retrieval_number,
+            framed,
+            now_millis,
+        };
         if let Change::FollowUp(FollowUp::FindOriginal) = change {
             let (Request { kind, id, account, .. }, outcome) = (request, Outcome::OK);
             let answer =
@@ -423,7 +434,8 @@ impl State {
         if let Some(first) = self.first_answer(valid, &recalled)? {
             return Ok(first);
         }
-        let winner = self.idempotency_table.winner(&self.hash_key, &command.key, now_millis);
+        let likeness = self.likeness(valid);
+        let winner = self.idempotency_table.winner(&self.hash_key, &command.key, likeness, now_millis);
         if recalled.is_new && winner.is_some_and(|winner| winner != command.request.id) {
             return Err(Outcome::RENAMED);
         }
@@ -434,12 +446,31 @@ impl State {
             recalled = self.idempotency_table.recall(&command.key)?;
         }
         let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
-        let stored_response = self.decide(valid, &self.earlier(&command.key, &recalled))?;
+        let mut stored_response = self.decide(valid, &self.earlier(&command.key, &recalled))?;
+        if likeness.reference != 0 {
+            stored_response.detail.get_or_insert_default().reference = likeness.reference;
+        }
         if let Some(row) = winner.and_then(|_| self.find_account(command)) {
             self.live(row, now_millis).note_repeat(command.request.id);
         }
         self.idempotency_table.remember(reservation, &command.key, &stored_response);
         Ok(stored_response)
+    }
+
+    /// What tells a message from another with its trace number. One that has another's ID says nothing of that one.
+    fn likeness(&self, valid: &Valid) -> Likeness {
+        if self.rules < Rules::Third || !has_whole_second(valid.command.request.id) {
+            return Likeness::default();
+        }
+        let request = FollowUp::sought_by(&valid.command.request).unwrap_or(valid.command.request);
+        let reference = Likeness::reference_of(valid.retrieval_number);
+        match Change::parse(&request, self.rules) {
+            Some(change @ (Change::Authorize(_) | Change::Credit(_) | Change::Instruction(_))) => {
+                Likeness { request: Some((request.kind, change.terms(&self.hash_key, &request))), reference }
+            }
+            Some(Change::FollowUp(FollowUp::FindOriginal)) => Likeness { request: None, reference },
+            _ => Likeness::default(),
+        }
     }
 
     /// For a request whose ID is behind the horizon, and which comes with the archive's word.
@@ -515,8 +546,9 @@ impl State {
     /// Whether nothing has been approved or reversed under this ID, although it still can be.
     fn is_awaited(&self, account: AccountId, id: RequestId, now_millis: u64) -> bool {
         let key_of = |id| RequestKey::new(&self.hash_key, account, id);
-        let key =
-            key_of(self.idempotency_table.winner(&self.hash_key, &key_of(id), now_millis).unwrap_or(id));
+        let winner =
+            self.idempotency_table.winner(&self.hash_key, &key_of(id), Likeness::default(), now_millis);
+        let key = key_of(winner.unwrap_or(id));
         let earlier = self.idempotency_table.recall(&key).map(|recalled| self.earlier(&key, &recalled));
         earlier.is_ok_and(|earlier| earlier.approval.is_none() && !earlier.is_reversed)
     }
@@ -524,8 +556,14 @@ impl State {
     /// Answers with the ID under which a repeat is to be decided.
     fn find_original(&mut self, valid: &Valid) -> Result<(), Outcome> {
         let &Valid { ref command, framed, now_millis, .. } = valid;
-        let winner =
-            self.idempotency_table.find_original(&self.hash_key, &command.key, framed, now_millis)?;
+        let likeness = self.likeness(valid);
+        let winner = self.idempotency_table.find_original(
+            &self.hash_key,
+            &command.key,
+            likeness,
+            framed,
+            now_millis,
+        )?;
         if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
             self.live(row, now_millis).note_repeat(winner);
         }

@@ -55,6 +55,7 @@ pub enum FollowUp {
     /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
     DeclineHold(u64),
     /// Returns the ID of the request that this one repeats with a later time, or else its own. It is not in the feed.
+    /// It may [carry the repeat's request](Self::search_for), and then passes over those that ask for something else.
     FindOriginal,
 }
 
@@ -142,10 +143,28 @@ impl FollowUp {
             (Kind::DEDUCT_HOLD, Some(amount)) => Self::DeductHold { amount, posting: reader.u64().ok()? },
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
+            (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {
+                return Some(Self::FindOriginal);
+            }
             (Kind::FIND_ORIGINAL, _) if request.amount == 0 => Self::FindOriginal,
             _ => return None,
         };
         reader.is_empty().then_some(follow_up)
+    }
+
+    /// A `find_original` for this request, which has no annotations. Its payload is kept in `buffer`.
+    pub fn search_for<'a>(request: Request<'_>, buffer: &'a mut Vec<u8>) -> Request<'a> {
+        let Request { kind, id, account, amount, payload } = request;
+        *buffer = [&[kind.0], payload].concat();
+        Request { kind: Kind::FIND_ORIGINAL, id, account, amount, payload: buffer }
+    }
+
+    /// The request that a `find_original` carries.
+    pub fn sought_by<'a>(search: &Request<'a>) -> Option<Request<'a>> {
+        let (&kind, payload) = search.payload.split_first().filter(|_| search.kind == Kind::FIND_ORIGINAL)?;
+        let sought = Request { kind: Kind(kind), payload, ..*search };
+        let is_plain = sought.kind == sought.kind.base() && sought.kind != Kind::FIND_ORIGINAL;
+        (is_plain && sought.is_valid()).then_some(sought)
     }
 
     /// The hold that it names besides its own ID.

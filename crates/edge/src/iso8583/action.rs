@@ -97,6 +97,20 @@ impl Action {
         }
     }
 
+    /// The request that it makes first, if that has its ID and tells it from another payment.
+    pub(super) fn own_order(self, account: AccountId) -> Option<Order> {
+        let (id, instruction) = match self {
+            Self::Post { id, amount, hold, is_final } => (id, Instruction::Post { amount, hold, is_final }),
+            Self::PostRefund { id, amount, pending } => {
+                (id, Instruction::PostRefund { amount, pending: Some(pending) })
+            }
+            Self::ReduceHold { id, hold, total } => (id, Instruction::ReduceHold(hold, total)),
+            Self::CloseHold { id, hold } => (id, Instruction::CloseHold(hold)),
+            _ => return self.only_order(account),
+        };
+        Some(Order::instruct(account, id, instruction))
+    }
+
     /// Its request, if it never has more than one.
     pub(super) fn only_order(self, account: AccountId) -> Option<Order> {
         match self {

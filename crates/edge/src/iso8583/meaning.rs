@@ -37,6 +37,10 @@ pub struct Task {
     pub action: Action,
     /// Whether the action's ID is that of a repeat, whose time may not be its original's.
     pub is_repeat: bool,
+    /// Whether that ID is the message's own, and not one that it quotes.
+    pub has_own_id: bool,
+    /// The ID that a posting with that name may have in a ledger that was restored from an earlier release's backup.
+    pub former_id: Option<RequestId>,
     /// The currency and the reference, for each request that the action makes.
     pub annotations: EncodedAnnotations,
 }
@@ -67,13 +71,15 @@ impl Meaning {
         // A full reversal often leaves the billing fields out, and must not be declined for that.
         let currency = if action.names_an_amount() { billing_currency(message)? } else { None };
         let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
-        let is_repeat = match action {
-            Action::Reverse { .. } | Action::ReverseRefund { .. } if purpose.stage == Stage::Reversal => {
-                Origin::quoted(message, now)?.is_repeat()
-            }
-            _ => message.message_type != message.message_type.without_repeat(),
+        let has_own_id = purpose.stage != Stage::Reversal
+            || !matches!(action, Action::Reverse { .. } | Action::ReverseRefund { .. });
+        let named = || if has_own_id { Origin::own(message, now) } else { Origin::quoted(message, now) };
+        let is_repeat = action != Action::Inquiry && named()?.is_repeat();
+        let former_id = match action {
+            Action::Post { .. } | Action::Reverse { .. } => named()?.former_id(),
+            _ => None,
         };
-        Ok(Self::Task(Task { card, action, is_repeat, annotations }))
+        Ok(Self::Task(Task { card, action, is_repeat, has_own_id, former_id, annotations }))
     }
 }
 

@@ -59,9 +59,17 @@ impl<'a> Origin<'a> {
         self.message_type != self.message_type.without_repeat()
     }
 
-    /// Edges of different versions must agree on this, so it can never change.
     pub(super) fn id(&self) -> RequestId {
-        let message_type = naming_type(self.message_type);
+        self.id_as(naming_type(self.message_type))
+    }
+
+    /// The ID under which earlier releases posted the 0220 of a 0200 that they had declined.
+    pub(super) fn former_id(&self) -> Option<RequestId> {
+        (naming_type(self.message_type) == MessageType(200)).then(|| self.id_as(MessageType(220)))
+    }
+
+    /// Edges of different versions must agree on this, so it can never change.
+    fn id_as(&self, message_type: MessageType) -> RequestId {
         let Self { trace, sent_millis, acquirer, terminal, .. } = self;
         let mut name = format!("{:04}{trace:06}{acquirer:011}", message_type.0).into_bytes();
         name.extend_from_slice(terminal);

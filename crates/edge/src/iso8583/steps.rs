@@ -31,6 +31,15 @@ impl Task {
         Some(order.annotated(&self.annotations.get()))
     }
 
+    /// The search for the original of the repeat `id`, with all that tells its payment from another.
+    fn search(&self, account: AccountId, id: RequestId) -> Order {
+        let by_name = Order::follow_up(account, id, FollowUp::FindOriginal);
+        if !self.has_own_id {
+            return by_name;
+        }
+        self.action.own_order(account).map_or(by_name, |own| own.search()).annotated(&self.annotations.get())
+    }
+
     /// Makes its requests with `send`, on the account of `card`.
     pub async fn carry_out<F: Future<Output = Reply>>(
         &self,
@@ -38,9 +47,10 @@ impl Task {
         send: impl Fn(Order) -> F,
     ) -> Ending {
         let annotations = Annotations { is_card_blocked: card.is_blocked, ..self.annotations.get() };
-        let (steps, mut action) = (Steps { account: card.account, annotations, send }, self.action);
+        let (account, former_id, mut action) = (card.account, self.former_id, self.action);
+        let steps = Steps { account, former_id, annotations, send };
         if let Some(id) = action.id_mut().filter(|_| self.is_repeat) {
-            match steps.original_of(*id).await {
+            match steps.original_of(self.search(account, *id)).await {
                 Ok(original) => *id = original,
                 Err(refusal) => return refusal.into(),
             }
@@ -71,6 +81,8 @@ impl Task {
 /// The way to one account.
 struct Steps<'a, Send> {
     account: AccountId,
+    /// See [`Task::former_id`].
+    former_id: Option<RequestId>,
     annotations: Annotations<'a>,
     send: Send,
 }
@@ -93,14 +105,7 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             Action::AdviseRefund { id, amount, quoted, is_declined } => {
                 self.advise_refund(id, amount, quoted, is_declined).await
             }
-            Action::Reverse { id, part: None } => self.reverse(id).await,
-            // Rounding to the cardholder's currency can leave nothing to give back.
-            Action::Reverse { id, part: Some(Part { leaving, replaced }) } if leaving >= replaced => {
-                self.instruct(id, Instruction::ReversePart(leaving)).await
-            }
-            Action::Reverse { id, part: Some(Part { leaving, replaced }) } => {
-                self.follow_up(id, FollowUp::ReversePart { leaving, replaced }).await
-            }
+            Action::Reverse { id, part } => self.reverse_under_either_id(id, part).await,
             Action::ReverseRefund { id, pending } => {
                 self.end_refund(self.follow_up(id, FollowUp::ReverseRefund).await, pending).await
             }
@@ -113,11 +118,15 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
     }
 
     async fn post(&self, id: RequestId, amount: u64, hold: Option<RequestId>, is_final: bool) -> Reply {
-        let mut posted = self.instruct(id, Instruction::Post { amount, hold, is_final }).await;
-        let is_overruling = posted.outcome() == Outcome::ID_CONFLICT;
-        if is_overruling {
-            posted = self.follow_up(id, FollowUp::OverruleDebit { amount, hold }).await;
-        }
+        let post = Instruction::Post { amount, hold, is_final };
+        let (posted, is_overruling) = match self.instruct(id, post).await {
+            Reply::Refused(Outcome::ID_CONFLICT) => match self.former_posting(id).await {
+                Ok(Some(former_id)) => (self.instruct(former_id, post).await, false),
+                Ok(None) => (self.follow_up(id, FollowUp::OverruleDebit { amount, hold }).await, true),
+                Err(refusal) => return refusal,
+            },
+            posted => (posted, false),
+        };
         let (Reply::Decided(decision), Some(hold)) = (&posted, hold) else { return posted };
         let is_reversed = decision.outcome == Outcome::ALREADY_REVERSED;
         if !(decision.is_ok() || is_reversed) || hold.millis() + u64::from(HOLD_MILLIS) < id.millis() {
@@ -136,6 +145,47 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             _ => return posted,
         };
         unless_unfinished(posted, &rest)
+    }
+
+    /// The ID of the posting that an earlier release made in place of the debit `id`, if it made one, or else the refusal.
+    async fn former_posting(&self, id: RequestId) -> Result<Option<RequestId>, Reply> {
+        let Some(former_id) = self.former_id.map(|it| RequestId::new(id.millis(), it.0)) else {
+            return Ok(None);
+        };
+        // No debit that can be overruled has such an ID. So this moves no money, and its refusal says what the ID has.
+        let probe = FollowUp::OverruleDebit { amount: 1, hold: None };
+        match (self.send)(Order::follow_up(self.account, former_id, probe)).await {
+            Reply::Refused(Outcome::TOO_EARLY) => Ok(None),
+            Reply::Refused(Outcome::ID_CONFLICT) => Ok(Some(former_id)),
+            Reply::Decided(probed) => Ok((probed.outcome == Outcome::ALREADY_REVERSED).then_some(former_id)),
+            Reply::Unknown => Err(Reply::Refused(Outcome::UNAVAILABLE)),
+            refused => Err(refused),
+        }
+    }
+
+    async fn reverse_under_either_id(&self, id: RequestId, part: Option<Part>) -> Reply {
+        let reversed = self.give_back(id, part).await;
+        if reversed.outcome() != Outcome::NOTHING_TO_REVERSE {
+            return reversed;
+        }
+        after_an_effect(match self.former_posting(id).await {
+            Ok(Some(former_id)) => self.give_back(former_id, part).await,
+            Ok(None) => reversed,
+            Err(refusal) => refusal,
+        })
+    }
+
+    async fn give_back(&self, id: RequestId, part: Option<Part>) -> Reply {
+        match part {
+            None => self.reverse(id).await,
+            // Rounding to the cardholder's currency can leave nothing to give back.
+            Some(Part { leaving, replaced }) if leaving >= replaced => {
+                self.instruct(id, Instruction::ReversePart(leaving)).await
+            }
+            Some(Part { leaving, replaced }) => {
+                self.follow_up(id, FollowUp::ReversePart { leaving, replaced }).await
+            }
+        }
     }
 
     /// The `pending` refund may have been overtaken. If it is a purchase instead, the ledger leaves that alone.
@@ -276,20 +326,20 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
 
     /// Makes one request, under the ID of its repeat if that has overtaken it.
     async fn ask(&self, order: Order) -> Reply {
-        let order = order.annotated(&self.annotations);
-        let reply = (self.send)(order.clone()).await;
+        let reply = (self.send)(order.clone().annotated(&self.annotations)).await;
         if reply.outcome() != Outcome::RENAMED {
             return reply;
         }
-        match self.original_of(order.request().id).await {
-            Ok(winner) => (self.send)(order.renamed(winner)).await,
+        match self.original_of(order.search().annotated(&self.annotations)).await {
+            Ok(winner) => (self.send)(order.renamed(winner).annotated(&self.annotations)).await,
             Err(refusal) => refusal,
         }
     }
 
     /// The ID that all copies of a message go by, whatever their times, or else the refusal.
-    async fn original_of(&self, id: RequestId) -> Result<RequestId, Reply> {
-        match (self.send)(Order::follow_up(self.account, id, FollowUp::FindOriginal)).await {
+    async fn original_of(&self, search: Order) -> Result<RequestId, Reply> {
+        let id = search.request().id;
+        match (self.send)(search).await {
             Reply::Decided(found) => {
                 Ok(found.payload.try_into().map_or(id, |bytes| RequestId(u128::from_le_bytes(bytes))))
             }

@@ -23,7 +23,7 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 use buckets::Buckets;
 pub use buckets::RequestKey;
 use pages::{Pages, Stream};
-pub use repeats::{are_one_message, has_whole_second};
+pub use repeats::{Likeness, are_one_message, has_whole_second};
 pub use stored_response::{Detail, Framed, StoredResponse};
 
 use crate::image::Sum;

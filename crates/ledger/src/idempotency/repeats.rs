@@ -6,8 +6,11 @@
 //! That is too slow for every original, although one may arrive after its repeat. So a repeat leaves a *pointer* under the
 //! end of its period, with the ID that has won: the original's if that had arrived, and otherwise its own. A request that
 //! has lost is refused as `renamed`, and is sent again under the winner's ID.
+//!
+//! A terminal may use a trace number again, so a repeat passes over any request that it is [not like](Likeness).
 
 use types::{HashKey, Kind, Outcome, RequestId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
 
@@ -27,7 +30,37 @@ pub fn are_one_message(one: RequestId, other: RequestId) -> bool {
     RequestId::new(one.millis(), other.0) == one && one.millis().abs_diff(other.millis()) <= SPAN_MILLIS
 }
 
+/// What all copies of a message have in common besides their name, as far as it is known.
+#[derive(Clone, Copy, Default)]
+pub struct Likeness {
+    /// The kind and the terms of its request.
+    pub request: Option<(Kind, u64)>,
+    /// See [`Detail::reference`].
+    pub reference: u16,
+}
+
+impl Likeness {
+    /// The reference of a message with this retrieval number. Two that collide are merely not told apart.
+    pub fn reference_of(retrieval_number: &str) -> u16 {
+        if retrieval_number.is_empty() { 0 } else { (xxh3_64(retrieval_number.as_bytes()) as u16).max(1) }
+    }
+
+    fn rules_out(self, original: StoredResponse) -> bool {
+        let reference = original.detail.unwrap_or_default().reference;
+        // The advice of an increment may have placed a hold under this ID, with its own amount.
+        let request = self.request.filter(|&(kind, _)| kind == original.kind && kind != Kind::FORCE_HOLD);
+        (reference != 0 && self.reference != 0 && reference != self.reference)
+            || request.is_some_and(|(_, terms)| terms != original.terms)
+    }
+}
+
 impl IdempotencyTable {
+    /// Whether the request that has the name of `key`, but this time, belongs to another payment.
+    fn is_another(&self, hash_key: &HashKey, key: &RequestKey, millis: u64, likeness: Likeness) -> bool {
+        let recalled = self.recall(&RequestKey::new(hash_key, key.account, RequestId::new(millis, key.id.0)));
+        recalled.ok().and_then(|it| it.original).is_some_and(|offset| likeness.rules_out(self.read(offset)))
+    }
+
     /// The time of each repeat of `key` from the period of `from` to that of `to`, and of its winner.
     fn pointers(
         &self,
@@ -43,11 +76,20 @@ impl IdempotencyTable {
     }
 
     /// The ID that has won, if `key` is that of a repeat or has had one.
-    pub fn winner(&self, hash_key: &HashKey, key: &RequestKey, now_millis: u64) -> Option<RequestId> {
+    pub fn winner(
+        &self,
+        hash_key: &HashKey,
+        key: &RequestKey,
+        likeness: Likeness,
+        now_millis: u64,
+    ) -> Option<RequestId> {
         let own = Some(key.id).filter(|&id| has_whole_second(id))?.millis();
         let last = (own + SPAN_MILLIS).min(now_millis + RequestId::MOST_MILLIS_AHEAD);
-        let (_, winner) =
-            self.pointers(hash_key, key, own, last).filter(|&(repeat, _)| repeat >= own).min()?;
+        let may_be_its_repeat = |&(repeat, winner): &(u64, u64)| {
+            // A repeat keeps the ID that it was given, so that its time has only one pointer.
+            repeat == own || (repeat > own && !self.is_another(hash_key, key, winner, likeness))
+        };
+        let (_, winner) = self.pointers(hash_key, key, own, last).filter(may_be_its_repeat).min()?;
         Some(RequestId::new(winner, key.id.0))
     }
 
@@ -56,22 +98,25 @@ impl IdempotencyTable {
         &mut self,
         hash_key: &HashKey,
         key: &RequestKey,
+        likeness: Likeness,
         framed: Framed,
         now_millis: u64,
     ) -> Result<RequestId, Outcome> {
         let &RequestKey { account, id, .. } = key;
         if !has_whole_second(id) || self.check_age(key).is_err() || !self.all_under(key).is_empty() {
             return Ok(id);
-        } else if let Some(winner) = self.winner(hash_key, key, now_millis) {
+        } else if let Some(winner) = self.winner(hash_key, key, likeness, now_millis) {
             return Ok(winner);
         }
         let (own, first) = (id.millis(), id.millis().saturating_sub(SPAN_MILLIS));
         let is_used = |&millis: &u64| {
             !self.all_under(&RequestKey::new(hash_key, account, RequestId::new(millis, id.0))).is_empty()
         };
-        let used = (first / SECOND..own / SECOND).rev().map(|second| second * SECOND).find(is_used);
-        let latest =
-            self.pointers(hash_key, key, first, own).chain(used.map(|millis| (millis, millis))).max();
+        let is_alike = |millis| !self.is_another(hash_key, key, millis, likeness);
+        let seconds = (first / SECOND..own / SECOND).rev().map(|second| second * SECOND);
+        let used = seconds.filter(is_used).find(|&millis| is_alike(millis));
+        let repeated = self.pointers(hash_key, key, first, own).filter(|&(_, winner)| is_alike(winner));
+        let latest = repeated.chain(used.map(|millis| (millis, millis))).max();
         let winner = latest.map_or(own, |(_, winner)| winner);
 
         let key = pointer_key(hash_key, key, own);

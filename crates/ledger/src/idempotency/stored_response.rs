@@ -5,7 +5,7 @@
 //! are counted from those of the page's first stored response.
 //!
 //! What does not fit that has all ones for the kind in its header, and goes on with its [`Detail`]:
-//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128, or a posting's two u64] | [first shard u8 or u16]`.
+//! `kind u8 | outcome u8 | widths u8 | packed amount and day | [hold u128, or a posting's two u64] | [reference u16] | [first shard u8 or u16]`.
 
 use types::packed::{pack, unpack, unzigzag, zigzag};
 use types::{AccountId, Kind, Malformed, Outcome, Reader, ReplicaId, RequestId, ShardId, Slot};
@@ -19,13 +19,15 @@ const OUTCOME_SHIFT: u32 = 20;
 /// The outcomes below this fit in the header.
 const SHORT_OUTCOMES: u8 = 16;
 const FIXED_BYTES: usize = 3 + 10;
-/// This leaves out the first shard's two bytes, for which there is always space: neither the ID's time nor the day, which
-/// is a count or a time, ever packs into eight.
+/// This leaves out the first shard's two bytes and the reference's, for which there is always space: neither the ID's time
+/// nor the day, which is a count or a time, ever packs into eight, and a day that is a time has no reference beside it.
 const DETAIL_BYTES: usize = 3 + 2 * 8 + 16;
 /// Set in the widths of a detail that names its first shard.
 const HAS_FIRST_SHARD: u8 = 1 << 7;
 /// Set too if that takes two bytes.
 const FIRST_SHARD_IS_WIDE: u8 = 1 << 6;
+/// Set in the outcome of a detail that has a reference. No decided outcome has this bit.
+const HAS_REFERENCE: u8 = 1 << 7;
 
 /// Where a command stands in its shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,6 +66,8 @@ pub struct Detail {
     /// For a request that cannot be declined, as in its [`Posting`](types::Posting).
     pub to_arrears: u64,
     pub from_hold: u64,
+    /// Stands for the retrieval number of a card network's message, which its repeats have too. Zero if there is none.
+    pub reference: u16,
     /// The shard that gave the first answer, if a restore has moved the account to another.
     pub first_shard: Option<ShardId>,
 }
@@ -96,7 +100,12 @@ impl Detail {
         let extra = self.extra(kind).map(u128::to_le_bytes);
         let extra = extra.as_slice().as_flattened();
         out[3 + length..][..extra.len()].copy_from_slice(extra);
-        let length = 3 + length + extra.len();
+        let mut length = 3 + length + extra.len();
+        if self.reference != 0 {
+            out[1] |= HAS_REFERENCE;
+            out[length..][..2].copy_from_slice(&self.reference.to_le_bytes());
+            length += 2;
+        }
         let Some(shard) = self.first_shard else { return length };
         let ([low, high], is_wide) = (shard.0.to_le_bytes(), shard.0 > u8::MAX.into());
         out[2] = widths as u8 | HAS_FIRST_SHARD | if is_wide { FIRST_SHARD_IS_WIDE } else { 0 };
@@ -106,13 +115,14 @@ impl Detail {
 
     #[cold]
     fn decode(reader: &mut Reader) -> Result<(Kind, Outcome, Option<Self>), Malformed> {
-        let (kind, outcome) = (Kind(reader.u8()?), Outcome(reader.u8()?));
+        let (kind, outcome) = (Kind(reader.u8()?), reader.u8()?);
         let widths = reader.u8()?;
         let [amount, day] = unpack(widths.into(), reader)?;
         let (day, stated) = if states_amount(kind) { (0, day) } else { (day, 0) };
         let hold = RequestId(if names_hold(kind) { reader.u128()? } else { 0 });
         let [to_arrears, from_hold] =
             if kind.base().is_forced() { [reader.u64()?, reader.u64()?] } else { [0; 2] };
+        let reference = if outcome & HAS_REFERENCE == 0 { 0 } else { reader.u16()? };
         let first_shard = match (widths & HAS_FIRST_SHARD != 0, widths & FIRST_SHARD_IS_WIDE != 0) {
             (false, _) => None,
             (true, false) => Some(ShardId(reader.u8()?.into())),
@@ -120,8 +130,8 @@ impl Detail {
         };
         Ok((
             kind,
-            outcome,
-            Some(Self { amount, day: Day(day), stated, hold, to_arrears, from_hold, first_shard }),
+            Outcome(outcome & !HAS_REFERENCE),
+            Some(Self { amount, day: Day(day), stated, hold, to_arrears, from_hold, reference, first_shard }),
         ))
     }
 }

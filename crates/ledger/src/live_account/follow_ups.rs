@@ -135,9 +135,10 @@ impl LiveAccount<'_> {
 
     /// Its answer names what it took beyond what the request had.
     fn overrule_debit(&mut self, amount: u64, hold: Option<RequestId>, earlier: &Earlier) -> Decided {
-        let is_request =
-            |kind: &Kind| kind.is_debit() && !kind.is_forced() && earlier.follow_ups.overruled == 0;
-        let kind = earlier.follow_ups.original.filter(is_request).ok_or(Outcome::ID_CONFLICT)?;
+        let kind = earlier.follow_ups.original.ok_or(Outcome::TOO_EARLY)?;
+        if !kind.is_debit() || kind.is_forced() || earlier.follow_ups.overruled > 0 {
+            return Err(Outcome::ID_CONFLICT);
+        }
         let (due, taken) = (earlier.left_of(kind, amount), earlier.standing().map_or(0, |it| it.amount));
         if due <= taken {
             self.account.posted().checked_add_unsigned(taken - due).ok_or(Outcome::OVERFLOW)?;

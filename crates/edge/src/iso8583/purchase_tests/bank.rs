@@ -164,6 +164,16 @@ impl Bank {
         assert_eq!(self.apply(order.request()).outcome(), Outcome::OK);
     }
 
+    /// Posts an 0220 as earlier releases did if its 0200 had been declined.
+    pub fn post_as_earlier_releases_did(&mut self, advice: &Wire, amount: u64) {
+        // This is how they made its ID.
+        let name = format!("0220{:06}{:011}", advice.trace, 0);
+        let millis = self.opened.millis() + advice.second * 1_000;
+        let id = RequestId::new(millis, xxhash_rust::xxh3::xxh3_128(name.as_bytes()));
+        let post = types::Instruction::Post { amount, hold: None, is_final: true };
+        assert_eq!(self.apply(Order::instruct(self.card.account, id, post).request()).outcome(), Outcome::OK);
+    }
+
     fn wait_for_the_retry_window(&mut self) {
         self.now = UnixTime((self.now.millis() / 1_000 + 200) * 1_000_000_000);
     }

@@ -163,3 +163,66 @@ fn a_debit_that_the_network_raised_is_taken_off_the_daily_cap_when_it_is_reverse
     assert_eq!(bank.code(&request.quoted_by(420, 3)), "00");
     assert_eq!(bank.statement().1.spent_today, 1_000);
 }
+
+#[test]
+fn a_repeat_is_not_taken_for_another_payment_with_its_trace_number() {
+    for message_type in [100, 120, 200, 220] {
+        let first = Wire::new(message_type, 1, 1_000).with(37, "700512345678");
+        let others = [(first.clone().of(2_500), 2_500), (first.clone().with(37, "700512345679"), 1_000)];
+        // The amount under an 0120's name may be its increment's, so only the retrieval number tells two of those apart.
+        for (second, amount) in others.into_iter().skip((message_type == 120).into()) {
+            let second = second.at(20);
+            let repeat = |wire: &Wire, second| wire.again(message_type + 1).at(second);
+            let all = [first.clone(), repeat(&first, 25), second.clone(), repeat(&second, 30)];
+            // An original that is left out was lost.
+            for order in
+                [&[0, 3][..], &[0, 1, 3, 2], &[0, 3, 1, 2], &[3, 0, 1, 2], &[1, 3, 2, 0], &[2, 1, 0, 3]]
+            {
+                let bank = &mut Bank::new();
+                for &index in order {
+                    assert_eq!(bank.code(&all[index]), "00", "{message_type} {order:?}");
+                    if index == order[0] {
+                        bank.restart();
+                    }
+                }
+                let cost = |total| if message_type < 200 { books(0, total) } else { books(total as i64, 0) };
+                assert_eq!(bank.books(), cost(1_000 + amount), "{message_type} {order:?}");
+                assert_eq!(bank.code(&all[3].quoted_by(420, 2).at(31)), "00");
+                assert_eq!(bank.books(), cost(1_000), "{message_type} {order:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reversal_with_a_retrieval_number_of_its_own_finds_a_payment_under_any_of_its_times() {
+    let payment = Wire::new(200, 1, 1_000).with(37, "700512345678");
+    let repeat = payment.again(201).at(9);
+    for (arrived, quoted) in [(&payment, &repeat), (&repeat, &payment)] {
+        let bank = &mut Bank::new();
+        assert_eq!(codes(bank, [arrived, &quoted.quoted_by(420, 2).with(37, "700512345679")]), ["00"; 2]);
+        assert_eq!(bank.books(), books(0, 0));
+    }
+}
+
+#[test]
+fn an_advice_that_an_earlier_release_posted_is_found_by_its_repeat_and_its_reversals() {
+    let request = Wire::new(200, 1, 12_000);
+    let advice = request.again(220);
+    let undoings = [request.quoted_by(420, 3), advice.quoted_by(420, 3), advice.clone().with(39, "91")];
+    for (undoing, is_late) in undoings.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let bank = &mut Bank::new();
+        assert_eq!(bank.code(&request), "51");
+        bank.post_as_earlier_releases_did(&advice, 12_000);
+        if is_late {
+            bank.has_archive = true;
+            bank.forget();
+        }
+        assert_eq!(bank.code(&advice.again(221)), "00");
+        assert_eq!(bank.books(), books(12_000, 0));
+        assert_eq!(bank.code(&advice.quoted_by(420, 2).leaving(3_000)), "00");
+        assert_eq!(bank.books(), books(3_000, 0));
+        assert_eq!(codes(bank, [undoing, undoing, &advice]), ["00"; 3]);
+        assert_eq!(bank.books(), books(0, 0));
+    }
+}
