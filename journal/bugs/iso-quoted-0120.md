@@ -11,3 +11,5 @@ Severity: wrong money. Status: fixed.
 **Test.** `every_order::a_hold_with_an_advice_of_its_own_name_which_later_messages_quote` and `a_refund_with_its_advices_and_its_reversal`; `a_hold_knows_its_advice_after_a_restart_and_when_all_names_are_forgotten`.
 
 **Cost.** Such an advice takes two requests. Each hold takes 40 more bytes of memory, for which it is not charged, and about six more in a checkpoint.
+
+**Its siblings.** A reversal that quoted an 0120 which itself quoted an increment got `25`, and an 0220 that quoted an increment or its advice left the first hold standing. The ledger now notes which increase such an advice stands for, and a completion ends the hold that its quoted increment added to, with one more request. The tests are `an_increment_with_an_advice_that_quotes_it_and_a_reversal_of_each` and `a_completion_that_quotes_an_increment_or_its_advice`.

@@ -1,7 +1,7 @@
 //! What was decided earlier under a request's account and ID, by the word of the idempotency table or of an archive.
 
 use types::planted::Bug;
-use types::{Approval, FollowUps, Kind, Late, Outcome};
+use types::{Approval, FollowUps, Kind, Late, Outcome, RequestId};
 
 use crate::annex::Day;
 use crate::idempotency::{Detail, StoredResponse};
@@ -14,6 +14,8 @@ pub struct Earlier {
     /// The day against whose cap the approval counts.
     pub day: Day,
     pub follow_ups: FollowUps,
+    /// The increase that an advice with this ID has quoted, and stands for. An archive does not know it.
+    pub stands_for: Option<RequestId>,
     reversals: Vec<Reversal>,
     archived_standing: Option<u64>,
 }
@@ -40,6 +42,12 @@ impl Earlier {
         for stored in all.iter().filter(|stored| !stored.kind.is_late()) {
             let Detail { stated, hold, .. } = stored.detail.unwrap_or_default();
             earlier.is_reversed |= stored.kind == Kind::REVERSE;
+            if stored.kind == Kind::OVERRULE_HOLD
+                && stored.outcome != Outcome::OK
+                && hold != RequestId::default()
+            {
+                earlier.stands_for = earlier.stands_for.max(Some(hold));
+            }
             if !stored.kind.is_reversal() {
                 earlier.follow_ups.add(stored.kind, stored.outcome, stated, Some(hold));
                 continue;
@@ -75,7 +83,25 @@ impl Earlier {
             debit.amount = debit.amount.saturating_add(replaced - leaving);
         }
         let reversals = Vec::from_iter((leaving > 0).then_some(part));
-        Self { is_reversed, approval, day: Day(cap_day), follow_ups, reversals, archived_standing }
+        Self {
+            is_reversed,
+            approval,
+            day: Day(cap_day),
+            follow_ups,
+            stands_for: None,
+            reversals,
+            archived_standing,
+        }
+    }
+
+    /// The hold that the approval has added to, if it is of an increase or of an advice that quoted a hold.
+    pub fn increased(&self) -> Option<RequestId> {
+        self.approval.filter(|it| it.kind == Kind::INCREASE_HOLD).map(|it| it.hold)
+    }
+
+    /// The ID under which a request of this kind belongs instead: what undoes or completes an advice is about its increase.
+    pub fn redirects(&self, kind: Kind) -> Option<RequestId> {
+        self.stands_for.filter(|_| matches!(kind, Kind::REVERSE | Kind::DEDUCT_HOLD))
     }
 
     /// The approval, less what reversals have given back of a debit.

@@ -8,7 +8,7 @@
 
 use types::planted::Bug;
 use types::{
-    AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, FollowUp, HashKey,
+    AccountId, Advice, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, FollowUp, HashKey,
     Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId, Settings, ShardId,
     Unwrapped,
 };
@@ -436,7 +436,9 @@ impl State {
         }
         let likeness = self.likeness(valid);
         let winner = self.idempotency_table.winner(&self.hash_key, &command.key, likeness, now_millis);
-        if recalled.is_new && winner.is_some_and(|winner| winner != command.request.id) {
+        let earlier = self.earlier(&command.key, &recalled);
+        let has_lost = recalled.is_new && winner.is_some_and(|winner| winner != command.request.id);
+        if has_lost || earlier.redirects(command.request.kind).is_some() {
             return Err(Outcome::RENAMED);
         }
         let must_mark =
@@ -446,7 +448,7 @@ impl State {
             recalled = self.idempotency_table.recall(&command.key)?;
         }
         let reservation = self.idempotency_table.reserve(&command.key, &recalled, now_millis)?;
-        let mut stored_response = self.decide(valid, &self.earlier(&command.key, &recalled))?;
+        let mut stored_response = self.decide(valid, &earlier)?;
         if likeness.reference != 0 {
             stored_response.detail.get_or_insert_default().reference = likeness.reference;
         }
@@ -543,14 +545,45 @@ impl State {
         Earlier::stored(original, &self.idempotency_table.all_under(key))
     }
 
-    /// Whether nothing has been approved or reversed under this ID, although it still can be.
-    fn is_awaited(&self, account: AccountId, id: RequestId, now_millis: u64) -> bool {
+    /// The ID that the request with this name goes by, and what has been decided under it, unless that is forgotten.
+    fn look_up(&self, account: AccountId, name: RequestId, now_millis: u64) -> Option<(RequestId, Earlier)> {
         let key_of = |id| RequestKey::new(&self.hash_key, account, id);
         let winner =
-            self.idempotency_table.winner(&self.hash_key, &key_of(id), Likeness::default(), now_millis);
-        let key = key_of(winner.unwrap_or(id));
-        let earlier = self.idempotency_table.recall(&key).map(|recalled| self.earlier(&key, &recalled));
-        earlier.is_ok_and(|earlier| earlier.approval.is_none() && !earlier.is_reversed)
+            self.idempotency_table.winner(&self.hash_key, &key_of(name), Likeness::default(), now_millis);
+        let key = key_of(winner.unwrap_or(name));
+        Some((key.id, self.earlier(&key, &self.idempotency_table.recall(&key).ok()?)))
+    }
+
+    /// Whether nothing has been approved or reversed under this ID, although it still can be.
+    fn is_awaited(&self, account: AccountId, id: RequestId, now_millis: u64) -> bool {
+        self.look_up(account, id, now_millis).is_some_and(|(_, it)| it.approval.is_none() && !it.is_reversed)
+    }
+
+    /// The increase that this request quotes, if it is the advice of a purchase and has a name of its own.
+    fn quoted_increase(&self, valid: &Valid, earlier: &Earlier) -> Option<RequestId> {
+        let Change::FollowUp(FollowUp::OverruleHold { quoted, advice: Advice::Whole | Advice::Part, .. }) =
+            valid.change
+        else {
+            return None;
+        };
+        let quoted = quoted.filter(|_| earlier.follow_ups.original.is_none())?;
+        let (id, found) = self.look_up(valid.command.request.account, quoted, valid.now_millis)?;
+        (found.follow_ups.original == Some(Kind::INCREASE_HOLD)).then_some(id)
+    }
+
+    /// The hold that this follow-up is about, and the amount with which it was placed, if that is remembered.
+    fn placement(&self, valid: &Valid, earlier: &Earlier) -> Option<(RequestId, u64)> {
+        let (Change::FollowUp(follow_up), Request { account, id, .. }) =
+            (valid.change, valid.command.request)
+        else {
+            return None;
+        };
+        let hold = earlier.increased().or(follow_up.hold());
+        let (id, approval) = match hold {
+            Some(hold) => self.look_up(account, hold, valid.now_millis).map(|(id, it)| (id, it.approval))?,
+            None => (id, earlier.approval),
+        };
+        approval.filter(|it| it.kind.opens_hold()).map(|it| (id, it.amount))
     }
 
     /// Answers with the ID under which a repeat is to be decided.
@@ -567,7 +600,9 @@ impl State {
         if let Some(row) = self.find_account(command).filter(|_| winner != command.request.id) {
             self.live(row, now_millis).note_repeat(winner);
         }
-        self.payload.extend(winner.0.to_le_bytes());
+        let redirected = FollowUp::sought_by(&command.request)
+            .and_then(|sought| self.look_up(sought.account, winner, now_millis)?.1.redirects(sought.kind));
+        self.payload.extend(redirected.unwrap_or(winner).0.to_le_bytes());
         Ok(())
     }
 
@@ -607,7 +642,7 @@ impl State {
         } else if decided.is_ok() {
             self.note_effect(valid, after.since(before), decided.unwrap_or_default().day);
         }
-        let detail = self.detail_of(valid, decided).if_needed(kind, outcome);
+        let detail = self.detail_of(valid, earlier, decided).if_needed(kind, outcome);
         Ok(StoredResponse { account, id, kind, terms, outcome, balance: after.available, framed, detail })
     }
 
@@ -625,7 +660,7 @@ impl State {
     }
 
     /// Adds what later requests under the same ID need to know of this one, whether or not it was approved.
-    fn detail_of(&self, valid: &Valid, decided: Decided) -> Detail {
+    fn detail_of(&self, valid: &Valid, earlier: &Earlier, decided: Decided) -> Detail {
         let (detail, Request { kind, amount, .. }) = (decided.unwrap_or_default(), valid.command.request);
         match valid.change {
             _ if self.rules < Rules::Third => detail,
@@ -635,6 +670,11 @@ impl State {
             Change::Instruction(Instruction::IncreaseHold(hold, _)) if decided.is_err() => {
                 Detail { hold, ..detail }
             }
+            _ if kind == Kind::OVERRULE_HOLD && decided == Err(Outcome::UNKNOWN_HOLD) => Detail {
+                stated: amount,
+                hold: self.quoted_increase(valid, earlier).unwrap_or_default(),
+                ..detail
+            },
             _ if kind.is_follow_up() => Detail { stated: amount, ..detail },
             _ => detail,
         }
@@ -649,6 +689,7 @@ impl State {
             self.sweep(1, valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
+        let placement = self.placement(valid, earlier);
         let mut live = self.live(row, valid.now_millis);
         live.is_card_blocked = valid.is_card_blocked;
         live.author = author;
@@ -666,17 +707,33 @@ impl State {
             (Change::Authorize(amount), _) => live.authorize(amount),
             (Change::Credit(amount), _) => live.credit(amount),
             (Change::Instruction(instruction), _) => live.follow(id, instruction),
-            (Change::FollowUp(follow_up), _) => live.follow_up(id, follow_up, earlier),
+            (Change::FollowUp(follow_up), _) => {
+                placement.into_iter().for_each(|(hold, placed)| live.recall_placement(hold, placed));
+                live.follow_up(id, follow_up, earlier)
+            }
             (Change::WriteProfile(profile), _) => {
                 return (self.write_profile(row, account, profile).map(|_| Detail::default()), before);
             }
         };
         let decided =
             decided.map(|done| if settles { live.settle(&request, done, earlier, arrears) } else { done });
-        let is_early = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD))
-            && earlier.follow_ups.original == Some(Kind::INCREASE_HOLD)
-            && self.is_awaited(account, earlier.follow_ups.hold, valid.now_millis);
-        (if is_early { Err(Outcome::TOO_EARLY) } else { decided }, before)
+        let has_missed = (kind, decided) == (Kind::OVERRULE_HOLD, Err(Outcome::UNKNOWN_HOLD));
+        (if has_missed { Err(self.miss_of_advice(valid, earlier)) } else { decided }, before)
+    }
+
+    /// The outcome of an advice that has found no open hold.
+    fn miss_of_advice(&self, valid: &Valid, earlier: &Earlier) -> Outcome {
+        let is_early = earlier.follow_ups.original == Some(Kind::INCREASE_HOLD)
+            && earlier.follow_ups.hold != RequestId::default()
+            && self.is_awaited(valid.command.request.account, earlier.follow_ups.hold, valid.now_millis);
+        if is_early {
+            Outcome::TOO_EARLY
+        } else if earlier.is_reversed && self.quoted_increase(valid, earlier).is_some() {
+            // Its reversal found nothing, so the sender must now reverse the increase.
+            Outcome::NOTHING_TO_REVERSE
+        } else {
+            Outcome::UNKNOWN_HOLD
+        }
     }
 
     /// Adds a row for an account or a card.

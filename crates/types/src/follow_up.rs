@@ -52,6 +52,8 @@ pub enum FollowUp {
         /// Tells two postings of one amount apart.
         posting: u64,
     },
+    /// Ends the hold that this increase, or this advice of one, has added to.
+    EndHold,
     /// Asks whether this hold was asked for with this amount. If it is yet to come with that amount, it will be declined.
     DeclineHold(u64),
     /// Returns the ID of the request that this one repeats with a later time, or else its own. It is not in the feed.
@@ -107,6 +109,7 @@ impl FollowUp {
             Self::ReverseRefund => (Kind::REVERSE_REFUND, 0, Vec::new()),
             Self::CapHold(total) => (Kind::CAP_HOLD, total, Vec::new()),
             Self::DeductHold { amount, posting } => (Kind::DEDUCT_HOLD, amount, posting.to_le_bytes().into()),
+            Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
         };
@@ -141,6 +144,7 @@ impl FollowUp {
             }
             (Kind::CAP_HOLD, Some(total)) => Self::CapHold(total),
             (Kind::DEDUCT_HOLD, Some(amount)) => Self::DeductHold { amount, posting: reader.u64().ok()? },
+            (Kind::DEDUCT_HOLD, _) if request.amount == 0 => Self::EndHold,
             (Kind::DECLINE_HOLD, Some(amount)) => Self::DeclineHold(amount),
             (Kind::REVERSE_REFUND, _) if request.amount == 0 => Self::ReverseRefund,
             (Kind::FIND_ORIGINAL, _) if Self::sought_by(request).is_some() => {
@@ -206,7 +210,9 @@ impl FollowUps {
         match (kind, outcome) {
             (Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD, Outcome::OK) => {
                 self.overruled = amount;
-                self.hold = hold.filter(|_| self.original.is_none()).unwrap_or(self.hold);
+                self.name_hold(
+                    hold.filter(|_| kind == Kind::OVERRULE_HOLD && self.hold == RequestId::default()),
+                );
             }
             (Kind::REVERSE_REFUND, _) => self.is_refund_reversed = true,
             (Kind::CAP_HOLD, Outcome::UNKNOWN_HOLD) => self.cap = least(self.cap),
@@ -217,9 +223,14 @@ impl FollowUps {
             _ if kind.is_follow_up() || kind.is_reversal() || self.original == Some(Kind::FORCE_HOLD) => {}
             _ => {
                 self.original = Some(kind);
-                self.hold = hold.filter(|_| kind == Kind::INCREASE_HOLD).unwrap_or_default();
+                self.name_hold(hold.filter(|_| kind == Kind::INCREASE_HOLD));
             }
         }
+    }
+
+    /// An increase that was declined before the third rules names no hold, and its advice then does.
+    fn name_hold(&mut self, hold: Option<RequestId>) {
+        self.hold = hold.filter(|&it| it != RequestId::default()).unwrap_or(self.hold);
     }
 
     /// What the network approved in place of our decision. An advice with no original is reversed as an increase is.

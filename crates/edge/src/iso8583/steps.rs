@@ -136,8 +136,10 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let posting = decision.posting().unwrap_or_default();
         let uncovered = if is_reversed && !is_overruling { amount } else { posting.amount };
         let rest = match is_final {
-            true if is_overruling || is_reversed => self.close_hold(RequestId(id.0 ^ 1), hold).await,
-            true if posting.from_hold == 0 => self.reverse(hold).await,
+            true if is_overruling || is_reversed => {
+                self.end_increased(hold, self.close_hold(RequestId(id.0 ^ 1), hold).await).await
+            }
+            true if posting.from_hold == 0 => self.end_increased(hold, self.reverse(hold).await).await,
             false if posting.from_hold == 0 && uncovered > 0 => {
                 // These bits of its ID are the same in every repeat.
                 self.follow_up(hold, FollowUp::DeductHold { amount: uncovered, posting: id.0 as u64 }).await
@@ -145,6 +147,15 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
             _ => return posted,
         };
         unless_unfinished(posted, &rest)
+    }
+
+    /// A completion may quote an increment or its advice. What has been `given_back` is then only a part of its hold.
+    async fn end_increased(&self, quoted: RequestId, given_back: Reply) -> Reply {
+        if given_back.outcome() == Outcome::OK {
+            self.follow_up(quoted, FollowUp::EndHold).await
+        } else {
+            given_back
+        }
     }
 
     /// The ID of the posting that an earlier release made in place of the debit `id`, if it made one, or else the refusal.
@@ -218,6 +229,8 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         let matched = self.overrule_hold(id, amount, Some(quoted), advice).await;
         match (placed.outcome(), matched.outcome()) {
             (Outcome::OK, _) => after_an_effect(matched),
+            // It quotes an increment, and its own reversal has overtaken it.
+            (_, Outcome::NOTHING_TO_REVERSE) => unless_unfinished(matched, &self.reverse(quoted).await),
             (Outcome::TOO_OLD, Outcome::UNKNOWN_HOLD) => placed,
             // The hold has ended, or else what is quoted is an increment.
             (Outcome::ID_CONFLICT, Outcome::UNKNOWN_HOLD) => {
@@ -245,6 +258,10 @@ impl<F: Future<Output = Reply>, Send: Fn(Order) -> F> Steps<'_, Send> {
         // Now that its name is reversed, the advice ends the hold if it stands for that, and otherwise does nothing.
         match self.overrule_hold(id, amount, Some(quoted), Advice::Whole).await {
             Reply::Refused(Outcome::ID_CONFLICT) => return own,
+            // It quotes an increment.
+            matched if matched.outcome() == Outcome::NOTHING_TO_REVERSE => {
+                return after_an_effect(self.reverse(quoted).await);
+            }
             matched if matched.outcome() != Outcome::UNKNOWN_HOLD => return after_an_effect(matched),
             _ => {}
         }

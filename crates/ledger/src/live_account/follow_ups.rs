@@ -26,11 +26,20 @@ impl LiveAccount<'_> {
         let id = self.resolve(name);
         let mut hold = self.annexes.hold(self.account, id).filter(|hold| hold.is_refund == is_refund)?;
         if hold.provenance.asked == 0 {
-            // It was placed before the third rules.
+            // It was placed before the third rules, and its request is forgotten.
             let total = hold.remaining + hold.captured;
             hold.provenance = Provenance { asked: total, granted: total, ..hold.provenance };
         }
         Some((id, hold))
+    }
+
+    /// Tells a hold from before the third rules what it was `placed` with, which later messages may have changed since.
+    pub fn recall_placement(&mut self, id: RequestId, placed: u64) {
+        if let Some(mut hold) = self.annexes.hold(self.account, id).filter(|hold| hold.provenance.asked == 0)
+        {
+            hold.provenance = Provenance { asked: placed, granted: placed, ..hold.provenance };
+            self.annexes.set_hold(self.account, id, hold);
+        }
     }
 
     /// Lets an open hold be found under the other times of its request too.
@@ -94,8 +103,15 @@ impl LiveAccount<'_> {
             }
             FollowUp::ReverseRefund => self.reverse_refund(id, earlier),
             FollowUp::CapHold(cap) => self.trim_or_wait(id, FollowUps { cap, ..waiting }, earlier),
-            FollowUp::DeductHold { amount, .. } => {
-                self.trim_or_wait(id, FollowUps { deducted: amount, ..waiting }, earlier)
+            FollowUp::DeductHold { amount, .. } => self.trim_or_wait(
+                earlier.increased().unwrap_or(id),
+                FollowUps { deducted: amount, ..waiting },
+                earlier,
+            ),
+            FollowUp::EndHold => {
+                let found = earlier.increased().and_then(|hold| self.find_hold(hold, false));
+                self.close_hold(found.ok_or(Outcome::ID_CONFLICT)?.0);
+                Ok(Detail::default())
             }
             FollowUp::DeclineHold(amount) => match (self.find_hold(id, false), earlier.approval) {
                 (Some((_, hold)), _) if hold.provenance.asked != amount => Err(Outcome::NOTHING_TO_REVERSE),
@@ -168,6 +184,10 @@ impl LiveAccount<'_> {
             _ if overruled > 0 => Err(Outcome::ID_CONFLICT),
             (None, Some(quoted)) => self.match_advice(id, amount, quoted, advice, earlier),
             _ if advice == Advice::Refund => Err(Outcome::ID_CONFLICT),
+            // It was declined before the third rules, which did not keep its hold.
+            (Some(Kind::INCREASE_HOLD), _) if increased == RequestId::default() => {
+                self.overrule_increase(id, amount, quoted.ok_or(Outcome::INVALID)?, earlier)
+            }
             (Some(Kind::INCREASE_HOLD), _) => self.overrule_increase(id, amount, increased, earlier),
             (Some(Kind::PLACE_HOLD | Kind::PLACE_HOLD_UP_TO | Kind::FORCE_HOLD), _) => {
                 self.overrule_placement(id, amount, earlier).map(|()| id)

@@ -47,7 +47,7 @@ fn id() -> impl Strategy<Value = RequestId> + Clone {
 
 fn any_request() -> impl Strategy<Value = Ask> {
     let amount = || prop::sample::select(vec![10, 10, 30, 30, 60, 200, 1 << 62, i64::MAX as u64]);
-    (0..21, id(), id(), amount(), amount(), any::<bool>()).prop_map(
+    (0..23, id(), id(), amount(), amount(), any::<bool>()).prop_map(
         |(choice, id, other, amount, second, flag)| {
             let (lifetime_millis, hold) = (60_000, flag.then_some(other));
             let instruct = |instruction| Ask::instruct(1, id, instruction);
@@ -71,6 +71,11 @@ fn any_request() -> impl Strategy<Value = Ask> {
                 17 => follow_up(id, FollowUp::CapHold(amount)),
                 18 => follow_up(id, FollowUp::DeductHold { amount, posting: second }),
                 19 => follow_up(id, FollowUp::DeclineHold(amount)),
+                20 => follow_up(id, FollowUp::EndHold),
+                21 => {
+                    let sought = Ask::new(if flag { Kind::AUTHORIZE } else { Kind::REVERSE }, 1, id, amount);
+                    FollowUp::search_for(sought.request(), &mut Vec::new()).into()
+                }
                 _ => follow_up(id, FollowUp::FindOriginal),
             }
         },

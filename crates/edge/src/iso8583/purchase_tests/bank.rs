@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Order;
 use crate::iso8583::{Field, Message, MessageType, Step, receive, sent_at};
 use client::{Decision, Reply};
-use ledger::{Ledger, Loader, Memory, SnapshotStep};
+use ledger::{Ledger, Loader, Memory, Rules, SnapshotStep};
 use types::feed::{Block, Change};
 use types::{
     AccountId, Annotations, Class, Currency, Entry, Epoch, HashKey, Kind, LateStep, LinkedCard, NodeId,
@@ -148,6 +148,11 @@ impl Bank {
         let opening = Order::open(self.card.account, self.new_id(), OPENING as i64, 0, &[]);
         let annotations = Annotations { currency, ..Annotations::default() };
         assert_eq!(self.apply(opening.annotated(&annotations).request()).outcome(), Outcome::OK);
+    }
+
+    /// Has the ledger decide by these rules, as it does for the log in a backup.
+    pub fn follow(&mut self, rules: Rules) {
+        self.ledger.follow(rules);
     }
 
     pub fn block_card(&mut self) {

@@ -1,5 +1,6 @@
 //! Purchases whose right ending depends on more than which messages arrived.
 
+use ledger::Rules;
 use types::Instruction;
 
 use super::bank::{Bank, Books, Wire, text};
@@ -224,5 +225,26 @@ fn an_advice_that_an_earlier_release_posted_is_found_by_its_repeat_and_its_rever
         assert_eq!(bank.books(), books(3_000, 0));
         assert_eq!(codes(bank, [undoing, undoing, &advice]), ["00"; 3]);
         assert_eq!(bank.books(), books(0, 0));
+    }
+}
+
+#[test]
+fn advices_are_matched_to_what_an_earlier_release_decided() {
+    let stay = Wire::new(100, 1, 4_000);
+    let increment = stay.quoted_by(100, 2).of(8_000);
+    for advice in [stay.again(120), stay.quoted_by(120, 4)] {
+        let bank = &mut Bank::new();
+        bank.follow(Rules::Second);
+        assert_eq!(
+            codes(bank, [&stay, &stay.quoted_by(420, 3).leaving(3_500), &increment]),
+            ["00", "00", "51"]
+        );
+        bank.follow(Rules::LATEST);
+        assert_eq!(bank.code(&advice), "00");
+        assert_eq!(bank.books(), books(0, 3_500));
+        assert_eq!(codes(bank, [&Wire::new(120, 2, 8_000), &increment.again(120)]), ["12", "00"]);
+        assert_eq!(bank.books(), books(0, 11_500));
+        assert_eq!(bank.code(&increment.quoted_by(420, 5)), "00");
+        assert_eq!(bank.books(), books(0, 3_500));
     }
 }

@@ -59,8 +59,32 @@ fn a_partial_reversal_counts_the_increment_that_it_overtakes() {
 
 #[test]
 #[should_panic = "the books are wrong"]
-fn a_reversal_finds_an_increment_through_the_advice_that_quotes_it() {
-    let increment = stay().quoted_by(100, 2).of(2_000);
+fn an_archive_finds_an_increment_through_the_advice_that_quotes_it() {
+    let (mut bank, increment) = (Bank::new(), stay().quoted_by(100, 2).of(2_000));
     let advice = increment.quoted_by(120, 3);
-    ends_with(&[&stay(), &increment, &advice, &advice.quoted_by(420, 4)], 0, 3_000);
+    [&stay(), &increment, &advice].into_iter().for_each(|wire| _ = bank.ask(wire));
+    bank.has_archive = true;
+    bank.forget();
+    bank.ask(&advice.quoted_by(420, 4));
+    assert_eq!(bank.books().held, 3_000, "the books are wrong");
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_completion_that_overtakes_the_increment_which_it_quotes_ends_its_hold() {
+    let increment = stay().quoted_by(100, 2).of(2_000);
+    ends_with(&[&stay(), &increment.quoted_by(220, 3).of(5_000), &increment], 5_000, 0);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn an_advice_of_a_hold_may_have_another_amount_and_a_name_of_its_own() {
+    ends_with(&[&stay(), &stay().quoted_by(120, 2).of(2_900)], 0, 2_900);
+}
+
+#[test]
+#[should_panic = "the books are wrong"]
+fn a_partial_reversal_of_a_hold_that_leaves_out_the_fee_keeps_it_held() {
+    let cash = stay().with(28, "D00000200");
+    ends_with(&[&cash, &cash.quoted_by(420, 2).leaving(2_000)], 0, 2_200);
 }
