@@ -9,7 +9,10 @@ Severity: wrong money. Status: fixed.
 **Fix.** Each shard has a copy of the marker (`clear/standing.rs`). A batch is done only if every copy is, and any copy has its time. Rows of which the
 loss has left no word are in doubt.
 
+At first that was lost with a restore, since the copies' names include the cluster: after a loss, a backup and its restore, the file was again called done. Now each
+cluster notes its name and its number of shards for each file, and a restored one reads the old copies (`clear/layouts.rs`).
+
 **Test.** `command_line/clear.rs`.
 
 **Cost.** A marker on every shard for each batch, so each shard keeps one for every 1,024 rows that the cluster clears. Finding their places takes
-several reads for each shard, which matters with hundreds of shards. A loss that is followed by a backup and its restore, before the file is run again, is not noticed.
+several reads for each shard, which matters with hundreds of shards. The note takes 24 markers for each file.

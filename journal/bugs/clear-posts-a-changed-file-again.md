@@ -12,4 +12,4 @@ file that meets another's is refused (`clear/fingerprints.rs`).
 **Test.** `clear/fingerprints.rs` and `command_line/clear.rs`.
 
 **Cost.** About 70 markers for each file, and four more for each batch. Files that share rows by chance need a `note`. A few rows that are copied out of a large
-file can still pass: see [that bug](rows-copied-out-of-a-large-file.md).
+file can still pass where no history can be read: see [that bug](rows-copied-out-of-a-large-file.md).

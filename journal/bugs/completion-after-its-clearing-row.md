@@ -2,13 +2,22 @@
 
 Severity: wrong money. Status: open.
 
-**How it showed.** A clearing row posts a purchase, and its 0220 comes later, or while that file is being cleared. The account pays twice.
+It is fixed for a final row, within the limits below.
 
-**Cause.** The ledger forgets a hold that has ended, and the edge posts a completion without a hold, as it must for a hold that expired.
+**How it showed.** A clearing row posted a purchase, and its 0220 came later. The account paid twice.
 
-**Fix.** None yet. `clear` cannot see a message that has yet to come. The ledger would have to keep each posted hold until it would have expired, which
-multiplies the memory of holds. That was not built.
+**Cause.** The ledger forgot a hold that had ended, and the edge posts a completion without a hold, as it must for a hold that expired.
 
-**Test.** `testing/end_to_end/test_clearing.py`, as expected to fail.
+**Fix.** A final row leaves a *cleared* hold, which holds nothing and is in no statement (`ledger/src/live_account/cleared.rs`). A posting that names it is declined, and the edge
+answers `00`, or `94` if the amount differs.
 
-**Cost.** None.
+**Still open.** A 0220 is posted again if:
+
+- its row was `partial`. It cannot be told from the next part of the same purchase.
+- it comes over a week after its row, or the cleared hold has given way to newer holds.
+- it is a refund that was never pending, or it quotes an increment in place of the hold.
+- its hold had already ended when `clear` looked it up, and it arrives between then and its row.
+
+**Test.** `ledger/tests/ledger/cleared_holds.rs` and `testing/end_to_end/test_clearing.py`, where the partial row is expected to fail.
+
+**Cost.** Cleared holds fill what open ones leave of their quarter of `account_memory`, and checkpoints grow with them. Their accounts do not take the short way for authorizations. Neither was timed.

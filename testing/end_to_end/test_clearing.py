@@ -108,21 +108,66 @@ def test_a_purchase_that_a_0200_or_0220_has_posted_is_not_posted_again(tmp_path,
         assert (query(tmp_path / "day.csv.report", "result"), curl.balance(account)) == (results, 6_000)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
 def test_a_0220_that_follows_its_clearing_row_is_not_posted_again(cluster, curl, line, card, file):
-    dinner = message("0100", card, 4_000)
-    line.ask(dinner)
-    clear(cluster, str(write(file, [{"account": card, "amount": 4_000} | quote(dinner)])))
-    line.ask(about("0220", dinner))
-    assert curl.balance(card) == 6_000
+    dinner, taxi, lost = (message("0100", card, 1_000) for _ in range(3))
+    for each in dinner, taxi:
+        line.ask(each)
+    assert clear(cluster, str(write(file, [{"account": card, "amount": 1_000} | quote(it) for it in (dinner, taxi, lost)])))[0] == 0
+    late = [about("0220", dinner), about("0220", taxi, 1_200), lost | {"t": "0220"}]
+    assert [line.ask(each)["39"] for each in late] == ["00", "94", "00"]
+    assert curl.standing(card) == (7_000, 7_000, 0)
+
+
+def test_a_0220_that_arrives_while_its_file_is_being_cleared_is_not_posted_again(cluster, curl, line, card, file):
+    dinner, taxi, other = message("0100", card, 1_000), message("0100", card, 2_000), curl.open(10_000)
+    for each in dinner, taxi:
+        line.ask(each)
+    rows = [{"account": card, "amount": int(it["4"])} | quote(it) for it in (dinner, taxi)]
+    run = cluster.start(f"clear {write(file, [{'account': other, 'amount': 1}] * 2_048 + rows)} --rate 500")
+    eventually("the first rows", lambda: curl.balance(other) < 10_000)
+    run.process.send_signal(signal.SIGSTOP)
+    assert line.ask(about("0220", dinner))["39"] == "00"
+    line.ask(about("0400", taxi))
+    run.process.send_signal(signal.SIGCONT)
+    assert (run.process.wait(), curl.balance(card)) == (0, 7_000)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/completion-after-its-clearing-row.md")
+def test_a_partial_0220_that_follows_its_partial_row_is_not_posted_again(cluster, curl, line, card, file):
+    order = message("0100", card, 4_000)
+    line.ask(order)
+    clear(cluster, str(write(file, [{"account": card, "amount": 1_000, "type": "partial"} | quote(order)])))
+    line.ask(about("0220", order, 1_000, f60="PARTIAL"))
+    assert curl.standing(card) == (6_000, 9_000, 0)
+
+
+def clear_copies(cluster, card, file, column, copied, options=""):
+    """Clears 2,000 rows, and then some of them again among others. Returns the second exit code."""
+    rows = [{"account": card, "amount": 1, column: row} for row in range(3_000)]
+    assert clear(cluster, f"{write(file, rows[:2_000])} {options}")[0] == 0
+    return clear(cluster, f"{write(file.with_stem(f'copy-{file.stem}'), [rows[it] for it in copied])} {options}")[0]
+
+
+@pytest.mark.parametrize(
+    "column, copied",
+    [("note", [50]), ("retrieval_number", [*range(2_000, 2_100), 50]), ("note", [*range(2_000, 2_100), *range(50, 54)])],
+)
+@pytest.mark.parametrize("history", ["", "--archive archive --identity certificates/holders/issuer.pem"])
+def test_a_row_that_is_copied_out_of_a_large_file_is_not_posted_again(tmp_path, file, column, copied, history):
+    with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
+        curl = Curl(cluster.http)
+        account = curl.open(10_000)
+        assert (clear_copies(cluster, account, file, column, copied, history), curl.balance(account)) == (1, 8_000)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/rows-copied-out-of-a-large-file.md")
-def test_a_row_that_is_copied_out_of_a_large_file_is_not_posted_again(cluster, curl, card, file):
-    rows = [{"account": card, "amount": 1, "note": row} for row in range(100)]
-    clear(cluster, str(write(file, rows)))
-    clear(cluster, str(write(file.with_stem(f"copy-{file.stem}"), rows[50:51])))
-    assert curl.balance(card) == 9_900
+def test_a_copied_row_is_not_posted_again_where_no_history_can_be_read(tmp_path, file):
+    with Cluster(tmp_path, crash_after=5000) as cluster:
+        curl = Curl(cluster.http)
+        # The sample goes by the account's number too, so that must not be left to chance.
+        cluster.request("open --account 1 --balance 10000")
+        clear_copies(cluster, 1, file, "note", [50], "--identity certificates/holders/issuer.pem")
+        assert curl.balance(1) == 8_000
 
 
 def a_days_file(cluster, rows):

@@ -63,6 +63,7 @@ pub struct Account {
     /// None of them expires before this. It only saves a search, so replicas need not agree on it.
     pub next_expiry_millis: u64,
     /// Pending refunds count too.
+    /// With its pending refunds and cleared holds.
     pub open_holds: u8,
     pub status: Status,
     /// Its number in ISO 4217, or zero.

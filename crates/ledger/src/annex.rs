@@ -64,6 +64,8 @@ const IS_REFUND: u16 = 1 << 15;
 const HAS_CONTROLS: u8 = 1;
 const HAS_PROVENANCE: u8 = 1 << 1;
 const HAS_AUTHORS: u8 = 1 << 7;
+/// Set in the last field of the provenance of a hold that is cleared.
+const IS_CLEARED: u64 = 1 << 8;
 
 /// An open hold, or a pending refund.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +78,8 @@ pub struct Hold {
     pub counted: u64,
     /// A pending refund is named, reversed and expired as a hold is, but is in neither balance.
     pub is_refund: bool,
+    /// It only remembers that a clearing row has posted `remaining`. It holds nothing, and is not open.
+    pub is_cleared: bool,
     pub provenance: Provenance,
     pub author: Author,
 }
@@ -121,7 +125,7 @@ impl Hold {
 
     /// What it keeps from the available balance.
     pub fn held(&self) -> u64 {
-        if self.is_refund { 0 } else { self.remaining }
+        if self.is_refund || self.is_cleared { 0 } else { self.remaining }
     }
 }
 
@@ -130,6 +134,8 @@ pub struct Annexes {
     controls: Array<Region<Controls>>,
     holds: Map<(AccountId, RequestId), Hold>,
     expiries: Map<(u64, AccountId, RequestId), ()>,
+    /// Those of the cleared holds, which give way to open ones in this order.
+    cleared: Map<(u64, AccountId, RequestId), ()>,
     /// How many open holds each author has, if any.
     authors: Map<Author, u64>,
     most_holds: u64,
@@ -144,6 +150,7 @@ impl Annexes {
             )?),
             holds: Map::new(),
             expiries: Map::new(),
+            cleared: Map::new(),
             authors: Map::new(),
             most_holds: 0,
         })
@@ -154,15 +161,21 @@ impl Annexes {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
-        let Self { controls, holds, expiries, authors, most_holds: _ } = self;
+        let Self { controls, holds, expiries, cleared, authors, most_holds: _ } = self;
         controls.undo_step(undo_step);
         holds.undo_step(undo_step);
         expiries.undo_step(undo_step);
+        cleared.undo_step(undo_step);
         authors.undo_step(undo_step);
     }
 
+    /// With those that are cleared.
     pub fn hold_count(&self) -> u64 {
         self.holds.len() as u64
+    }
+
+    pub fn open_hold_count(&self) -> u64 {
+        self.expiries.len() as u64
     }
 
     /// An author may use the reserve while it has fewer holds than there are places left.
@@ -206,12 +219,23 @@ impl Annexes {
         }
     }
 
+    /// The open hold with this ID.
     pub fn hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
+        self.any_hold(account, id).filter(|hold| !hold.is_cleared)
+    }
+
+    /// The same, or the cleared one.
+    pub fn any_hold(&self, account: &Account, id: RequestId) -> Option<Hold> {
         self.holds.get(&(account.number(), id)).copied()
     }
 
-    /// By ID.
+    /// The open ones, by ID.
     pub fn holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
+        self.all_holds(account).filter(|(_, hold)| !hold.is_cleared)
+    }
+
+    /// The same, with the cleared ones.
+    pub fn all_holds(&self, account: &Account) -> impl Iterator<Item = (RequestId, Hold)> {
         let number = account.number();
         let all = (account.open_holds > 0).then(|| self.holds.range((number, RequestId(0))..));
         all.into_iter().flatten().take(account.open_holds.into()).map(|(&(_, id), &hold)| (id, hold))
@@ -219,7 +243,7 @@ impl Annexes {
 
     /// Opens, changes or closes a hold, and keeps the account's sums. A hold with nothing remaining is closed.
     pub fn set_hold(&mut self, account: &mut Account, id: RequestId, hold: Hold) {
-        let before = self.hold(account, id);
+        let before = self.any_hold(account, id);
         let (key, expiry) = ((account.number(), id), (hold.expires_millis, account.number(), id));
         account.held = account.held - before.map_or(0, |before| before.held()) + hold.held();
         // A hold stays its first author's, whoever changes it.
@@ -227,28 +251,40 @@ impl Annexes {
         if hold.remaining == 0 {
             self.count_holds(hold.author, -1);
             self.holds.remove(key);
-            self.expiries.remove(expiry);
+            self.expiries_like(&hold).remove(expiry);
             account.open_holds -= 1;
             return;
         }
         self.holds.insert(key, hold);
         if before.is_none() {
             self.count_holds(hold.author, 1);
-            self.expiries.insert(expiry, ());
+            self.expiries_like(&hold).insert(expiry, ());
             account.open_holds += 1;
             account.next_expiry_millis = account.next_expiry_millis.min(hold.expires_millis);
         }
     }
 
-    /// The account of the hold that expired first, if any has.
+    fn expiries_like(&mut self, hold: &Hold) -> &mut Map<(u64, AccountId, RequestId), ()> {
+        if hold.is_cleared { &mut self.cleared } else { &mut self.expiries }
+    }
+
+    /// The account of the hold that expired first, if any has. Cleared holds come after the others.
     pub fn first_expired(&self, now_millis: u64) -> Option<AccountId> {
-        self.expiries.keys().next().filter(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
+        let firsts = [&self.expiries, &self.cleared].map(|expiries| expiries.keys().next());
+        firsts.into_iter().flatten().find(|expiry| expiry.0 <= now_millis).map(|expiry| expiry.1)
+    }
+
+    /// The account of the oldest cleared hold.
+    pub fn first_cleared(&self) -> Option<AccountId> {
+        self.cleared.keys().next().map(|expiry| expiry.1)
     }
 
     /// `flags u8 | holds u8 | [controls] | holds`. Controls are packed fields. A hold is its ID and packed fields, and
     /// then those of its provenance if any hold has one, and likewise its author.
     pub fn encode(&self, account: &Account, out: &mut Vec<u8>) {
-        let has_provenance = self.holds(account).any(|(_, hold)| hold.provenance != Provenance::default());
+        let has_provenance = self
+            .all_holds(account)
+            .any(|(_, hold)| hold.is_cleared || hold.provenance != Provenance::default());
         let flags =
             (HAS_CONTROLS * u8::from(account.controls != 0)) | (HAS_PROVENANCE * u8::from(has_provenance));
         let has_authors = self.holds(account).any(|(_, hold)| hold.author != Author::UNKNOWN);
@@ -260,9 +296,18 @@ impl Annexes {
             append([payment_cap, daily_cap, day_ends_millis].map(|field| field.wrapping_add(1)), 0, out);
             append([today.0, spent_today, day_starts.into(), frozen.into()], 0, out);
         }
-        for (id, Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance, author }) in
-            self.holds(account)
-        {
+        for (id, hold) in self.all_holds(account) {
+            let Hold {
+                remaining,
+                captured,
+                expires_millis,
+                day,
+                counted,
+                is_refund,
+                is_cleared,
+                provenance,
+                author,
+            } = hold;
             out.extend(id.0.to_le_bytes());
             append(
                 [remaining, captured, expires_millis, day.0, counted],
@@ -271,7 +316,8 @@ impl Annexes {
             );
             if has_provenance {
                 let Provenance { asked, granted, ceiling, alias, is_repeated } = provenance;
-                append([asked, granted, ceiling, alias.0, is_repeated.into()], 0, out);
+                let marks = u64::from(is_repeated) | (IS_CLEARED * u64::from(is_cleared));
+                append([asked, granted, ceiling, alias.0, marks], 0, out);
             }
             if has_authors {
                 out.extend(author.0.to_le_bytes());
@@ -300,17 +346,26 @@ impl Annexes {
             let widths = reader.u16()?;
             let [remaining, captured, expires_millis, day, counted] = unpack(widths.into(), reader)?;
             let (day, is_refund) = (Day(day), widths & IS_REFUND != 0);
-            let [asked, granted, ceiling, alias, is_repeated] =
+            let [asked, granted, ceiling, alias, marks] =
                 if flags & HAS_PROVENANCE == 0 { [0; 5] } else { take(reader)? };
-            let provenance =
-                Provenance { asked, granted, ceiling, alias: Alias(alias), is_repeated: is_repeated != 0 };
+            let (is_repeated, is_cleared) = (marks & 1 != 0, marks & IS_CLEARED != 0);
+            let provenance = Provenance { asked, granted, ceiling, alias: Alias(alias), is_repeated };
             let author = if flags & HAS_AUTHORS == 0 { Author::UNKNOWN } else { Author(reader.u32()?) };
-            let hold =
-                Hold { remaining, captured, expires_millis, day, counted, is_refund, provenance, author };
+            let hold = Hold {
+                remaining,
+                captured,
+                expires_millis,
+                day,
+                counted,
+                is_refund,
+                is_cleared,
+                provenance,
+                author,
+            };
             let is_possible = remaining > 0
                 && holds <= Statement::MOST_HOLDS
                 && account.posted().checked_add_unsigned(hold.held()).is_some();
-            if !is_possible || self.hold(account, id).is_some() {
+            if !is_possible || self.any_hold(account, id).is_some() {
                 return Err(Malformed("an account has a hold that it cannot have"));
             }
             if self.places_left() == 0 {

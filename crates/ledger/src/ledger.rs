@@ -487,7 +487,7 @@ impl Ledger {
         Stats {
             accounts: accounts.count() - accounts.card_count(),
             profiles: profiles.count(),
-            holds: accounts.annexes().hold_count(),
+            holds: accounts.annexes().open_hold_count(),
             account_bytes: self.state.account_bytes(),
             budgets: self.state.budgets(),
             idempotency_entries: idempotency_table.count(),

@@ -14,7 +14,7 @@ use types::{
 };
 
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
-use crate::annex::{Author, Day};
+use crate::annex::{Author, Day, HOLD_BYTES};
 use crate::earlier::{Earlier, Reversal};
 use crate::idempotency::{
     Detail, Framed, IdempotencyTable, Likeness, Recalled, RequestKey, StoredResponse, has_whole_second,
@@ -263,12 +263,24 @@ impl State {
         while self.accounts.annexes().hold_count() > enough
             && let Some(account) = self.accounts.annexes().first_expired(now_millis)
         {
-            let row = self
-                .accounts
-                .find(AccountKey::new(&self.hash_key, account), None)
-                .expect("a hold has an account");
-            self.live(row, now_millis);
+            self.holder(account, now_millis);
         }
+    }
+
+    /// Forgets the oldest cleared holds for as long as they keep a new one out.
+    fn make_room_for_hold(&mut self, now_millis: u64) {
+        while let Some(account) = self.accounts.annexes().first_cleared()
+            && !(self.has_space_for(HOLD_BYTES)
+                && self.accounts.annexes().has_space_for_hold(Author::UNKNOWN))
+        {
+            self.holder(account, now_millis).forget_oldest_cleared();
+        }
+    }
+
+    /// An account that has a hold, as it is now.
+    fn holder(&mut self, account: AccountId, now_millis: u64) -> LiveAccount<'_> {
+        let row = self.accounts.find(AccountKey::new(&self.hash_key, account), None);
+        self.live(row.expect("a hold has an account"), now_millis)
     }
 
     /// Appends the command's answer to `results`.
@@ -684,9 +696,10 @@ impl State {
     fn change_account(&mut self, row: Row, valid: &Valid, earlier: &Earlier) -> (Decided, Balances) {
         let request @ Request { kind, id, account, amount, .. } = valid.command.request;
         let settles = self.rules >= Rules::Third && !kind.is_follow_up();
-        if kind.opens_hold() {
+        if kind.opens_hold() || matches!(valid.change, Change::FollowUp(FollowUp::Clear(_))) {
             // So the sweep keeps up with any rate of holds, and no hold is declined for the sake of expired ones.
             self.sweep(1, valid.now_millis);
+            self.make_room_for_hold(valid.now_millis);
         }
         let author = Author::named(if self.rules >= Rules::Third { valid.author } else { "" });
         let placement = self.placement(valid, earlier);

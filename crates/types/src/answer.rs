@@ -70,6 +70,10 @@ named_codes! {
     CARD_EXISTS = 22, "card_exists";
     /// The request says that its card is blocked.
     CARD_BLOCKED = 23, "card_blocked";
+    /// A row of a clearing file has posted this authorization, for this very amount.
+    ALREADY_POSTED = 24, "already_posted";
+    /// A row of a clearing file has posted this authorization, for another amount.
+    POSTED_OTHERWISE = 25, "posted_otherwise";
     /// The node is not ready or not a member, or the shard has too few replicas.
     UNAVAILABLE = 64, "unavailable";
     /// The request cannot be admitted just now.
@@ -88,6 +92,8 @@ named_codes! {
     RENAMED = 72, "renamed";
     /// The hold that an advice adds to has not arrived yet. Try again.
     TOO_EARLY = 73, "too_early";
+    /// The hold that a row of a clearing file counted on has ended meanwhile, so something else may have posted it.
+    HOLD_ENDED = 79, "hold_ended";
 }
 
 impl Outcome {

@@ -59,6 +59,23 @@ pub enum FollowUp {
     /// Returns the ID of the request that this one repeats with a later time, or else its own. It is not in the feed.
     /// It may [carry the repeat's request](Self::search_for), and then passes over those that ask for something else.
     FindOriginal,
+    /// A `post` or `post_refund` that is the network's last word on an authorization. It has an ID of its own.
+    Clear(ClearedRow),
+}
+
+/// A final row of a clearing file. The ledger remembers it for a while, and declines a completion that it has overtaken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClearedRow {
+    /// How much.
+    pub amount: u64,
+    /// The hold or pending refund.
+    pub hold: RequestId,
+    /// The name of a completion that quotes no hold, if there can be one.
+    pub alias: Alias,
+    /// Whether it credits.
+    pub is_refund: bool,
+    /// Whether it is to be refused if the hold has ended, other than by such a row.
+    pub needs_hold: bool,
 }
 
 /// What an advice of an authorization says was approved.
@@ -112,6 +129,11 @@ impl FollowUp {
             Self::EndHold => (Kind::DEDUCT_HOLD, 0, Vec::new()),
             Self::DeclineHold(amount) => (Kind::DECLINE_HOLD, amount, Vec::new()),
             Self::FindOriginal => (Kind::FIND_ORIGINAL, 0, Vec::new()),
+            Self::Clear(ClearedRow { amount, hold, alias, is_refund, needs_hold }) => (
+                if is_refund { Kind::POST_REFUND } else { Kind::POST },
+                amount,
+                [&hold.0.to_le_bytes()[..], &alias.0.to_le_bytes(), &[needs_hold.into()]].concat(),
+            ),
         };
         *buffer = payload;
         Request { kind, id, account, amount, payload: buffer }
@@ -142,6 +164,13 @@ impl FollowUp {
             (Kind::REVERSE_PART, Some(leaving)) => {
                 Self::ReversePart { leaving, replaced: money(reader.u64().ok()?).filter(|&it| it > leaving)? }
             }
+            (Kind::POST | Kind::POST_REFUND, Some(amount)) => Self::Clear(ClearedRow {
+                amount,
+                hold: RequestId(reader.u128().ok()?),
+                alias: Alias(reader.u64().ok()?),
+                is_refund: request.kind == Kind::POST_REFUND,
+                needs_hold: *[false, true].get(usize::from(reader.u8().ok()?))?,
+            }),
             (Kind::CAP_HOLD, Some(total)) => Self::CapHold(total),
             (Kind::DEDUCT_HOLD, Some(amount)) => Self::DeductHold { amount, posting: reader.u64().ok()? },
             (Kind::DEDUCT_HOLD, _) if request.amount == 0 => Self::EndHold,
@@ -175,6 +204,7 @@ impl FollowUp {
     pub fn hold(self) -> Option<RequestId> {
         match self {
             Self::OverruleDebit { hold, .. } | Self::OverruleHold { quoted: hold, .. } => hold,
+            Self::Clear(row) => Some(row.hold),
             _ => None,
         }
     }

@@ -39,7 +39,7 @@ pub use card::{CardId, CardRequest, LinkedCard};
 pub use codec::{Malformed, Reader};
 pub use configuration::{ArbiterReply, ArbiterRequest, Configuration, Doubt, Ended, Fingerprint, Loss};
 pub use entry::{Digest, Entry, Point};
-pub use follow_up::{Advice, Alias, FollowUp, FollowUps};
+pub use follow_up::{Advice, Alias, ClearedRow, FollowUp, FollowUps};
 pub use grid::{ClusterId, Grid, Incarnation, MemberId, NodeId, Place, ReplicaId, ShardId};
 pub use hash_key::{HashKey, HashUse};
 pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};

@@ -135,8 +135,7 @@ impl<'a> Request<'a> {
     pub fn hold(&self) -> Option<RequestId> {
         match self.kind {
             kind if kind.opens_hold() => Some(self.id),
-            kind if kind.is_follow_up() => FollowUp::parse(self)?.hold(),
-            _ => Instruction::parse(self)?.hold(),
+            _ => Instruction::parse(self).map_or_else(|| FollowUp::parse(self)?.hold(), Instruction::hold),
         }
     }
 

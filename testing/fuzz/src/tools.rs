@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use admin::bulk::Line;
+use admin::clear::Terms;
 use admin::doctor::Link;
 use admin::import::Rows;
 use client::feed::FeedPosition;
@@ -26,7 +27,13 @@ pub fn clearing_file(input: &[u8]) {
         return;
     };
     while let Ok(Some(_)) = rows.advance() {
-        assert!(rows.row().ok().is_none_or(|row| row.order(AccountId(1), RequestId(1)).request().is_valid()));
+        for terms in [Terms::Plain, Terms::Final, Terms::FinalIfOpen] {
+            assert!(
+                rows.row()
+                    .ok()
+                    .is_none_or(|row| row.order(AccountId(1), RequestId(1), terms).request().is_valid())
+            );
+        }
     }
 }
 

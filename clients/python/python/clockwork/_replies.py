@@ -43,6 +43,8 @@ class Outcome(enum.Enum):
     UNKNOWN_CARD = 21
     CARD_EXISTS = 22
     CARD_BLOCKED = 23
+    ALREADY_POSTED = 24
+    POSTED_OTHERWISE = 25
 
     UNAVAILABLE = 64
     OVERLOADED = 65
@@ -53,6 +55,7 @@ class Outcome(enum.Enum):
     ARCHIVE_BEHIND = 70
     RENAMED = 72
     TOO_EARLY = 73
+    HOLD_ENDED = 79
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:

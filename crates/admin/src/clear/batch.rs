@@ -4,6 +4,8 @@
 //! another file. The ledger sees to that for the rows that it is sent, by their IDs. A row with an unknown card is never sent,
 //! nor is one whose purchase has been completed, and either can change at any time. So the run that claims the batch also notes which rows are left out.
 
+use std::collections::BTreeSet;
+
 use types::{AccountId, Outcome, RequestId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -11,8 +13,10 @@ use super::completions::{Completion, Completions};
 use super::marker::{Marker, Markers};
 use super::poster::Item;
 use super::report::{DECLINED_BEFORE, DISPUTED, DONE_BEFORE, Entry, POSTED_BEFORE, UNCHECKED};
+use super::row_id::RowId;
 use super::row_set::RowSet;
-use super::{Flaw, Poster, Row, now};
+use super::rows::Terms;
+use super::{Flaw, Poster, Row, RowType, now};
 use crate::bulk::Line;
 
 /// The names of a batch's sets of rows.
@@ -31,6 +35,8 @@ pub struct Batch {
     pub rows: Vec<(Line, Result<Row, Flaw>)>,
     /// What this run has found about its rows.
     pub completions: Completions,
+    /// The rows, by their indexes in the file, whose holds are expected to have ended.
+    pub without_holds: BTreeSet<u64>,
 }
 
 /// Where a batch stands.
@@ -60,9 +66,21 @@ impl Batch {
 
     /// Every version must agree on this.
     pub fn id(&self, millis: u64, index: usize) -> RequestId {
-        let name = [self.digest, u128::from(self.first_row) + index as u128].map(u128::to_le_bytes);
-        let id = RequestId::new(millis, xxh3_128(name.as_flattened()));
-        if self.has_text_digest { id } else { with_signature(id) }
+        let place = self.first_row + index as u64;
+        if self.has_text_digest {
+            let name = [self.digest, place.into()].map(u128::to_le_bytes);
+            return RequestId::new(millis, xxh3_128(name.as_flattened()));
+        }
+        RowId::new(self.digest, place, self.rows[index].1.as_ref().ok()).at(millis)
+    }
+
+    /// Whether the ledger says for good which of its rows are left out. A run may have stopped before it had noted them all.
+    pub fn is_claimed(&self, poster: &mut Poster) -> anyhow::Result<bool> {
+        let standing = poster.standing_of(self)?;
+        let Some(marked) = standing.marked else { return Ok(false) };
+        Ok(standing.has_copies
+            || RowSet::missing(mask_in(marked.value), self.marker(), LEFT_OUT, &mut poster.sender)?.mask()
+                == 0)
     }
 
     /// Claims it for the present time, unless some run has.
@@ -191,13 +209,24 @@ impl Batch {
                 _ if claim.left_out.contains(index) => entry.result = self.why_left_out(index, claim),
                 (Ok(row), Some(account)) if !claim.unsure.contains(index) => {
                     entry.account = Some(account.0);
-                    items.push((row.order(account, entry.id()), entry));
+                    let index = self.first_row + index as u64;
+                    items.push(Item { index, row, account, terms: self.terms_of(index, row), entry });
                 }
                 _ => {}
             }
         }
         send(items)?;
         Ok(entries)
+    }
+
+    /// A purchase whose hold was open when the file was checked may have been completed since.
+    fn terms_of(&self, index: u64, row: &Row) -> Terms {
+        match row.hold {
+            _ if self.has_text_digest || row.row_type == RowType::Partial => Terms::Plain,
+            None => Terms::Plain,
+            Some(_) if row.row_type == RowType::Refund || self.without_holds.contains(&index) => Terms::Final,
+            Some(_) => Terms::FinalIfOpen,
+        }
     }
 
     fn why_left_out(&self, index: usize, claim: &Claim) -> String {
@@ -221,16 +250,6 @@ impl Batch {
     }
 }
 
-/// Whether `id` is that of some file's row. Its low 32 bits are then a hash of the others.
-pub fn is_id_of_a_row(id: RequestId) -> bool {
-    with_signature(id) == id
-}
-
-fn with_signature(id: RequestId) -> RequestId {
-    let high = id.0 >> 32;
-    RequestId(high << 32 | u128::from(xxh3_128(&high.to_le_bytes()) as u32))
-}
-
 fn mask_in(value: u64) -> u16 {
     (value >> TIME_BITS) as u16
 }
@@ -252,16 +271,12 @@ mod tests {
             first_row: 2 * BATCH_ROWS as u64,
             rows: Vec::new(),
             completions: Completions::new(),
+            without_holds: BTreeSet::new(),
         };
         let names = [batch.id(1, 3).0, batch.marker().0.0, Marker::of_name("monday.csv").0.0];
         assert_eq!(
             names,
             [0x1519baaf461585b056973, 0xeb67370fa92753cb9b52a69a0d671c8, 0x416f059d01c040d822dd1c525d4aa4fe]
-        );
-        let id = Batch { has_text_digest: false, ..batch }.id(1, 3);
-        assert_eq!(
-            (id.0, is_id_of_a_row(id), is_id_of_a_row(RequestId(names[0]))),
-            (0x1519baaf461581b128e87, true, false)
         );
     }
 }

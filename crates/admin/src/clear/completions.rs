@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use client::feed::Change;
+use ledger::are_one_message;
 use types::{AccountId, Kind, Outcome, RequestId, Statement};
 
-use super::batch::is_id_of_a_row;
+use super::row_id::RowId;
 use super::{Row, RowType};
 
 /// Why a row is not to be sent.
@@ -42,17 +43,25 @@ pub struct Suspect {
 impl Suspect {
     /// `None` unless the row names a hold that the account's `statement` does not show as open and untouched.
     pub fn of(index: u64, row: &Row, account: AccountId, statement: &Statement) -> Option<Self> {
+        let is_untouched = statement.holds.iter().any(|open| Some(open.id) == row.hold && open.captured == 0);
+        // A refund that names its purchase leaves that hold untouched.
+        let is_refund = row.row_type == RowType::Refund;
+        let may_be_pending = is_refund && (is_untouched || statement.pending_refunds >= row.amount);
+        let suspect = Self::regardless(index, row, account).filter(|_| is_refund || !is_untouched)?;
+        Some(Self { may_be_pending, ..suspect })
+    }
+
+    /// `None` only if the row names no hold.
+    pub fn regardless(index: u64, row: &Row, account: AccountId) -> Option<Self> {
         let (&Row { row_type, amount, .. }, hold) = (row, row.hold?);
-        let is_untouched = statement.holds.iter().any(|open| open.id == hold && open.captured == 0);
-        let may_be_pending = row_type == RowType::Refund && statement.pending_refunds >= amount;
         let names = [hold, row.financial_id.unwrap_or(hold)];
-        (!is_untouched).then_some(Self { index, account, names, row_type, amount, may_be_pending })
+        Some(Self { index, account, names, row_type, amount, may_be_pending: false })
     }
 
     /// What `changes` of its account say, in the feed's order. They are all since its authorization, if that `is_covered`.
     pub fn judge(&self, changes: &[Change], is_covered: bool) -> Option<Completion> {
         let (by_files, by_others): (Vec<_>, Vec<_>) =
-            self.postings(changes).partition(|it| is_id_of_a_row(it.id));
+            self.postings(changes).partition(|it| RowId::of(it.id).is_some());
         let is_same = |it: &Posted| it.amount == self.amount.into();
         let is_same_and_final = |it: &Posted| is_same(it) && it.is_final && self.row_type != RowType::Partial;
         let sum: i128 = by_others.iter().map(|it| it.amount).sum();
@@ -73,7 +82,8 @@ impl Suspect {
     /// What has moved money in the row's direction for its authorization, less what was reversed.
     fn postings(&self, changes: &[Change]) -> impl Iterator<Item = Posted> {
         // A message may quote an advice or an increment in place of the authorization.
-        let mut names = BTreeSet::from(self.names);
+        let mut names: BTreeSet<_> =
+            self.names.iter().flat_map(|&name| with_repeats(name, changes)).collect();
         let (mut postings, sign) = (BTreeMap::new(), if self.row_type == RowType::Refund { 1 } else { -1 });
         for change in changes {
             if names.contains(&change.id) || change.hold.is_some_and(|hold| names.contains(&hold)) {
@@ -91,6 +101,15 @@ impl Suspect {
     }
 }
 
+/// The names of a message that may have been repeated with a new time. Two that were both decided are two messages.
+fn with_repeats(name: RequestId, changes: &[Change]) -> impl Iterator<Item = RequestId> {
+    let was_decided =
+        |name| changes.iter().any(|it| it.id == name && (it.kind.opens_hold() || it.posted_change != 0));
+    let is_repeat =
+        move |&other: &RequestId| are_one_message(name, other) && !(was_decided(name) && was_decided(other));
+    changes.iter().flat_map(|it| [Some(it.id), it.hold]).flatten().filter(is_repeat).chain([name])
+}
+
 struct Posted {
     id: RequestId,
     amount: i128,
@@ -105,6 +124,8 @@ mod tests {
     use super::*;
 
     const HOLD: RequestId = RequestId(1);
+    /// What five seconds add to an ID.
+    const LATER: u128 = 5_000 << 80;
     const FINANCIAL: RequestId = RequestId(2);
 
     fn change(kind: Kind, id: u128, hold: Option<RequestId>, posted_change: i64) -> Change {
@@ -141,6 +162,16 @@ mod tests {
             (Purchase, vec![advice, change(Kind::POST, 7, Some(RequestId(9)), -46)], Some(Same)),
             (Purchase, vec![change(Kind::POST, 7, Some(RequestId(9)), -46)], None),
             (Purchase, vec![post(-46), change(Kind::REVERSE, 7, None, 46)], None),
+            (Purchase, vec![change(Kind::AUTHORIZE, FINANCIAL.0 + LATER, None, -46)], Some(Same)),
+            (Purchase, vec![change(Kind::POST, 7, Some(RequestId(HOLD.0 + LATER)), -46)], Some(Same)),
+            (
+                Purchase,
+                vec![
+                    change(Kind::PLACE_HOLD, HOLD.0, None, 0),
+                    change(Kind::AUTHORIZE, HOLD.0 + LATER, None, -46),
+                ],
+                None,
+            ),
             (Purchase, vec![post(-40)], Some(Disputed)),
             (Purchase, vec![part(-20)], None),
             (Partial, vec![part(-46)], Some(Disputed)),

@@ -19,9 +19,9 @@ use super::{BATCH_ROWS, Row};
 use crate::bulk::Line;
 
 /// So many rows in a row have one fingerprint.
-const RUN_ROWS: usize = 4;
+pub const RUN_ROWS: usize = 4;
 /// In a file with no more rows than this, each has a fingerprint by itself.
-const SHORT_FILE_ROWS: u64 = 16;
+pub const SHORT_FILE_ROWS: u64 = 16;
 /// The sample has at least so many of the lowest hashes.
 const LEAST_SAMPLED: usize = 64;
 /// It has every hash below this, which finds a long stretch of a far longer file.
@@ -188,12 +188,18 @@ fn read(claims: &[(Marker, u64)], ledger: &mut impl Markers) -> anyhow::Result<V
 }
 
 fn refuse_if_taken(taken: Vec<Fingerprint>) -> anyhow::Result<()> {
-    let Some(first) = taken.first() else { return Ok(()) };
-    let rows =
-        first.place.map_or("its rows".into(), |place| format!("line {}, and perhaps others,", place.line.0));
-    let (how, finish) = match first.key {
-        Some(_) => ("with another --card-key", "with that key"),
-        None => ("in another file", "as it was"),
+    taken
+        .first()
+        .map_or(Ok(()), |first| refuse_repeat(first.place.map(|place| place.line), first.key.is_some()))
+}
+
+/// Fails, since this `line`, or else the whole file, came before.
+pub fn refuse_repeat(line: Option<Line>, had_other_key: bool) -> anyhow::Result<()> {
+    let rows = line.map_or("its rows".into(), |line| format!("line {}, and perhaps others,", line.0));
+    let (how, finish) = if had_other_key {
+        ("with another --card-key", "with that key")
+    } else {
+        ("in another file", "as it was")
     };
     bail!(
         "nothing was posted, since {rows} came before {how}; finish that run {finish}, and put only corrected or \
@@ -201,7 +207,7 @@ fn refuse_if_taken(taken: Vec<Fingerprint>) -> anyhow::Result<()> {
     )
 }
 
-fn hash_of(kind: &str, words: &[u128]) -> u128 {
+pub fn hash_of(kind: &str, words: &[u128]) -> u128 {
     let words = words.iter().flat_map(|word| word.to_le_bytes());
     xxh3_128(&kind.bytes().chain(words).collect::<Vec<_>>())
 }

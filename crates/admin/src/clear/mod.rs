@@ -9,20 +9,23 @@
 //! the markers bear it out.
 //!
 //! A file with other rows has other IDs. So that it cannot repeat the rows of an earlier one, each file also claims its name,
-//! and the `fingerprints` of a sample of its rows.
+//! and the `fingerprints` of a sample of its rows. Where the ledger's history can be read, it is searched for `repeats` too.
 //!
-//! The file is read up to three times. The first pass checks every row. The second finds the `completions` among the rows that name
-//! holds. Only the third changes anything.
+//! The file is read up to four times. The first pass checks every row. The next two find the `repeats`, and the `completions` among
+//! the rows that name holds. Only the last changes anything.
 
 mod barrier;
 mod batch;
 mod completions;
 mod fingerprints;
 mod history;
+mod layouts;
 mod marker;
 mod passes;
 mod poster;
+mod repeats;
 mod report;
+mod row_id;
 mod row_set;
 mod rows;
 mod standing;
@@ -34,7 +37,7 @@ use types::UnixTime;
 
 pub use passes::Clearing;
 pub use poster::Poster;
-pub use rows::{Flaw, Row, RowType, Rows};
+pub use rows::{Flaw, Row, RowType, Rows, Terms};
 pub use summary::{Summary, Total};
 
 /// The rows that share a marker. A row's ID depends on it, so it can never change.

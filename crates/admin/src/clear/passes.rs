@@ -1,21 +1,23 @@
 //! Checking the file, and taking it through the ledger a batch at a time.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use client::CardKey;
+use client::{CardKey, RequestId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::batch::{Batch, Stage};
 use super::completions::{Completion, Completions};
-use super::fingerprints::{Place, Sample, Sampler};
+use super::fingerprints::{Place, Sample, Sampler, refuse_repeat};
 use super::marker::{Marked, Marker, Markers};
+use super::repeats::Repeats;
 use super::report::{DONE_BEFORE, Entry, Report};
 use super::row_set::RowSet;
 use super::rows::add_to_digest;
-use super::{BATCH_ROWS, Poster, Rows, Summary, now};
+use super::{BATCH_ROWS, Poster, RowType, Rows, Summary, now};
 use crate::bulk::{Observer, Pass, Source};
 
 /// While the shards' clocks are apart, up to so many batches share each wait for the slowest.
@@ -35,7 +37,11 @@ pub struct Clearing<'a, O> {
     malformed: u64,
     total: u128,
     names_holds: bool,
+    /// The holds that partial rows take from, and may use up.
+    parted_holds: BTreeSet<RequestId>,
     completions: Completions,
+    /// See [`Batch::without_holds`].
+    without_holds: BTreeSet<u64>,
     summary: Summary,
 }
 
@@ -53,7 +59,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let mut rows = Rows::new(source.open()?, card_key, now())?;
         let (mut digest, mut text_digest) = (Xxh3Default::new(), Xxh3Default::new());
         let (mut sampler, mut index, mut malformed, mut total) = (Sampler::new(rows.card_key), 0, 0, 0);
-        let mut names_holds = false;
+        let (mut names_holds, mut parted_holds) = (false, BTreeSet::new());
         while let Some(line) = rows.advance()? {
             let row = rows.row();
             add_to_digest(&row, &mut digest);
@@ -62,6 +68,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 Ok(row) => {
                     total += u128::from(row.amount);
                     names_holds |= row.hold.is_some();
+                    parted_holds.extend(row.hold.filter(|_| row.row_type == RowType::Partial));
                     sampler.add(Place { index, line }, &row);
                 }
                 Err(flaw) => {
@@ -87,7 +94,9 @@ impl<'a, O: Observer> Clearing<'a, O> {
             malformed,
             total,
             names_holds,
+            parted_holds,
             completions,
+            without_holds: BTreeSet::new(),
             summary,
         })
     }
@@ -104,9 +113,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
 
     /// Finds what the ledger would decline, and changes nothing.
     pub fn rehearse(mut self, name: &str, mut poster: Poster) -> anyhow::Result<Summary> {
-        if !self.recognise(name, &mut poster)? {
-            self.sample.check(&mut poster.sender)?;
-        }
+        let is_begun = self.recognise(name, &mut poster)?;
+        self.find_repeats(is_begun, &mut poster)?;
         self.find_completions(&mut poster)?;
         let mut rows = self.rows()?;
         while let Some(batch) = self.next_batch(&mut rows, self.summary.rows)? {
@@ -125,11 +133,11 @@ impl<'a, O: Observer> Clearing<'a, O> {
         mut poster: Poster,
     ) -> anyhow::Result<Summary> {
         let is_begun = self.recognise(name, &mut poster)?;
-        let first = self.batch_from(0);
-        let mut report = Report::open(report, |entry| entry.id() == first.id(entry.id().millis(), 0))?;
-        if !is_begun {
-            self.sample.check(&mut poster.sender)?;
-        }
+        let first = self.next_batch(&mut self.rows()?, 0)?;
+        let belongs =
+            |entry: &Entry| first.as_ref().is_some_and(|it| entry.id() == it.id(entry.id().millis(), 0));
+        let mut report = Report::open(report, belongs)?;
+        self.find_repeats(is_begun, &mut poster)?;
         self.find_completions(&mut poster)?;
         let unchecked = self.completions.values().filter(|&&found| found == Completion::Unchecked).count();
         ensure!(
@@ -163,22 +171,58 @@ impl<'a, O: Observer> Clearing<'a, O> {
             self.digest = self.text_digest;
         }
         self.check_name(name, found[2])?;
+        poster.layouts.read(Marker::of_batch(self.digest, 0), &mut poster.sender)?;
         Ok(found[0].or(found[1]).is_some())
     }
 
-    /// Makes the second pass. What was decided about a batch that has been claimed stands.
+    /// Fails if another file has had some of these rows. A file that `is_begun` must be finished, so there they are declined.
+    fn find_repeats(&mut self, is_begun: bool, poster: &mut Poster) -> anyhow::Result<()> {
+        if !is_begun {
+            self.sample.check(&mut poster.sender)?;
+        }
+        let (mut rows, mut first_row, mut repeats) = (self.rows()?, 0, Repeats::new(self.digest));
+        let mut has_unclaimed = !is_begun;
+        while poster.has_history()
+            && let Some(batch) = self.next_batch(&mut rows, first_row)?
+        {
+            for ((line, row), account) in batch.rows.iter().zip(poster.accounts_of(&batch)?) {
+                repeats.add(*line, row.as_ref().ok().zip(account));
+            }
+            has_unclaimed = has_unclaimed || !batch.is_claimed(poster)?;
+            first_row += BATCH_ROWS as u64;
+            self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
+        }
+        if has_unclaimed {
+            poster.search_history(&mut repeats)?;
+        }
+        let repeated = repeats.repeated();
+        self.completions.extend(repeated.keys().map(|&index| (index, Completion::Disputed)));
+        repeated
+            .into_values()
+            .next()
+            .filter(|_| !is_begun)
+            .map_or(Ok(()), |line| refuse_repeat(Some(line), false))
+    }
+
+    /// Looks up the rows that name holds. What was decided about a batch that has been claimed stands.
     fn find_completions(&mut self, poster: &mut Poster) -> anyhow::Result<()> {
         let (mut rows, mut first_row, mut suspects) = (self.rows()?, 0, Vec::new());
         while self.names_holds
             && let Some(batch) = self.next_batch(&mut rows, first_row)?
         {
-            if poster.standing_of(&batch)?.marked.is_none() {
+            if !batch.is_claimed(poster)? {
                 suspects.extend(poster.suspects_in(&batch)?);
+            }
+            for (index, (_, row)) in (first_row..).zip(&batch.rows) {
+                let hold = row.as_ref().ok().and_then(|row| row.hold);
+                self.without_holds
+                    .extend(hold.filter(|hold| self.parted_holds.contains(hold)).map(|_| index));
             }
             first_row += BATCH_ROWS as u64;
             self.observer.advanced(Pass::Checking, self.source.share(&rows.records));
         }
-        self.completions = poster.completions_among(&suspects)?;
+        self.completions.extend(poster.completions_among(&suspects)?);
+        self.without_holds.extend(suspects.iter().map(|suspect| suspect.index));
         Ok(())
     }
 
@@ -186,9 +230,9 @@ impl<'a, O: Observer> Clearing<'a, O> {
         self.check_name(name, Some(poster.sender.claim(Marker::of_name(name), self.digest as u64)?))?;
         if !is_begun {
             self.sample.claim(&mut poster.sender)?;
-            poster.pass_barrier()?;
         }
-        Ok(())
+        poster.layouts.claim(Marker::of_batch(self.digest, 0), &mut poster.sender)?;
+        poster.pass_barrier().map(drop)
     }
 
     /// A file that is corrected has other IDs, so all that the first version posted would be posted again.
@@ -279,13 +323,15 @@ impl<'a, O: Observer> Clearing<'a, O> {
     }
 
     fn batch_from(&self, first_row: u64) -> Batch {
-        let completions = self.completions.range(first_row..first_row + BATCH_ROWS as u64);
+        let indexes = first_row..first_row + BATCH_ROWS as u64;
+        let completions = self.completions.range(indexes.clone());
         Batch {
             digest: self.digest,
             has_text_digest: self.digest == self.text_digest,
             first_row,
             rows: Vec::new(),
             completions: completions.map(|(&index, &found)| (index, found)).collect(),
+            without_holds: self.without_holds.range(indexes).copied().collect(),
         }
     }
 

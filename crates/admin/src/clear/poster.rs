@@ -6,32 +6,49 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Settlement};
 use client::feed::Sources;
-use client::{AccountId, Client, ClusterId, Outcome, Reply};
+use client::{AccountId, Client, Outcome, Reply};
 use config::Cluster;
 use edge::Order;
+use types::UnixTime;
 
 use super::barrier::Barrier;
 use super::batch::Batch;
-use super::completions::{Completions, Suspect};
+use super::completions::{Completion, Completions, Suspect};
 use super::history;
-use super::report::{Entry, READY};
-use super::rows::Holder;
+use super::layouts::Layouts;
+use super::repeats::Repeats;
+use super::report::{DISPUTED, Entry, POSTED_BEFORE, READY};
+use super::rows::{Holder, Row, Terms};
 use super::standing::Standing;
 use crate::bulk::Sender;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// How long an archive that is behind gets to catch up.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An archive is asked about one account at a time, and so only for a file that has no more than these.
+const MOST_ACCOUNTS_ASKED_ABOUT: usize = 4_096;
 
-/// A row's request, and its entry in the report.
-pub(super) type Item<'a> = (Order, &'a mut Entry);
+/// A row that is to be sent, and its entry in the report.
+pub(super) struct Item<'a> {
+    /// How many rows come before it.
+    pub index: u64,
+    pub row: &'a Row,
+    pub account: AccountId,
+    pub terms: Terms,
+    pub entry: &'a mut Entry,
+}
+
+impl Item<'_> {
+    fn order(&self) -> Order {
+        self.row.order(self.account, self.entry.id(), self.terms)
+    }
+}
 
 /// Posts rows, each at most once.
 #[derive(Debug)]
 pub struct Poster {
     pub(super) sender: Sender,
-    cluster: ClusterId,
-    shards: u16,
+    pub(super) layouts: Layouts,
     barrier: Barrier,
     archive: Option<Archive>,
     feed: Option<Sources>,
@@ -41,12 +58,18 @@ impl Poster {
     /// `sender` has an issuer's certificate for the `cluster`. The `archive` settles the rows whose IDs
     /// the ledger has forgotten. It also tells what became of a hold that has ended, and without it the `feed` does.
     pub fn new(sender: Sender, cluster: &Cluster, archive: Option<Archive>, feed: Option<Sources>) -> Self {
-        let (cluster, shards) = (cluster.id, cluster.grid.shards);
-        Self { sender, cluster, shards, barrier: Barrier::new(shards), archive, feed }
+        let shards = cluster.grid.shards;
+        Self {
+            sender,
+            layouts: Layouts::new(cluster.id, shards),
+            barrier: Barrier::new(shards),
+            archive,
+            feed,
+        }
     }
 
     pub(super) fn standing_of(&mut self, batch: &Batch) -> anyhow::Result<Standing> {
-        Standing::read(batch.marker(), self.cluster, self.shards, &mut self.sender)
+        Standing::read(batch.marker(), &self.layouts, &mut self.sender)
     }
 
     /// Has every backup that gets a later request get all the earlier ones too. Returns how long that took beyond one read.
@@ -56,16 +79,44 @@ impl Poster {
 
     /// Gives each entry its result. One that neither the ledger nor an archive can tell of stays in doubt.
     pub(super) fn post(&mut self, items: Vec<Item>) -> anyhow::Result<()> {
-        let (orders, entries): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-        let replies = self.sender.settle_once(&orders, |client, order| client.send(order.request()))?;
-        for ((entry, order), reply) in entries.into_iter().zip(&orders).zip(replies) {
-            match if reply.outcome() == Outcome::TOO_OLD { self.settle_late(order)? } else { reply } {
-                Reply::Decided(decision) => entry.decide(&decision),
-                // Also if its ID is taken, since only this row can have taken it.
-                Reply::Refused(_) | Reply::Unknown => {}
+        let ended = self.send(items)?;
+        let suspects = ended.iter().filter_map(|it| Suspect::regardless(it.index, it.row, it.account));
+        let (completions, mut unposted) =
+            (self.completions_among(&suspects.collect::<Vec<_>>())?, Vec::new());
+        for item in ended {
+            match completions.get(&item.index) {
+                None => unposted.push(Item { terms: Terms::Final, ..item }),
+                Some(Completion::Same) => item.entry.result = POSTED_BEFORE.into(),
+                Some(Completion::Disputed) => item.entry.result = DISPUTED.into(),
+                Some(Completion::Unchecked) => {}
             }
         }
-        Ok(())
+        self.send(unposted).map(drop)
+    }
+
+    /// Returns the rows that were refused because their holds have ended.
+    fn send<'a>(&mut self, mut items: Vec<Item<'a>>) -> anyhow::Result<Vec<Item<'a>>> {
+        let mut ended = Vec::new();
+        // Only this row can have taken its ID, but another run may have sent it on the other terms.
+        for _ in 0..2 {
+            let replies =
+                self.sender.settle_once(&items, |client, item| client.send(item.order().request()))?;
+            for (item, reply) in std::mem::take(&mut items).into_iter().zip(replies) {
+                let is_late = reply.outcome() == Outcome::TOO_OLD;
+                match (if is_late { self.settle_late(&item.order())? } else { reply }, item.terms) {
+                    (Reply::Decided(decision), _) => item.entry.decide(&decision),
+                    (Reply::Refused(Outcome::HOLD_ENDED), _) => ended.push(item),
+                    (Reply::Refused(Outcome::ID_CONFLICT), Terms::Final) => {
+                        items.push(Item { terms: Terms::FinalIfOpen, ..item });
+                    }
+                    (Reply::Refused(Outcome::ID_CONFLICT), Terms::FinalIfOpen) => {
+                        items.push(Item { terms: Terms::Final, ..item });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(ended)
     }
 
     /// As an edge settles a late retry. Each attempt looks again, since the ledger takes only the archive's recent word.
@@ -99,9 +150,9 @@ impl Poster {
 
     /// Gives each entry the decline that its row would meet, if any, and changes nothing.
     pub(super) fn rehearse(&mut self, items: Vec<Item>) -> anyhow::Result<()> {
-        let (orders, entries): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-        let read = |client: &Client, _, order: &Order| client.read_summary(order.request().account);
-        for (entry, summary) in entries.into_iter().zip(self.sender.settle(&orders, |_| 0, read)?) {
+        let summaries =
+            self.sender.settle(&items, |_| 0, |client, _, item| client.read_summary(item.account))?;
+        for (Item { entry, .. }, summary) in items.into_iter().zip(summaries) {
             entry.result = match summary.decision.statement().map(|it| it.currency.zip(entry.currency)) {
                 None => summary.decision.outcome.to_string(),
                 Some(Some((own, named))) if own.code() != named => Outcome::WRONG_CURRENCY.to_string(),
@@ -138,6 +189,37 @@ impl Poster {
             })),
             (None, None) => Ok(unchecked()),
         }
+    }
+
+    pub(super) fn has_history(&self) -> bool {
+        self.archive.is_some() || self.feed.is_some()
+    }
+
+    /// Shows `repeats` what the feed has, and what the archive has of its accounts.
+    pub(super) fn search_history(&self, repeats: &mut Repeats) -> anyhow::Result<()> {
+        let accounts = repeats.accounts();
+        if accounts.is_empty() {
+            return Ok(());
+        }
+        let read = self.feed.as_ref().map(|feed| history::search_feed(feed, |change| repeats.see(change)));
+        let has_read_feed = read.transpose().context(
+            "nothing was posted, since the feed cannot be searched for rows of earlier files; run this again, or do \
+             without it by giving an issuer's certificate with --identity",
+        )?;
+        let Some(archive) = self.archive.as_ref().filter(|_| accounts.len() <= MOST_ACCOUNTS_ASKED_ABOUT)
+        else {
+            return Ok(());
+        };
+        if has_read_feed != Some(true) {
+            history::await_archive(archive, self.sender.latest_slot())?;
+        }
+        for account in accounts {
+            history::read_archive(archive, account, UnixTime(0))?
+                .0
+                .iter()
+                .for_each(|change| repeats.see(change));
+        }
+        Ok(())
     }
 
     /// The account of each row, unless it is malformed or its card leads nowhere.

@@ -108,8 +108,8 @@ impl Entry {
                     .into(),
             ),
             DISPUTED => Some(format!(
-                "declined as `{DISPUTED}`, since its authorization has a posting that may be this one; see the \
-                 account's transactions, and send what is still owed without naming the authorization"
+                "declined as `{DISPUTED}`, since its authorization or another file has a posting that may be this one; see the \
+                 account's transactions, and send what is still owed with a new note, and without naming the authorization"
             )),
             UNCHECKED => Some(format!(
                 "declined as `{UNCHECKED}`, since its hold has ended and it may have been posted; that takes an \

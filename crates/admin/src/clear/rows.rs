@@ -8,7 +8,10 @@ use client::CardKey;
 use edge::Order;
 use edge::http::Id;
 use serde::{Deserialize, Serialize};
-use types::{AccountId, Annotations, CardId, Currency, EncodedAnnotations, Instruction, RequestId, UnixTime};
+use types::{
+    AccountId, Alias, Annotations, CardId, ClearedRow, Currency, EncodedAnnotations, FollowUp, Instruction,
+    RequestId, UnixTime,
+};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::bulk::{Line, Records};
@@ -76,7 +79,7 @@ pub struct Row {
     pub(super) hold: Option<RequestId>,
     /// The ID that it would have had as a 0200.
     pub(super) financial_id: Option<RequestId>,
-    annotations: EncodedAnnotations,
+    pub(super) annotations: EncodedAnnotations,
     pub(super) hashes: Hashes,
 }
 
@@ -91,10 +94,27 @@ pub(super) struct Hashes {
     pub is_unique: bool,
 }
 
+/// What the request of a row says about the hold that it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Terms {
+    /// Nothing, as in earlier versions.
+    Plain,
+    /// That no completion may follow.
+    Final,
+    /// That too, and that it must still be open.
+    FinalIfOpen,
+}
+
 impl Row {
     /// The request that posts it.
-    pub fn order(&self, account: AccountId, id: RequestId) -> Order {
+    pub fn order(&self, account: AccountId, id: RequestId, terms: Terms) -> Order {
         let &Self { row_type, amount, hold, .. } = self;
+        if let Some(hold) = hold.filter(|_| terms != Terms::Plain && row_type != RowType::Partial) {
+            let alias = self.financial_id.map_or(Alias::NONE, Alias::of);
+            let (is_refund, needs_hold) = (row_type == RowType::Refund, terms == Terms::FinalIfOpen);
+            let row = ClearedRow { amount, hold, alias, is_refund, needs_hold };
+            return Order::follow_up(account, id, FollowUp::Clear(row)).annotated(&self.annotations.get());
+        }
         let instruction = match row_type {
             RowType::Refund => Instruction::PostRefund { amount, pending: hold },
             _ => Instruction::Post { amount, hold, is_final: row_type == RowType::Purchase },
@@ -284,7 +304,7 @@ fn hash_of_fields<'a>(fields: impl IntoIterator<Item = &'a [u8]>) -> u128 {
     xxh3_128(&bytes)
 }
 
-fn without_leading_zeros(field: &[u8]) -> &[u8] {
+pub(super) fn without_leading_zeros(field: &[u8]) -> &[u8] {
     &field[field.iter().take_while(|&&byte| byte == b'0').count()..]
 }
 

@@ -113,9 +113,10 @@ fn poster(args: &Args) -> anyhow::Result<Poster> {
     Ok(Poster::new(Sender::new(client, args.rate, window), &cluster, archive, feed(&cluster)))
 }
 
-/// The nodes' feed, if this machine has settlement's certificate too.
+/// The nodes' feed, if they keep one and this machine has settlement's certificate too.
 fn feed(cluster: &Cluster) -> Option<Sources> {
-    let credentials = cluster.credentials_for(Role::Settlement).ok()?;
+    let credentials =
+        cluster.credentials_for(Role::Settlement).ok().filter(|_| cluster.tuning.feed_bytes > 0)?;
     let credentials = Some(credentials).filter(|it| it.identity().role() == Role::Settlement)?;
     Sources::follow(credentials.watch().ok()?, cluster.follow_feed()).ok()
 }

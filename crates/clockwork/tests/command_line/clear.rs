@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::ops::Range;
 
 use harness::Layout;
 use harness::rig::Harness;
@@ -110,6 +111,35 @@ fn after_one_shard_has_lost_its_part_of_a_file_each_row_is_posted_once() {
     harness.run("clear day.csv").exits(0);
     assert_eq!((1..=32).map(|account| taken(&harness, account)).collect::<Vec<_>>(), [256; 32]);
     assert_eq!(harness.run("clear day.csv --json").exits(0).json()["resumed_after"], 8 * 1_024);
+}
+
+#[test]
+fn what_one_shard_has_lost_of_a_file_is_posted_once_after_a_restore_too() {
+    let mut old = with_accounts(Harness::started(&Layout::small(Grid::new(2, 2))), 32);
+    write(&old, "day.csv", sales(8 * 1_024, 32));
+    old.lose_what(|old| _ = old.run("clear day.csv").exits(0));
+    old.run("backup --to backup").exits(0);
+    old.run(&format!("restore --from backup --dir new --shards 1 {SMALL}")).exits(0);
+
+    let new = Harness::restored(&old.path().join("new"));
+    new.run("clear ../day.csv").exits(0);
+    assert_eq!((1..=32).map(|account| taken(&new, account)).collect::<Vec<_>>(), [256; 32]);
+    assert_eq!(new.run("clear ../day.csv --json").exits(0).json()["resumed_after"], 8 * 1_024);
+}
+
+#[test]
+fn rows_that_another_file_has_posted_while_a_file_was_interrupted_are_declined() {
+    let harness = with_accounts(Harness::started(&Layout::small(PAIR).set("feed_bytes", "32MiB")), 1);
+    let rows = |numbers: Range<u64>| {
+        let rows: String = numbers.map(|number| format!("1,1,{number}\n")).collect();
+        format!("account,amount,retrieval_number\n{rows}")
+    };
+    write(&harness, "day.csv", rows(0..4_000));
+    write(&harness, "urgent.csv", rows(3_990..3_992));
+    paused_run(&harness, "day.csv --rate 300").end_with(Signal::KILL);
+    harness.run("clear urgent.csv").exits(0);
+    harness.run("clear day.csv").says("day.csv:3992: declined as `posted_otherwise`").exits(1);
+    assert_eq!(taken(&harness, 1), 4_000);
 }
 
 #[test]

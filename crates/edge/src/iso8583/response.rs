@@ -14,9 +14,14 @@ const PARTLY_APPROVED: &str = "10";
 const NO_REASON_TO_DECLINE: &str = "85";
 
 /// An advice with one of these outcomes has moved nothing, and had nothing to move: it was undone or told of a decline,
-/// or its hold has ended. The network need not send it again.
-const HARMLESS_TO_ADVICE: [Outcome; 4] =
-    [Outcome::ALREADY_REVERSED, Outcome::NOTHING_TO_REVERSE, Outcome::UNKNOWN_HOLD, Outcome::ALREADY_EXPIRED];
+/// its hold has ended, or its clearing row came first. The network need not send it again.
+const HARMLESS_TO_ADVICE: [Outcome; 5] = [
+    Outcome::ALREADY_POSTED,
+    Outcome::ALREADY_REVERSED,
+    Outcome::NOTHING_TO_REVERSE,
+    Outcome::UNKNOWN_HOLD,
+    Outcome::ALREADY_EXPIRED,
+];
 
 /// The kinds of amount in field 54.
 const POSTED: &str = "01";
@@ -164,7 +169,7 @@ fn response_code(outcome: Outcome) -> &'static str {
         Outcome::OVER_PAYMENT_CAP | Outcome::OVER_DAILY_CAP => "61",
         Outcome::FROZEN | Outcome::CARD_BLOCKED => "62",
         Outcome::TOO_MANY_HOLDS => "65",
-        Outcome::ID_CONFLICT => "94",
+        Outcome::ID_CONFLICT | Outcome::ALREADY_POSTED | Outcome::POSTED_OTHERWISE => "94",
         _ => match outcome.class() {
             types::Class::Decided => "05",
             types::Class::Unknown => "68",

@@ -91,7 +91,8 @@ impl LiveAccount<'_> {
     pub fn follow_up(&mut self, id: RequestId, follow_up: FollowUp, earlier: &Earlier) -> Decided {
         let waiting = FollowUps::default();
         match follow_up {
-            FollowUp::OverruleDebit { amount, hold } => self.overrule_debit(amount, hold, earlier),
+            FollowUp::OverruleDebit { amount, hold } => self.overrule_debit(id, amount, hold, earlier),
+            FollowUp::Clear(row) => self.clear(row),
             FollowUp::OverruleHold { amount, quoted, advice } => {
                 self.overrule_hold(id, amount, quoted, advice, earlier)
             }
@@ -150,7 +151,13 @@ impl LiveAccount<'_> {
     }
 
     /// Its answer names what it took beyond what the request had.
-    fn overrule_debit(&mut self, amount: u64, hold: Option<RequestId>, earlier: &Earlier) -> Decided {
+    fn overrule_debit(
+        &mut self,
+        id: RequestId,
+        amount: u64,
+        hold: Option<RequestId>,
+        earlier: &Earlier,
+    ) -> Decided {
         let kind = earlier.follow_ups.original.ok_or(Outcome::TOO_EARLY)?;
         if !kind.is_debit() || kind.is_forced() || earlier.follow_ups.overruled > 0 {
             return Err(Outcome::ID_CONFLICT);
@@ -161,6 +168,7 @@ impl LiveAccount<'_> {
             self.give_back_debit(taken - due, earlier.day);
             return Ok(Detail::default());
         }
+        self.check_not_cleared(hold.unwrap_or(id), amount, false)?;
         let posted = self.post(due - taken, hold.map(|hold| self.resolve(hold)), false)?;
         // A reversal takes all that it gives back off the request's day.
         let controls = self.controls();

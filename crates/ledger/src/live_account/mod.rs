@@ -10,6 +10,7 @@
 //! Time acts on an account when the account is next looked at: a [`LiveAccount`] is made only after its expired holds have
 //! been given back and its day has been turned. So no answer depends on how far the shard's sweep has come.
 
+mod cleared;
 mod follow_ups;
 mod postings;
 
@@ -76,9 +77,15 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn expire_holds(&mut self, mut tell: impl FnMut(Expiry)) {
-        let (expired, open): (Vec<_>, Vec<_>) =
-            self.annexes.holds(self.account).partition(|(_, hold)| hold.expires_millis <= self.now_millis);
+        let (expired, open): (Vec<_>, Vec<_>) = self
+            .annexes
+            .all_holds(self.account)
+            .partition(|(_, hold)| hold.expires_millis <= self.now_millis);
         for (id, hold) in expired {
+            if hold.is_cleared {
+                self.forget(id, hold);
+                continue;
+            }
             let before = self.balances();
             self.give_back(id, hold, hold.remaining, hold.day);
             let (account, balance) = (self.account.number(), self.account.balance);
@@ -154,14 +161,20 @@ impl<'a> LiveAccount<'a> {
                 self.give_back(id, hold.reduced_to(total), hold.remaining.saturating_sub(stays), hold.day)
             }),
             Instruction::CloseHold(id) => self.close_hold(id).ok_or(Outcome::UNKNOWN_HOLD),
-            Instruction::Post { amount, hold, is_final } => self.post(amount, hold, is_final),
+            Instruction::Post { amount, hold, is_final } => {
+                self.check_not_cleared(hold.unwrap_or(id), amount, false)?;
+                self.post(amount, hold, is_final)
+            }
             Instruction::ForceHold { amount, lifetime_millis } => {
                 self.force_hold(id, amount, after(lifetime_millis))
             }
             Instruction::AuthorizeRefund { amount, lifetime_millis } => {
                 self.authorize_refund(id, amount, after(lifetime_millis))
             }
-            Instruction::PostRefund { amount, pending } => self.post_refund(amount, pending),
+            Instruction::PostRefund { amount, pending } => {
+                self.check_not_cleared(pending.unwrap_or(id), amount, true)?;
+                self.post_refund(amount, pending)
+            }
             Instruction::Freeze => self.control(Controls { frozen: 1, ..controls }),
             Instruction::Unfreeze => self.control(Controls { frozen: 0, ..controls }),
             Instruction::SetPaymentCap(cap) => {
@@ -254,7 +267,7 @@ impl<'a> LiveAccount<'a> {
     }
 
     fn place_hold(&mut self, id: RequestId, least: u64, most: u64, expires_millis: u64) -> Decided {
-        self.check_new_hold(expires_millis)?;
+        self.check_new_hold(id, expires_millis)?;
         let amount = self.approvable(least, most, 0)?;
         self.check_space_for_hold()?;
         self.set_aside(id, self.new_hold(expires_millis), amount);
@@ -266,10 +279,13 @@ impl<'a> LiveAccount<'a> {
         Hold { expires_millis, author: self.author, ..Hold::default() }
     }
 
-    fn check_new_hold(&self, expires_millis: u64) -> Result<(), Outcome> {
-        if expires_millis <= self.now_millis {
+    fn check_new_hold(&mut self, id: RequestId, expires_millis: u64) -> Result<(), Outcome> {
+        if self.annexes.any_hold(self.account, id).is_some_and(|hold| hold.is_cleared) {
+            // Its purchase is over, as when a completion has overtaken it.
+            Err(Outcome::ALREADY_REVERSED)
+        } else if expires_millis <= self.now_millis {
             Err(Outcome::ALREADY_EXPIRED)
-        } else if self.account.open_holds == Statement::MOST_HOLDS {
+        } else if !self.find_place_for_hold() {
             Err(Outcome::TOO_MANY_HOLDS)
         } else {
             Ok(())

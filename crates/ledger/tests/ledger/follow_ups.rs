@@ -2,7 +2,10 @@
 
 use clockwork_ledger::Rules;
 use proptest::prelude::*;
-use types::{AccountId, Advice, Alias, FollowUp, Instruction, Kind, Outcome, RequestId, Settings, Statement};
+use types::{
+    AccountId, Advice, Alias, ClearedRow, FollowUp, Instruction, Kind, Outcome, RequestId, Settings,
+    Statement,
+};
 
 use crate::support::{Ask, START_MILLIS, Shard};
 
@@ -47,7 +50,7 @@ fn id() -> impl Strategy<Value = RequestId> + Clone {
 
 fn any_request() -> impl Strategy<Value = Ask> {
     let amount = || prop::sample::select(vec![10, 10, 30, 30, 60, 200, 1 << 62, i64::MAX as u64]);
-    (0..23, id(), id(), amount(), amount(), any::<bool>()).prop_map(
+    (0..25, id(), id(), amount(), amount(), any::<bool>()).prop_map(
         |(choice, id, other, amount, second, flag)| {
             let (lifetime_millis, hold) = (60_000, flag.then_some(other));
             let instruct = |instruction| Ask::instruct(1, id, instruction);
@@ -75,6 +78,19 @@ fn any_request() -> impl Strategy<Value = Ask> {
                 21 => {
                     let sought = Ask::new(if flag { Kind::AUTHORIZE } else { Kind::REVERSE }, 1, id, amount);
                     FollowUp::search_for(sought.request(), &mut Vec::new()).into()
+                }
+                22 | 23 => {
+                    let (alias, is_refund) = (Alias::of(id), false);
+                    follow_up(
+                        id,
+                        FollowUp::Clear(ClearedRow {
+                            amount,
+                            hold: other,
+                            alias,
+                            is_refund,
+                            needs_hold: flag,
+                        }),
+                    )
                 }
                 _ => follow_up(id, FollowUp::FindOriginal),
             }

@@ -1,6 +1,7 @@
 //! The ledger, through its public interface alone.
 
 mod budgets;
+mod cleared_holds;
 mod clearing;
 mod collisions;
 mod follow_ups;
