@@ -8,7 +8,7 @@ No fix is possible from these fields, since the same bytes are right for another
 
 | Case | What happens |
 | --- | --- |
-| The advice of an increment that has not arrived, for exactly the amount of its hold | It is taken for the hold's own: approved it adds nothing, and declined it ends the hold. |
+| The advice of an increment that has not arrived, for exactly the amount of its hold, or for less with `10` | It is taken for the hold's own: approved it becomes the hold's amount, and declined it ends the hold. |
 | An 0120 with a name of its own, whose amount is not the one that its 0100 asked for, without `10` in field 39 | It is taken for the advice of a lost increment, and both amounts are held until the completion. |
 | The advice of an increment that has not arrived, without field 90 | It is a hold of its own, until it is reversed or expires. |
 | A 0200 or 0220 that does not quote its 0100 | It is debited once, but the hold stays until it expires. |

@@ -294,7 +294,11 @@ impl LiveAccount<'_> {
             granted: amount,
             ..hold.provenance
         };
-        self.resize(id, hold, granted, amount)
+        match hold.remaining + hold.captured {
+            // A partial reversal has overtaken the advice, and the total that it set still stands.
+            total if total < granted => self.resize(id, hold, total, amount.min(total)),
+            _ => self.resize(id, hold, granted, amount),
+        }
     }
 
     /// Stores the hold, with a part of it changed `from` one amount `to` another, whatever the funds.

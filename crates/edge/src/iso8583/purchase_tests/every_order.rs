@@ -225,6 +225,18 @@ fn a_hold_with_an_advice_of_its_own_name_which_later_messages_pass_over() {
 }
 
 #[test]
+fn a_hold_whose_advice_changes_its_amount_and_which_is_reduced() {
+    for (request, amount) in requests(100) {
+        for advice in [request.again(120), request.quoted_by(120, 2)] {
+            for advice in decisions(&advice, Hold, amount) {
+                let part = tells(request.quoted_by(420, 3).leaving(3_000), &[Reduced(Hold, 3_000)]);
+                check(&[tells(request.clone(), &[Asked(Hold)]), advice, part]);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_hold_that_is_reduced_and_completed_in_instalments() {
     let stay = Wire::new(100, 1, 5_000);
     let instalment = stay.quoted_by(220, 3).of(3_000).with(60, "PARTIAL");
