@@ -7,7 +7,7 @@ With two spares, one replica and one spare were cut off and paused, and the shar
 **Cause.** The arbiter granted any swap that followed what its disk had, and peers compared only the numbers of their epochs.
 
 **Fix.** [Rule 21](../../docs/protocol.md#an-arbiter-that-forgets). The built-in arbiter is in doubt after each start. etcd can forget a write only by electing a leader that lacks it, so each value names the term in which it is sure.
-Members that are all restored from a snapshot may reach that term again, so a caller that has seen most of them restart writes its swap in doubt. Configurations carry the fingerprints of their predecessors.
+Members that are all restored from a snapshot may reach that term again, so a caller that [cannot rule that out](restored-etcd-forks-the-shard.md) writes its swap in doubt. Configurations carry the fingerprints of their predecessors.
 
 **Tests.** The scenarios `rule-21-*`, the unit tests in `membership/vouching/tests.rs`, two tests of both backends in `crates/clockwork/tests/command_line/arbiters.rs`, the fault `arbiter_forgets` in random runs, and the model in `doubts.rs`. On real processes, `arbiter_with_old_folder_forks_the_shard.py` and `etcd_member_with_an_old_folder_forks_the_shard.py`.
 
@@ -19,4 +19,3 @@ A restarted spare counts as silent then, so a power cut of everything waits for 
 **What is left.**
 - A test cluster with `min_copies` below `replicas` believes a restarted arbiter whose configuration is the replica's own, unless that replica has slept. "The peer died while the arbiter was down" and "the peer went on alone, and the arbiter forgot it" look the same there, and the fault tests of such clusters demand service in the first case.
 - A node that a spare has displaced stands by under a name that other shards' configurations lack. Rule 21 counts one for each spare that it has heard to have a place. It misses one only if that replacement happened wholly within the time that the arbiter has forgotten, and while that spare was silent too.
-- The check for a restore of all of etcd is a heuristic. That is beyond f.

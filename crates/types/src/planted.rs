@@ -343,6 +343,8 @@ pub enum Bug {
     HeardIsPresent,
     /// A shard whose replicas share a machine stays so.
     CrowdedForEver,
+    /// An added replica that shares a machine is not moved, and so never counts as a copy.
+    AddedReplicaStaysCrowded,
     /// A shard keeps its first `min_copies`, however many replicas it has.
     FixedMinCopies,
     /// A witness that is blamed for two epochs and restarts is not named again, even if there is no other.

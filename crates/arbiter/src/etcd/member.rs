@@ -50,10 +50,10 @@ struct Kept {
     streams: VecDeque<Stream>,
     /// The member's wall clock in its last response, and when that was asked for.
     date: Option<(UnixTime, Instant)>,
-    /// When it was last found to have closed a stream, as it does when it restarts.
-    closed_at: Option<Instant>,
     /// Who gave that response.
     origin: Option<Origin>,
+    /// When a stream to it last broke, or could not be made. No stream outlives a restart.
+    lost_at: Option<Instant>,
 }
 
 pub(super) struct Member {
@@ -79,10 +79,7 @@ impl Member {
         let idle = self.kept().streams.pop_front();
         match idle.map(|stream| self.post_on(stream, path, body, deadline)) {
             // The member may have restarted since the stream was made, which says nothing about this call.
-            outcome @ (None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_))))) => {
-                if outcome.is_some() {
-                    self.kept().closed_at = Some(Instant::now());
-                }
+            None | Some(Err(MemberError::Net(NetError::Closed | NetError::Io(_)))) => {
                 self.post_on(self.dial(deadline)?, path, body, deadline)
             }
             Some(outcome) => outcome,
@@ -101,7 +98,7 @@ impl Member {
     }
 
     pub fn may_have_restarted_since(&self, earlier: Instant) -> bool {
-        self.kept().closed_at > Some(earlier)
+        self.kept().lost_at > Some(earlier)
     }
 
     /// The member's wall clock in its last response, and how old that is at most.
@@ -146,7 +143,8 @@ impl Member {
         deadline: Instant,
     ) -> Result<Response, MemberError> {
         let asked_at = Instant::now();
-        let response = stream.post(&format!("{}{path}", self.url), body, deadline)?;
+        let response = stream.post(&format!("{}{path}", self.url), body, deadline);
+        let response = response.inspect_err(|error| self.note_failure(error))?;
         let Kept { streams, date, origin, .. } = &mut *self.kept();
         *origin = Origin::of(&response.body);
         *date = Some((response.date, asked_at));
@@ -156,7 +154,17 @@ impl Member {
         Ok(response)
     }
 
+    fn note_failure(&self, error: &MemberError) {
+        if matches!(error, MemberError::Net(_)) {
+            self.kept().lost_at = Some(Instant::now());
+        }
+    }
+
     fn dial(&self, deadline: Instant) -> Result<Stream, MemberError> {
+        self.connect(deadline).inspect_err(|error| self.note_failure(error))
+    }
+
+    fn connect(&self, deadline: Instant) -> Result<Stream, MemberError> {
         let known = self.kept().route.clone();
         let Route { address, credentials } = known.map_or_else(|| self.find_route(), Ok)?;
         let socket = TimedStream::connect(address, deadline)?;

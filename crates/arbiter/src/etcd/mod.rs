@@ -18,6 +18,7 @@ mod member;
 mod pace;
 mod pin;
 mod transaction;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use self::member::Member;
 use self::pace::{LEAST_GAP, Pace};
 use self::pin::{Origin, Pin};
 use self::transaction::{Found, Transaction};
+use self::watch::Watch;
 use crate::{Arbiter, ArbiterError, CALL_TIMEOUT, PROBE_LASTS, Report, decide};
 
 /// Why one member gave no reply that can be used.
@@ -115,8 +117,7 @@ pub(crate) struct Etcd {
     pin: Pin,
     /// When a read last tried whether etcd takes writes, and whether it was full.
     probed: Option<(Instant, bool)>,
-    /// What was last found for each shard, and since when that has been in the same term.
-    found: BTreeMap<ShardId, (Found, Instant)>,
+    watches: BTreeMap<ShardId, Watch>,
     /// When the call that is under way is given up.
     deadline: Instant,
 }
@@ -138,7 +139,7 @@ impl Etcd {
             pace: Pace::new(Instant::now(), cluster.grid.size()),
             pin: Pin::default(),
             probed: None,
-            found: BTreeMap::new(),
+            watches: BTreeMap::new(),
             deadline: Instant::now(),
         }
     }
@@ -172,20 +173,15 @@ impl Etcd {
     }
 
     fn replacement(&self, key: Key, request: &ArbiterRequest) -> Result<Option<Transaction>, ArbiterError> {
-        let Some((found, since)) = self.found.get(&key.shard()) else { return Ok(None) };
+        let Some(watch) = self.watches.get(&key.shard()) else { return Ok(None) };
+        let (found, replier) = (watch.found(), &self.members[self.preferred]);
         let next = decide(key.configuration_of(found)?.as_ref(), found.doubt(), request);
-        // Members that are all restored from a snapshot count their terms afresh, and may come to the same one.
-        let restarted = self.members.iter().filter(|member| member.may_have_restarted_since(*since));
-        let is_suspect = found.doubt().is_none() && 2 * restarted.count() > self.members.len();
-        let term = if is_suspect { Found::NO_TERM } else { found.term };
-        Ok(next.map(|next| key.replace(found.value.as_deref(), next, term)))
+        Ok(next.map(|next| key.replace(found.value.as_deref(), next, watch.term_for(next, replier))))
     }
 
     fn note(&mut self, key: Key, found: Found) {
-        let is_same_term =
-            |(earlier, _): &&(Found, Instant)| earlier.term == found.term && earlier.doubt().is_none();
-        let since = self.found.get(&key.shard()).filter(is_same_term).map_or_else(Instant::now, |it| it.1);
-        self.found.insert(key.shard(), (found, since));
+        let earlier = self.watches.remove(&key.shard());
+        self.watches.insert(key.shard(), Watch::after(earlier, found));
     }
 
     /// Passes the response of the member at `index` if it is of the [pinned](pin) etcd.
@@ -294,7 +290,7 @@ impl Arbiter for Etcd {
         if report.configuration.is_some() {
             return Ok(report);
         }
-        let term = self.found[&configuration.shard].0.term;
+        let term = self.watches[&configuration.shard].found().term;
         self.deadline = Instant::now() + CALL_TIMEOUT;
         self.commit(key, &key.replace(None, configuration, term))
     }

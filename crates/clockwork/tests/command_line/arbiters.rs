@@ -100,6 +100,18 @@ fn a_doubt_of_etcd_gives_no_part_to_another_shards_node() {
     a_doubt_gives_no_part_to_another_shards_node(ArbiterKind::OwnEtcd);
 }
 
+/// A restore of all members from a snapshot leaves no trace in etcd's replies.
+#[test]
+fn a_swap_in_etcd_is_in_doubt_if_its_caller_has_not_seen_the_last_one_written() {
+    let harness = start(ArbiterKind::OwnEtcd);
+    let cluster = harness.cluster();
+    swap(cluster, configuration(cluster, 1, 0));
+    let (mut newcomer, next) = (connect(cluster, "r1s0"), configuration(cluster, 2, 0));
+    let report = eventually("a reply", || newcomer.ask(&ArbiterRequest::Swap(next.clone())).ok());
+    assert!(report.doubt.is_some());
+    assert_eq!(ask(&mut *newcomer, &ArbiterRequest::Swap(next.clone())), Some(next));
+}
+
 /// Declares each test once, and runs it on both backends.
 macro_rules! on_both_backends {
     ($(fn $name:ident($harness:pat, $cluster:ident) $body:block)+) => {$(

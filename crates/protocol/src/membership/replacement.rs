@@ -94,8 +94,15 @@ impl View<'_> {
     /// Whether the holder of `set` is on the machine of an earlier set's, and the shard has too few machines for that reason.
     fn is_crowded(&self, set: u8) -> bool {
         !self.adds_a_copy(self.holders(0..set) - self.away(), self.configuration.holder_of(set))
-            && self.copies(self.holders(0..self.sets)) < self.min_copies()
+            && self.copies(self.holders(0..self.sets)) < self.copies_wanted()
             && !Bug::CrowdedForEver.is_planted()
+    }
+
+    /// The files may ask for more than the configuration, whose number rises only once that many machines have a replica.
+    fn copies_wanted(&self) -> usize {
+        let holders = self.holders(0..self.sets).filter(|_| !Bug::AddedReplicaStaysCrowded.is_planted());
+        let in_files = holders.iter().filter_map(|it| Some(self.report(it)?.min_copies)).min();
+        self.min_copies().max(in_files.unwrap_or_default().into())
     }
 
     /// A spare with room or a replica that has lost its place, on another machine than the replicas in `taken`, and if

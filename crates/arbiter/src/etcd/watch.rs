@@ -1,0 +1,43 @@
+//! Whether a value that seems sure may have come from a snapshot (Rule 21).
+//!
+//! Members that are all restored from a snapshot keep their IDs and count their terms afresh, so they may come to the very term
+//! that an old value names. Nothing in a reply shows that. So a caller relies on a value only if it saw the value being written,
+//! and the member that now shows it has kept running since. Any other caller writes its swap in doubt, and the shard's processes
+//! must then vouch for it.
+
+use std::time::Instant;
+
+use types::{Configuration, Epoch};
+
+use super::member::Member;
+use super::transaction::Found;
+
+/// What one caller has seen of one key.
+pub(super) struct Watch {
+    found: Found,
+    found_at: Instant,
+    /// When it last found the value that came before, if it ever did.
+    written_after: Option<Instant>,
+}
+
+impl Watch {
+    pub fn after(earlier: Option<Self>, found: Found) -> Self {
+        let written_after = earlier
+            .and_then(|it| if it.found.value == found.value { it.written_after } else { Some(it.found_at) });
+        Self { found, found_at: Instant::now(), written_after }
+    }
+
+    pub fn found(&self) -> &Found {
+        &self.found
+    }
+
+    /// The term in which `next` is sure, if it replaces what `replier` has shown.
+    pub fn term_for(&self, next: &Configuration, replier: &Member) -> u64 {
+        let is_watched = self.written_after.is_some_and(|at| !replier.may_have_restarted_since(at));
+        // The first epoch has the word of every replica, a loss has the operator's, and the end of a doubt has been vouched for.
+        let is_vouched_for = next.epoch == Epoch(1)
+            || next.ended.last().is_some_and(|ended| ended.loss.is_some())
+            || self.found.doubt().is_some();
+        if is_watched || is_vouched_for { self.found.term } else { Found::NO_TERM }
+    }
+}
