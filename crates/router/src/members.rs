@@ -242,6 +242,9 @@ impl Members {
         if has_lost_place && self.witnesses.is_empty() && !self.is_draining {
             self.stand_by(std::iter::empty());
         }
+        if let Some(replica) = &mut self.replica {
+            replica.set_has_witness(self.witnesses.contains_key(&replica.shard()) || !self.failed.is_empty());
+        }
         let failed_replica = self.failed.keys().find(|member| !member.replica.is_witness()).copied();
         let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);

@@ -361,6 +361,8 @@ pub enum Bug {
     BelieveRestartedArbiter,
     /// Rule 21: a spare that has restarted is believed like one that kept running.
     BelieveRestartedSpare,
+    /// Rule 21: a replica that has yet to learn that it lost its place is taken for silent.
+    DisplacedReplicaCannotVouch,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -71,6 +71,11 @@ fn a_loss_waits_for_an_arbiter_that_is_in_doubt_and_says_how_to_end_that() {
     let mut harness = Harness::started(&Layout::small(Grid { spares: 1, ..PAIR }));
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.wait_until_all_serve().unwrap();
+    // A spare that has yet to write a configuration down could vouch for none.
+    eventually("the spare's folder", || {
+        let report = server::admin::process_status(harness.cluster(), types::NodeId::spare(0)).ok()?;
+        report.witnesses.iter().any(|it| it.durable.slot > types::Slot(0)).then_some(())
+    });
     harness.kill_everything();
     harness.start(Process::Arbiter).unwrap();
     ["r0s0", "spare0"].into_iter().for_each(|name| harness.start(name).unwrap());

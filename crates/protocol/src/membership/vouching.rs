@@ -92,7 +92,9 @@ impl Inquiry<'_> {
             (None, Some(witness)) => !(self.replicas().contains(process) && witness.report.has_place),
             (Some(replica), None) => {
                 let is_blank = replica.report.standing == Standing::Empty;
-                !self.spares().contains(process) && (self.replicas().contains(process) || is_blank)
+                let is_alone = !replica.report.has_witness && !Bug::DisplacedReplicaCannotVouch.is_planted();
+                !self.spares().contains(process)
+                    && (self.replicas().contains(process) || is_blank || is_alone)
             }
         };
         is_all_there && self.parts_of(process).all(|heard| self.vouches(heard))

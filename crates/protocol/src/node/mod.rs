@@ -164,6 +164,8 @@ pub struct Node {
     can_replace: bool,
     /// Whether that has a replica in the shard's pool.
     has_place: bool,
+    /// Whether a replica's process may have a witness of the same shard.
+    has_witness: bool,
     /// When a resting witness last wrote down `heard_committed`.
     noted_at: Moment,
     next_tick: Moment,
@@ -227,6 +229,7 @@ impl Node {
             may_skip: true,
             can_replace: false,
             has_place: false,
+            has_witness: true,
             noted_at: cx.awake,
             next_tick: now.monotonic,
             has_put_off_work: false,

@@ -41,6 +41,7 @@ impl Node {
             vouch: self.vouch(),
             heard_committed: self.heard_committed.slot,
             has_place: self.has_place,
+            has_witness: self.has_witness,
             min_copies: cx.config.settings.min_copies,
             is_resting: self.peers.is_resting,
             wants_successor: self.wants_successor(),

@@ -24,6 +24,11 @@ impl Node {
         self.has_place = has_place;
     }
 
+    /// Says whether this replica's process has a witness of the same shard.
+    pub fn set_has_witness(&mut self, has_witness: bool) {
+        self.has_witness = has_witness;
+    }
+
     /// Whether the arbiter's configuration gives this witness's process a place as a replica, or recruits it for one.
     pub fn is_recruited(&self) -> bool {
         self.arbiter_client.has_seen_configuration() && self.cx.replicas().contains(self.cx.me().as_replica())

@@ -108,6 +108,8 @@ pub struct Report {
     pub heard_committed: Slot,
     /// Whether it is a witness whose process has a replica in this shard's pool.
     pub has_place: bool,
+    /// Whether a replica's process may have a witness of the same shard, whose word a doubt needs too.
+    pub has_witness: bool,
     /// What its cluster file gives for `min_copies`.
     pub min_copies: u8,
     /// The last entry that it knows to be committed.
@@ -274,6 +276,7 @@ mod tests {
             vouch: Some(Vouch { doubt: Doubt([u8::MAX; 8]), remembers: true }),
             heard_committed: point.slot,
             has_place: true,
+            has_witness: true,
             min_copies: u8::MAX,
             committed: point,
             log_from: point.slot,
