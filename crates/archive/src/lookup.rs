@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use client::feed::{Change, FeedPosition, Progress};
+use client::feed::{Change, FeedPosition, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
-use types::{AccountId, ClusterId, Kind, Outcome, RequestId, Slot, UnixTime};
+use types::{AccountId, ClusterId, Kind, Outcome, RequestId, ShardId, Slot, UnixTime};
 
 use crate::manifest::{self, Entry, Extent, Manifest};
 use crate::table::{Filter, Table};
@@ -141,6 +141,26 @@ impl Archive {
     /// How far it has every change of every shard.
     pub fn progress(&self) -> Result<Progress> {
         self.manifest().map(|manifest| manifest.progress())
+    }
+
+    /// Fails if `cluster` has given up changes that it has. A shard that does not answer, or a stranger's cluster, says nothing.
+    pub fn expect_nothing_given_up(&self, cluster: ClusterId, sources: &Sources) -> Result<()> {
+        let manifest = self.manifest()?;
+        let end = manifest.complete_slot;
+        for (read, shard) in manifest.lineages.iter().zip((0..).map(ShardId)) {
+            let is_ours = cluster == manifest.cluster;
+            // A restored cluster may have fewer shards, and each of them names the backup.
+            let Ok(theirs) = sources.lineage(if is_ours { shard } else { ShardId(0) }) else { continue };
+            if theirs.origin.is_some_and(|it| !is_ours && it.cluster == manifest.cluster && it.slot < end) {
+                return Err(ArchiveError::OtherCluster(manifest.cluster));
+            }
+            // A replica may lag behind the one that the writer reads.
+            let has_passed = theirs.newest().is_some_and(|newest| newest.through >= end);
+            if is_ours && has_passed && read.at(end).is_some_and(|branch| !theirs.has(branch)) {
+                return Err(ArchiveError::Unconfirmed(shard));
+            }
+        }
+        Ok(())
     }
 
     /// What became of a request.

@@ -56,9 +56,12 @@ pub struct Manifest {
     /// Nobody could tell whether the cluster still has the changes up to this slot, so no request is settled with them.
     #[serde(default)]
     pub unconfirmed_through: Slot,
-    /// How often it has gone back to read the feed again.
+    /// How often it has gone back to read the feed again, or has taken out a loss while a file was away.
     #[serde(default)]
     pub rewinds: u32,
+    /// Each such loss, and the `rewinds` of the first files that were written after it.
+    #[serde(default)]
+    pub unrepaired: Vec<(Loss, u32)>,
     /// What the entries still have, although the cluster has lost it.
     pub loss: Option<Loss>,
     /// In the order of their slots.
@@ -186,6 +189,12 @@ pub fn first_slot_of(name: &str) -> Option<Slot> {
     name.rsplit_once("/from-")?.1.strip_suffix(".parquet")?.split('-').next()?.parse().ok().map(Slot)
 }
 
+/// The manifest's `rewinds` when the published run of this name was written.
+pub fn rewinds_of(name: &str) -> u32 {
+    let suffix = || name.rsplit_once("/from-")?.1.strip_suffix(".parquet")?.split_once('-')?.1.parse().ok();
+    suffix().unwrap_or(0)
+}
+
 /// A name that no file has had, so that whatever is known of a file stays true.
 pub fn private_name(ending: &str) -> String {
     format!("{PRIVATE}/{:032x}.{ending}", rand::random::<u128>())
@@ -240,7 +249,8 @@ impl Manifest {
         let end =
             self.entries.iter().rfind(|entry| entry.role != Role::Recent).map(|entry| entry.extent.slots.1);
         // A repair strikes files from the manifest before it removes them.
-        published.iter().find(|name| first_slot_of(name) > end && self.loss.is_none())
+        let was_away = |name| self.unrepaired.iter().any(|&(_, rewinds)| rewinds_of(name) < rewinds);
+        published.iter().find(|name| first_slot_of(name) > end && self.loss.is_none() && !was_away(name))
     }
 
     pub fn progress(&self) -> Progress {

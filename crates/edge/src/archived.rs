@@ -25,6 +25,8 @@ pub enum Unanswered {
     /// The cause names files and hosts, so only the log has it.
     #[error("the archive cannot be read; the edge's log says why")]
     Unreadable,
+    #[error("the account's shard does not answer, so the archive may have changes that it has given up")]
+    Unconfirmed,
 }
 
 /// What all of an edge's connections share.

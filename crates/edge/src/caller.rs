@@ -125,8 +125,7 @@ impl Caller {
         reply.await.expect("the client ends every request")
     }
 
-    /// Fails if the account's shard answers, and may have given up what the archive has. While a shard is down, the archive has the
-    /// last that is known of it.
+    /// Fails unless the account's shard confirms that it has not given up what the archive has.
     pub(crate) async fn expect_same_history(
         &self,
         archive: &Arc<Archived>,
@@ -138,7 +137,7 @@ impl Caller {
         }
         match self.read_lineage(account).await {
             Reply::Decided(lineage) => archive.look(&self.share, move |it| it.expect_history(&lineage)).await,
-            _ => Ok(()),
+            _ => Err(Unanswered::Unconfirmed),
         }
     }
 

@@ -286,6 +286,9 @@ impl Driver {
             Input::Lineage(shard, responder) => {
                 responder.respond(self.replica_of(shard).and_then(|_| self.replica().lineage()).map(Box::new))
             }
+            Input::Losses(shard, responder) => {
+                responder.respond(self.replica_of(shard).and_then(|_| self.replica().losses()))
+            }
             Input::Order(order) => self.obey(now, order),
         }
         Ok(())

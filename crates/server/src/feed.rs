@@ -35,6 +35,10 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
             let lineage = inbox.ask(Terms::FEED.timeout, |responder| Input::Lineage(shard, responder))?;
             return Some(lineage.map_or(Reply::NotServing, Reply::Lineage));
         }
+        if call == Call::Losses && store.has_feed() {
+            let losses = inbox.ask(Terms::FEED.timeout, |responder| Input::Losses(shard, responder))?;
+            return Some(losses.map_or(Reply::NotServing, Reply::Losses));
+        }
         if call == Call::Barrier && frontier.is_some() && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, |responder| Input::Barrier(shard, responder))?;
             return Some(slot.map_or(Reply::NotServing, Reply::Barrier));

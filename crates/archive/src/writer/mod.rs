@@ -82,6 +82,7 @@ impl Writer {
             Self { place, limits, manifest, version, superseded, compaction, unmergeable, _lock };
         writer.commit()?;
         writer.repair()?;
+        writer.repair_returned_files()?;
         writer.remove_unlisted()?;
         Ok(writer)
     }

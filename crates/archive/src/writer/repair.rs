@@ -3,6 +3,8 @@
 //! Cardholders were told of them, so they are kept in `lost/`. The manifest names the loss before anything is touched,
 //! which stops lookups, and every step can be repeated. So a writer that is killed here leaves the rest to the next.
 
+use std::collections::BTreeMap;
+
 use client::feed::Change;
 use place::Version;
 use types::Slot;
@@ -32,6 +34,10 @@ impl Writer {
     pub(super) fn repair(&mut self) -> Result<()> {
         let Some(loss) = self.manifest.loss else { return Ok(()) };
         let published = self.published_after(loss.kept)?;
+        if self.misses_file(&published, loss)? {
+            self.manifest.rewinds += 1;
+            self.manifest.unrepaired.push((loss, self.manifest.rewinds));
+        }
         self.manifest.entries = self.repair_list(self.manifest.entries.clone(), loss)?;
         self.manifest.stragglers = self.repair_list(self.manifest.stragglers.clone(), loss)?;
         // It fails if a later writer has taken over, and may have published some of those files. It also comes before any is
@@ -40,6 +46,45 @@ impl Writer {
         published.iter().try_for_each(|name| self.repair_published(name, loss))?;
         self.manifest.loss = None;
         self.commit()
+    }
+
+    /// Takes each loss out of the files that were away at the time, and have been put back.
+    pub(super) fn repair_returned_files(&self) -> Result<()> {
+        for &(loss, rewinds) in &self.manifest.unrepaired {
+            let published = self.published_after(loss.kept)?;
+            for name in published.iter().filter(|name| manifest::rewinds_of(name) < rewinds) {
+                let divided = self.divide(name, loss)?.filter(|it| !it.lost.is_empty());
+                let Some(Divided { lost, kept, version }) = divided else { continue };
+                self.set_aside(&lost, loss)?;
+                // It stays even if it is empty, as the manifest may still list it.
+                self.place.swap(name, Some(&version), &table::encode(&kept))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a file that may have a part of `loss` is not among those that are `published`.
+    fn misses_file(&self, published: &[String], loss: Loss) -> Result<bool> {
+        for run in manifest::runs(&self.place, &self.manifest.entries, |it| it.slots.1 > loss.kept) {
+            let is_missed = match run? {
+                Entry { role: Role::Published, name, .. } => !published.contains(&name),
+                // The manifest no longer names the files of a merged run.
+                run @ Entry { role: Role::Merged, .. } => {
+                    let is_part = |it: &&String| {
+                        manifest::first_slot_of(it).is_some_and(|it| run.extent.slots.contains(it))
+                    };
+                    let count_lost =
+                        |name: &String| Ok(self.divide(name, loss)?.map_or(0, |it| it.lost.len()));
+                    let found = published.iter().filter(is_part).map(count_lost).sum::<Result<usize>>()?;
+                    found < read_run(&self.place, &run)?.iter().filter(|it| loss.covers(it)).count()
+                }
+                _ => false,
+            };
+            if is_missed {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn repair_list(&self, mut entries: Vec<Entry>, loss: Loss) -> Result<Vec<Entry>> {
@@ -63,17 +108,22 @@ impl Writer {
         let mut files: Vec<(Slot, String)> =
             names.filter_map(|it| Some((manifest::first_slot_of(&it)?, it))).collect();
         files.sort();
-        let first = files.partition_point(|(first, _)| *first <= slot).saturating_sub(1);
-        Ok(files.drain(first..).map(|(_, name)| name).collect())
+        let later = files.split_off(files.partition_point(|(first, _)| *first <= slot));
+        // A file that was put back may begin within one that was written after a rewind, so each rewind's last one counts.
+        let last: BTreeMap<_, _> = files.into_iter().map(|(_, it)| (manifest::rewinds_of(&it), it)).collect();
+        Ok(last.into_values().chain(later.into_iter().map(|(_, name)| name)).collect())
     }
 
     /// Replaces the file under its own name, so that no query finds a change twice.
     fn repair_published(&self, name: &str, loss: Loss) -> Result<()> {
         let Some(Divided { lost, kept, version }) = self.divide(name, loss)? else { return Ok(()) };
         self.set_aside(&lost, loss)?;
+        if lost.is_empty() {
+            return Ok(());
+        }
         if kept.is_empty() {
             self.place.remove(name)?;
-        } else if !lost.is_empty() {
+        } else {
             // A replaced writer must not bring back what its successor has since taken out.
             self.place.swap(name, Some(&version), &table::encode(&kept))?;
         }

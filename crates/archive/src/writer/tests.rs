@@ -370,6 +370,32 @@ fn a_file_that_is_away_while_a_loss_is_taken_out_is_still_missed_and_brings_noth
 }
 
 #[test]
+fn files_that_were_away_during_a_repair_lose_their_lost_changes_once_they_are_back() {
+    // Small files are merged, and a file of one change may be lost as a whole.
+    for (records, age_millis) in [(30, 60_000), (1, 0), (1_000, 0)] {
+        for shard in [None, Some(ShardId(1))] {
+            let mut rig = Rig::new(records, age_millis);
+            (0..40).for_each(|round| rig.feed(1 + round % 3).unwrap());
+            let (away, names) = (rig.path().join("away"), rig.place().list(PUBLISHED).unwrap());
+            fs::rename(rig.path().join(PUBLISHED), &away).unwrap();
+            let loss = Loss { shard, kept: rig.expected[10].position.slot, is_read_again: false };
+            rig.writer().give_up(loss).unwrap();
+            rig.restart();
+            let lost: Vec<_> = rig.expected.extract_if(.., |change| loss.covers(change)).collect();
+            (0..20).for_each(|_| rig.feed(3).unwrap());
+            for name in &names {
+                let file = rig.path().join(name);
+                fs::create_dir_all(file.parent().unwrap()).unwrap();
+                fs::rename(away.join(&name[PUBLISHED.len() + 1..]), file).unwrap();
+            }
+            rig.restart();
+            assert!(rig.files_of("lost") == lost);
+            rig.check_closed();
+        }
+    }
+}
+
+#[test]
 fn a_copy_of_a_file_from_before_its_repair_is_refused() {
     let mut rig = Rig::new(30, 60_000);
     (0..3).for_each(|_| rig.feed(10).unwrap());

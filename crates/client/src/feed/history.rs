@@ -105,6 +105,24 @@ impl Sources {
         }
     }
 
+    /// Refuses the position of a change if some shard was between an accepted loss and its next entry then. Whoever read that far
+    /// before the loss has changes that were given up, and the position does not tell when it was read.
+    pub(super) fn expect_no_loss_around(&self, position: FeedPosition) -> Result<(), FeedError> {
+        let slot = position.slot;
+        if position == FeedPosition::start_of(slot) {
+            return Ok(());
+        }
+        let open = |reply| if let Reply::Losses(kept) = reply { Ok(kept) } else { Err(UNFITTING) };
+        let check = |shard| {
+            let losses = Replicas::new(self, shard).ask(Call::Losses, open)?;
+            let Some(kept) = losses.into_iter().rfind(|&kept| kept < slot) else { return Ok(()) };
+            let next = self.entry_from(shard, slot)?;
+            let is_between = next.after.slot == kept && slot < next.point.slot;
+            if is_between { Err(FeedError::MayBeLost { shard, kept, slot }) } else { Ok(()) }
+        };
+        self.of_each_shard(check).map(drop)
+    }
+
     /// The error for a reader that has `read` what the shard does not go on from.
     pub(super) fn explain_parting(&self, shard: ShardId, read: &Lineage) -> Result<FeedError, FeedError> {
         let kept = read.last_common_slot(&self.lineage(shard)?);

@@ -93,6 +93,21 @@ pub enum FeedError {
         .0.0
     )]
     OtherHistory(ShardId),
+    /// The reader may have got to its position in a history that a shard has given up.
+    #[error(
+        "shard {} has lost any changes after slot {kept}, as `recover accept-loss` allowed, and that position may have been \
+         read before; undo what you took from that shard after slot {kept}, go on from slot {slot} with no place, and \
+         skip the records that you have",
+        shard.0
+    )]
+    MayBeLost {
+        /// The first shard of which this was found.
+        shard: ShardId,
+        /// Its last entry before the loss.
+        kept: Slot,
+        /// The position's slot.
+        slot: Slot,
+    },
     /// The reader's last change is none of this cluster's.
     #[error(
         "this cluster has no change at {position}, where shard {}'s last entry before it is at slot {kept}; either the position \

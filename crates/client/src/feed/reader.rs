@@ -46,9 +46,11 @@ struct Demand {
 }
 
 impl FeedReader {
-    /// A reader whose first change is the first at or after `from`, which must not lie in the future.
+    /// A reader whose first change is the first at or after `from`, which must not lie in the future. A position within a
+    /// slot is taken for an earlier reader's, and refused with [`FeedError::MayBeLost`] if that one may have read another history.
     pub fn start(sources: &Sources, from: FeedPosition) -> Result<Self, FeedError> {
-        Self::resume(sources, from, &[])
+        let reader = Self::resume(sources, from, &[])?;
+        sources.expect_no_loss_around(from).map(|()| reader)
     }
 
     /// The same for one that goes on behind the change at `last`. It fails if the cluster has no such change.

@@ -1,21 +1,28 @@
 //! `clockwork lookup`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use archive::{Archive, Change, Coverage, FeedPosition, Place, Query, format_time, parse_time};
+use client::feed::Sources;
 use edge::http::Id;
 use serde_json::json;
-use types::{AccountId, Annotations, RequestId, UnixTime};
+use tls::Role;
+use types::{AccountId, Annotations, ClusterId, RequestId, UnixTime};
 
 use super::feed::lines;
 use super::request::parse_id;
+use crate::cluster_file::ClusterFile;
 use crate::output::{say, table};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It needs no cluster. With --id it exits with 1 if the archive has nothing under that ID."
+    after_help = "It needs no cluster. If it reaches one, it refuses an archive with changes that this has given up. \
+                  With --id it exits with 1 if the archive has nothing under that ID."
 )]
 pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFile,
     /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes
     #[arg(long, value_name = "DIR", env = "CLOCKWORK_ARCHIVE")]
     archive: String,
@@ -44,6 +51,9 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (archive, account) = (Archive::at(Place::at(&args.archive)?), AccountId(args.account));
+    if let Ok((cluster, sources)) = args.find_cluster() {
+        archive.expect_nothing_given_up(cluster, &sources)?;
+    }
     if let Some(id) = args.id {
         let history = archive.history(account, id)?;
         args.show(&history.changes, None, history.coverage);
@@ -57,6 +67,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
+    /// Whoever only reads the files may have neither a cluster file nor a certificate.
+    fn find_cluster(&self) -> anyhow::Result<(ClusterId, Sources)> {
+        let cluster = self.cluster.load()?;
+        let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
+        Ok((cluster.id, Sources::follow(credentials, cluster.follow_feed())?.with_patience(Duration::ZERO)))
+    }
+
     fn show(&self, changes: &[Change], next: Option<FeedPosition>, coverage: Coverage) {
         let since = coverage.since.map(format_time);
         let through = format_time(coverage.through.time);

@@ -6,7 +6,8 @@ use std::process::Command;
 use harness::Layout;
 use harness::rig::Harness;
 use rustix::process::Signal;
-use types::{Grid, NodeSet};
+use types::feed::FeedPosition;
+use types::{Grid, NodeSet, ShardId};
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually, status_when};
 
@@ -57,6 +58,60 @@ fn what_an_accepted_loss_gives_up_leaves_the_archive_whether_or_not_the_archiver
     }
 }
 
+/// Has shard 0 of two lose an account that the archive has. Returns that, and the position of a later change of shard 1.
+fn lose_an_archived_account() -> (Harness, u64, String) {
+    let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
+    let mut opened = 0;
+    let mut open_in = |harness: &Harness, shard| {
+        eventually("an account of that shard", || {
+            opened += 1;
+            let answer = harness.decide(&format!("open --account {opened} --balance 1")).exits(0).json();
+            let position = format!("{}.{}", answer["slot"], answer["place"]);
+            (position.parse::<FeedPosition>().unwrap().shard() == ShardId(shard))
+                .then_some((opened, position))
+        })
+    };
+    open_in(&harness, 0);
+    let mut found = None;
+    harness.lose_what(|harness| {
+        found = Some((open_in(harness, 0).0, open_in(harness, 1).1));
+        harness.run("archive --to out --until-now").exits(0);
+    });
+    open_in(&harness, 0);
+    let (account, position) = found.unwrap();
+    (harness, account, position)
+}
+
+#[test]
+fn a_reader_that_stopped_at_one_shards_change_is_told_of_what_another_has_given_up() {
+    let (harness, _, position) = lose_an_archived_account();
+    for option in ["after", "from"] {
+        harness.run(&format!("feed --{option} {position} --until-now")).fails_with("shard 0 has lost");
+    }
+    let slot = position.split('.').next().unwrap();
+    let records = harness.run(&format!("feed --from {slot} --until-now")).exits(0).stdout;
+    let last: serde_json::Value = serde_json::from_str(records.lines().last().unwrap()).unwrap();
+    harness.run(&format!("feed --after {} --until-now", last["position"].as_str().unwrap())).exits(0);
+}
+
+#[test]
+fn a_lookup_that_reaches_the_cluster_shows_nothing_that_was_given_up() {
+    let (harness, account, _) = lose_an_archived_account();
+    let lookup = format!("lookup --archive out --account {account}");
+    harness.run(&lookup).fails_with("see that the archiver runs");
+    harness.run("archive --to out --until-now").exits(0);
+    harness.run(&lookup).exits(0).says("Found nothing");
+}
+
+/// `journal/bugs/lookups-without-a-cluster-show-lost-changes.md`
+#[test]
+#[should_panic = "it shows a lost change"]
+fn a_lookup_in_the_files_alone_shows_nothing_that_was_given_up() {
+    let (harness, account, _) = lose_an_archived_account();
+    let ran = harness.run(&format!("lookup --archive out --account {account} --cluster absent.toml"));
+    assert!(!ran.stdout.contains("open"), "it shows a lost change");
+}
+
 #[test]
 fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
     let old = serving_with_a_feed();
@@ -73,6 +128,7 @@ fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
     let _restored = Harness::restored(new);
     decide(new, "authorize --account 1 --amount 3").exits(0);
     clockwork(new, "archive --to ../out --until-now").fails_with("--after-restore");
+    clockwork(new, "lookup --archive ../out --account 1").fails_with("--after-restore");
     clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
     wait_for_amounts(old.path(), &[3, 1, 1000]);
     assert_eq!(count_lost_files(old.path()), 1);

@@ -3,7 +3,7 @@
 use storage::Job;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
-use types::{Configuration, ReplicaId, Requests};
+use types::{Configuration, ReplicaId, Requests, Slot};
 
 use super::{Node, ShardState};
 use crate::feed::{Feed, HANDOVER_READER, Holders};
@@ -42,6 +42,12 @@ impl Node {
             Some(frontier) if !is_awaited => FeedService::Member(frontier),
             _ => FeedService::NotNow,
         }
+    }
+
+    /// The last slot that was kept at each accepted loss that it knows of, if it may serve a reader.
+    pub fn losses(&self) -> Option<Vec<Slot>> {
+        let ended = &self.frontier().and(self.configuration.as_ref())?.ended;
+        Some(ended.iter().filter(|it| it.loss.is_some()).map(|it| it.cut.slot).collect())
     }
 
     fn last_frontier(&self) -> Frontier {

@@ -73,6 +73,8 @@ pub enum Call {
         /// How much of it the reader has.
         offset: u64,
     },
+    /// Where did you go on from after each accepted loss that your configuration still lists?
+    Losses,
 }
 
 /// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
@@ -107,4 +109,6 @@ pub enum Reply {
     Archived(bool),
     /// To [`Call::Ranges`].
     Ranges(Ranges),
+    /// To [`Call::Losses`]: the slot of the last entry that was kept each time.
+    Losses(Vec<Slot>),
 }
