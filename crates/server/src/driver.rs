@@ -286,8 +286,8 @@ impl Driver {
             Input::Lineage(shard, responder) => {
                 responder.respond(self.replica_of(shard).and_then(|_| self.replica().lineage()).map(Box::new))
             }
-            Input::Losses(shard, responder) => {
-                responder.respond(self.replica_of(shard).and_then(|_| self.replica().losses()))
+            Input::Ended(shard, responder) => {
+                responder.respond(self.replica_of(shard).and_then(|_| self.replica().ended()))
             }
             Input::Order(order) => self.obey(now, order),
         }

@@ -35,9 +35,9 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
             let lineage = inbox.ask(Terms::FEED.timeout, |responder| Input::Lineage(shard, responder))?;
             return Some(lineage.map_or(Reply::NotServing, Reply::Lineage));
         }
-        if call == Call::Losses && store.has_feed() {
-            let losses = inbox.ask(Terms::FEED.timeout, |responder| Input::Losses(shard, responder))?;
-            return Some(losses.map_or(Reply::NotServing, Reply::Losses));
+        if call == Call::Ended && store.has_feed() {
+            let ended = inbox.ask(Terms::FEED.timeout, |responder| Input::Ended(shard, responder))?;
+            return Some(ended.map_or(Reply::NotServing, Reply::Ended));
         }
         if call == Call::Barrier && frontier.is_some() && store.has_feed() {
             let slot = inbox.ask(Terms::FEED.timeout, |responder| Input::Barrier(shard, responder))?;

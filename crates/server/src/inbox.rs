@@ -57,8 +57,8 @@ pub(crate) enum Input {
     Barrier(ShardId, Responder<Option<Slot>>),
     /// A reader of the feed asks which history the shard has.
     Lineage(ShardId, Responder<Option<Box<types::Lineage>>>),
-    /// Such a reader asks where the shard has accepted losses.
-    Losses(ShardId, Responder<Option<Vec<Slot>>>),
+    /// Such a reader asks how the shard's epochs ended.
+    Ended(ShardId, Responder<Option<Vec<types::Ended>>>),
     Order(Order),
 }
 

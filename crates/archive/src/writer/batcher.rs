@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::feed::{Change, Progress};
-use types::{Lineage, SECONDS_IN_A_DAY, UnixTime};
+use types::{Lineage, SECONDS_IN_A_DAY, Slot, UnixTime};
+
+use crate::manifest::Span;
 
 /// A recent run with fewer changes is written again with the next ones, which spares lookups a file.
 const SMALL_RECORDS: usize = 1 << 15;
@@ -36,6 +38,8 @@ pub struct Batch {
     pub(super) progress: Progress,
     /// By shard, which history that is. `None` leaves it as it was.
     pub(super) lineages: Option<Vec<Lineage>>,
+    /// The slots in which a shard may have had another history, as far as this step has shown that.
+    pub(super) given_up: Vec<Span<Slot>>,
 }
 
 /// What has come from the feed, and has yet to be published.
@@ -88,19 +92,19 @@ impl Batcher {
         if count(&parts) >= SMALL_RECORDS {
             self.small_run = self.flushed.len();
         }
-        Batch { parts, is_to_be_published: false, progress: self.progress, lineages: None }
+        self.batch(parts, false)
     }
 
     /// Makes all that has come visible to queries too.
     pub fn publish(&mut self) -> Batch {
         self.close_part();
         (self.small_run, self.began) = (0, None);
-        Batch {
-            parts: std::mem::take(&mut self.flushed),
-            is_to_be_published: true,
-            progress: self.progress,
-            lineages: None,
-        }
+        let parts = std::mem::take(&mut self.flushed);
+        self.batch(parts, true)
+    }
+
+    fn batch(&self, parts: Vec<Arc<Vec<Change>>>, is_to_be_published: bool) -> Batch {
+        Batch { parts, is_to_be_published, progress: self.progress, lineages: None, given_up: Vec::new() }
     }
 
     /// Returns whether anything was unflushed.

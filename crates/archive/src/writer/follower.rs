@@ -3,6 +3,7 @@
 //! The caller's thread reads the feed and divides it into batches. Each batch is staged on a thread of its own, and one
 //! more thread commits them in order. If those fall behind, the reading waits.
 
+use std::cell::Cell;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use place::Place;
 use types::{ClusterId, Origin, Slot};
 
 use super::batcher::Batch;
+use super::history::skipped_by_losses;
 use super::{Batcher, Limits, Staged, Writer, join, spawn, stage};
 use crate::{ArchiveError, Result};
 
@@ -113,6 +115,7 @@ impl Writer {
         tracing::info!("archiving the feed from slot {from} to {}", self.place);
         let (mut batcher, place) = (self.batcher()?, self.place.clone());
         let (followed, rewinds) = (reader.followed(), self.manifest.rewinds);
+        let passed = Cell::new(self.manifest.complete_slot);
         let (queue, queued) = bounded::<JoinHandle<Result<Staged>>>(QUEUED_BATCHES);
         thread::scope(|scope| {
             let (report, reported) = unbounded();
@@ -129,6 +132,8 @@ impl Writer {
             // It fails only if the committer has, and that tells why.
             let submit = move |mut batch: Batch| {
                 batch.lineages = Some(followed.through(batch.progress.slot));
+                let slots = passed.replace(batch.progress.slot)..batch.progress.slot;
+                batch.given_up = skipped_by_losses(sources, &followed, &slots);
                 let place = place.clone();
                 queue.send(spawn(move || stage(&place, rewinds, batch))).map_err(|_| ArchiveError::Stopped)
             };

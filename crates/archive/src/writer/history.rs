@@ -4,7 +4,9 @@
 //! entry. Usually the new entries come after all that it has. But the shard may have gone on from a replica whose log has entries that
 //! were never committed, in slots that the archive has passed. Files have all shards' changes, so it then reads them all again.
 
-use client::feed::{FeedError, Sources};
+use std::ops::Range;
+
+use client::feed::{FeedError, Followed, Sources};
 use types::feed::BlockHeader;
 use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 
@@ -149,6 +151,23 @@ impl Writer {
             (cluster, origin.slot, UnixTime(0));
         self.give_up(Loss { shard: None, kept, is_read_again: false })
     }
+}
+
+/// What lies between each accepted loss after one of these `slots` and its shard's next entry. A backup may have changes there
+/// that the archive has never seen. A change of epoch counts as a loss unless the shard still knows that it was none.
+pub(super) fn skipped_by_losses(
+    sources: &Sources,
+    followed: &Followed,
+    slots: &Range<Slot>,
+) -> Vec<Span<Slot>> {
+    let was_ordinary = |shard, kept| {
+        let mut ended = sources.ended(shard).unwrap_or_default();
+        ended.retain(|it| it.cut.slot == kept);
+        !ended.is_empty() && ended.iter().all(|it| it.loss.is_none())
+    };
+    let changes = followed.changes_of_branch(slots).into_iter();
+    let losses = changes.filter(|&(shard, kept, _)| !was_ordinary(shard, kept));
+    losses.map(|(_, kept, resumed)| Span(kept.next(), Slot(resumed.0 - 1))).collect()
 }
 
 /// The shard's first entry from `slot` on. `None` if the feed no longer reaches back to `slot`.

@@ -107,6 +107,7 @@ impl Writer {
         if let Some(lineages) = batch.lineages {
             manifest.lineages = lineages;
         }
+        manifest.given_up.extend(batch.given_up);
         let mut superseded: Vec<_> =
             entry.into_iter().chain(stragglers).flat_map(|entry| self.insert(entry)).collect();
         superseded.extend(self.compact()?);

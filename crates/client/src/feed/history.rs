@@ -1,11 +1,12 @@
 //! Which [history](Lineage) a reader has read, and whether a shard still has it.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
 use types::feed::{Block, BlockHeader, Call, FeedPosition, Reply};
-use types::{Branch, Lineage, ShardId, Slot};
+use types::{Branch, Ended, Lineage, ShardId, Slot};
 
 use super::replicas::Replicas;
 use super::{BETWEEN_BARRIERS, FeedError, Sources, UNFITTING};
@@ -37,6 +38,18 @@ impl Followed {
         self.0[shard.index()].lock().unwrap().iter().copied().collect()
     }
 
+    /// Each change of branch that comes after one of these `slots`, which the reader has passed: the shard, its last slot before
+    /// the change, and its first slot after.
+    pub fn changes_of_branch(&self, slots: &Range<Slot>) -> Vec<(ShardId, Slot, Slot)> {
+        let mut changes = Vec::new();
+        for (branches, shard) in self.0.iter().zip((0..).map(ShardId)) {
+            let branches = branches.lock().unwrap();
+            let pairs = branches.windows(2).filter(|pair| slots.contains(&pair[0].through));
+            changes.extend(pairs.map(|pair| (shard, pair[0].through, pair[1].first.slot)));
+        }
+        changes
+    }
+
     /// By shard, what a later reader needs in order to [resume](super::FeedReader::resume) after `slot`, which this one has passed.
     pub fn through(&self, slot: Slot) -> Vec<Lineage> {
         let of_shard = |branches: &Mutex<Vec<Branch>>| {
@@ -58,6 +71,12 @@ impl Sources {
     /// Those of every shard.
     pub fn lineages(&self) -> Result<Vec<Lineage>, FeedError> {
         self.of_each_shard(|shard| self.lineage(shard))
+    }
+
+    /// How the shard's latest epochs ended, oldest first.
+    pub fn ended(&self, shard: ShardId) -> Result<Vec<Ended>, FeedError> {
+        let open = |reply| if let Reply::Ended(ended) = reply { Ok(ended) } else { Err(UNFITTING) };
+        Replicas::new(self, shard).ask(Call::Ended, open)
     }
 
     /// The shard's first entry in `slot` or a later one. An idle shard commits one.
@@ -112,10 +131,9 @@ impl Sources {
         if position == FeedPosition::start_of(slot) {
             return Ok(());
         }
-        let open = |reply| if let Reply::Losses(kept) = reply { Ok(kept) } else { Err(UNFITTING) };
         let check = |shard| {
-            let losses = Replicas::new(self, shard).ask(Call::Losses, open)?;
-            let Some(kept) = losses.into_iter().rfind(|&kept| kept < slot) else { return Ok(()) };
+            let loss = self.ended(shard)?.into_iter().rfind(|it| it.loss.is_some() && it.cut.slot < slot);
+            let Some(kept) = loss.map(|it| it.cut.slot) else { return Ok(()) };
             let next = self.entry_from(shard, slot)?;
             let is_between = next.after.slot == kept && slot < next.point.slot;
             if is_between { Err(FeedError::MayBeLost { shard, kept, slot }) } else { Ok(()) }

@@ -11,6 +11,9 @@ use types::{Grid, NodeSet, ShardId};
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually, status_when};
 
+const SIZES: &str =
+    "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set feed_bytes=4MiB";
+
 fn serving_with_a_feed() -> Harness {
     let harness = Harness::started(&Layout::small(PAIR).with_feed());
     harness.decide("open --account 1 --balance 1000").exits(0);
@@ -121,9 +124,7 @@ fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
     old.run("archive --to out --until-now").exits(0);
     wait_for_amounts(old.path(), &[2, 1, 1000]);
 
-    let sizes =
-        "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set feed_bytes=4MiB";
-    old.run(&format!("restore --from saved --dir new --shards 2 {sizes}")).exits(0);
+    old.run(&format!("restore --from saved --dir new --shards 2 {SIZES}")).exits(0);
     let new = &old.path().join("new");
     let _restored = Harness::restored(new);
     decide(new, "authorize --account 1 --amount 3").exits(0);
@@ -139,6 +140,24 @@ fn after_a_restore_the_archive_goes_on_from_the_backup_and_only_when_told() {
     clockwork(new, "archive --to ../out --until-now").exits(0);
     wait_for_amounts(old.path(), &[4, 3, 1, 1000]);
     old.run("archive --to out --until-now").fails_with("is the archive of cluster");
+}
+
+#[test]
+fn a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a_gap() {
+    let mut old = serving_with_a_feed();
+    old.lose_what(|old| {
+        old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("backup --to saved").exits(0);
+    });
+    old.decide("authorize --account 1 --amount 3").exits(0);
+    old.run("archive --to out --until-now").exits(0);
+
+    old.run(&format!("restore --from saved --dir new {SIZES}")).exits(0);
+    let new = &old.path().join("new");
+    let _restored = Harness::restored(new);
+    clockwork(new, "archive --to ../out --until-now --after-restore").exits(0);
+    let page = clockwork(new, "lookup --archive ../out --account 1 --json").json();
+    assert!(page["archive"]["gapless_since"].is_string(), "it lacks the payment of 2: {page}");
 }
 
 /// Stops the cluster, keeps its disks under the name `save`, and starts it from those that were kept as `load`.

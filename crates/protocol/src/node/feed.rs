@@ -3,7 +3,7 @@
 use storage::Job;
 use types::feed::{Call, Frontier, Ranges};
 use types::planted::Bug;
-use types::{Configuration, ReplicaId, Requests, Slot};
+use types::{Configuration, Ended, ReplicaId, Requests};
 
 use super::{Node, ShardState};
 use crate::feed::{Feed, HANDOVER_READER, Holders};
@@ -44,10 +44,9 @@ impl Node {
         }
     }
 
-    /// The last slot that was kept at each accepted loss that it knows of, if it may serve a reader.
-    pub fn losses(&self) -> Option<Vec<Slot>> {
-        let ended = &self.frontier().and(self.configuration.as_ref())?.ended;
-        Some(ended.iter().filter(|it| it.loss.is_some()).map(|it| it.cut.slot).collect())
+    /// How the latest epochs ended, if it may serve a reader.
+    pub fn ended(&self) -> Option<Vec<Ended>> {
+        self.frontier().and(self.configuration.as_ref()).map(|it| it.ended.clone())
     }
 
     fn last_frontier(&self) -> Frontier {

@@ -30,7 +30,7 @@ impl<D: Disk> Feed<D> {
             Call::Ranges => Reply::Ranges(self.ranges()),
             Call::Scrub(slot) => Reply::Scrubbed(self.scrub(folder, slot)?),
             // Only the log can answer this. The node asks the files when the log has not.
-            Call::Barrier | Call::Lineage | Call::Losses | Call::Archived(_) => Reply::NotServing,
+            Call::Barrier | Call::Lineage | Call::Ended | Call::Archived(_) => Reply::NotServing,
         })
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Ranges;
-use crate::{Lineage, Slot, UnixTime};
+use crate::{Ended, Lineage, Slot, UnixTime};
 
 /// Where a serving replica stands. It may have been evicted and not know it, so this never says where the shard ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +73,8 @@ pub enum Call {
         /// How much of it the reader has.
         offset: u64,
     },
-    /// Where did you go on from after each accepted loss that your configuration still lists?
-    Losses,
+    /// How did the epochs end that your configuration still lists?
+    Ended,
 }
 
 /// The next blocks of one shard. Only a block says how far the shard has got, so a page without any says nothing.
@@ -109,6 +109,6 @@ pub enum Reply {
     Archived(bool),
     /// To [`Call::Ranges`].
     Ranges(Ranges),
-    /// To [`Call::Losses`]: the slot of the last entry that was kept each time.
-    Losses(Vec<Slot>),
+    /// To [`Call::Ended`], oldest first.
+    Ended(Vec<Ended>),
 }

@@ -1,0 +1,16 @@
+# An archive hid the payments that a restore brought back from an accepted loss
+
+Severity: wrong money. Status: fixed.
+
+**How it showed.** A backup had payments that `recover accept-loss` then gave up. The archiver had not read them, being down or not yet started, and went on in the new history. The backup was
+restored, to get the payments back. The archive lacked them and said that it had no gap, so a late retry was debited again.
+
+**Cause.** The archive knew only of the losses that it had had to take out. Otherwise it compared slots, and it had passed the backup's.
+
+**Fix.** At each change of branch that it reads, the archiver asks the shard how that epoch ended. Unless that is known to be no loss, the manifest keeps the slots up to the next entry, and a
+backup in those leaves a gap.
+
+**Test.** `a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a_gap`, in `crates/clockwork/tests/command_line/archive.rs`.
+
+**Cost.** One call for each change of epoch. An archiver that is over 32 epochs behind takes each for a loss, which matters only to a backup taken between two epochs. It goes by slots, with
+[the same limits](feed-position-hides-another-shards-loss.md) as a reader's position for uncommitted entries and clocks that were ahead.
