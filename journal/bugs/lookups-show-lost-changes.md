@@ -2,12 +2,12 @@
 
 Severity: wrong answer. Status: fixed.
 
-**How it showed.** After `recover accept-loss`, and before the archiver had run, lost payments were shown as approved: by an edge with a gateway's certificate, by any edge while the shard was down again, and
+**How it showed.** After `recover accept-loss`, and before the archiver had run, lost payments were shown as approved: by an edge while the shard was down again, and
 by `clockwork lookup`.
 
-**Cause.** A gateway might not read a shard's lineage, an edge took no answer for a yes, and the command never asked.
+**Cause.** An edge took no answer for a yes, and the command never asked.
 
-**Fix.** A gateway may read the lineage, and an edge says 503 unless the shard confirms the archive's history. `clockwork lookup` asks the cluster if it has a cluster file and a certificate, and also
+**Fix.** An edge says 503 unless the shard confirms the archive's history. `clockwork lookup` asks the cluster if it has a cluster file and a certificate, and also
 refuses the archive of the cluster before a restore. [What cannot ask](lookups-without-a-cluster-show-lost-changes.md) is still open.
 
 **Test.** `test_an_edge_answers_a_lookup_only_while_the_shard_confirms_the_archives_history`, and `a_lookup_that_reaches_the_cluster_shows_nothing_that_was_given_up`.

@@ -95,14 +95,17 @@ def test_a_gateway_finds_its_authorizations_and_nothing_of_the_issuers(cluster, 
 def test_an_edge_answers_a_lookup_only_while_the_shard_confirms_the_archives_history(tmp_path):
     """A shard that is silent may have accepted a loss since the archiver last ran."""
     with Cluster(tmp_path, crash_after=5000, options="--archive --shards 1") as cluster:
-        as_gateway = ["env", f"CLOCKWORK_IDENTITY={cluster.holder('gateway')}"]
-        curl, card = Curl(cluster.start_edge("--archive archive", through=as_gateway).http), Curl(cluster.http).open(1)
+        card = (curl := Curl(cluster.start_edge("--archive archive").http)).open(1)
         curl.decide("POST", card, "/authorizations", {"amount": 1}, key := new_key())
         assert find(curl, card, key).status == 200
-        for node in cluster.nodes_once_serving():
-            os.kill(node["pid"], signal.SIGKILL)
-        cluster.dev.kill()
-        assert curl.once("GET", f"/v1/accounts/{card}/authorizations/{key}").status == 503
+        pids = [node["pid"] for node in cluster.nodes_once_serving()]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            eventually("a refusal", lambda: curl.once("GET", f"/v1/accounts/{card}/authorizations/{key}").status == 503)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
 
 
 def test_the_guide_shows_what_happens(cluster):

@@ -206,7 +206,6 @@ impl Kind {
                     | Self::READ_SUMMARY
                     | Self::READ_FULL_SUMMARY
                     | Self::READ_CARD
-                    | Self::READ_LINEAGE
                     | Self::VERIFY
                     | Self::RELEASE
                     | Self::REDUCE_HOLD
