@@ -8,9 +8,10 @@ restored, to get the payments back. The archive lacked them and said that it had
 **Cause.** The archive knew only of the losses that it had had to take out. Otherwise it compared slots, and it had passed the backup's.
 
 **Fix.** At each change of branch that it reads, the archiver asks the shard how that epoch ended. Unless that is known to be no loss, the manifest keeps the slots up to the next entry, and a
-backup in those leaves a gap.
+backup in those leaves a gap. No late request is settled with what came before such a backup either, as the archive's history may have committed entries that the backup's had dropped.
 
-**Test.** `a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a_gap`, in `crates/clockwork/tests/command_line/archive.rs`.
+**Test.** `a_backup_with_changes_that_were_given_up_before_the_archive_saw_them_leaves_a_gap`, in `crates/clockwork/tests/command_line/archive.rs`, and
+`no_request_is_settled_with_what_came_before_a_backup_of_a_history_that_was_given_up`.
 
 **Cost.** One call for each change of epoch. An archiver that is over 32 epochs behind takes each for a loss, which matters only to a backup taken between two epochs. It goes by slots, with
 [the same limits](feed-position-hides-another-shards-loss.md) as a reader's position for uncommitted entries and clocks that were ahead.

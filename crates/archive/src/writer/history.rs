@@ -129,8 +129,8 @@ impl Writer {
         let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
         tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
         // A backup from just before an accepted loss has changes that the archive has given up.
-        let has_gap =
-            reached < origin.slot || manifest.given_up.iter().any(|slots| slots.contains(origin.slot));
+        let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot));
+        let has_gap = reached < origin.slot || is_given_up;
         let kept = reached.min(origin.slot);
         if has_gap {
             tracing::warn!("the archive lacks changes that the backup has, up to slot {}", origin.slot);
@@ -141,8 +141,9 @@ impl Writer {
         let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
         manifest.origins = forebears.copied().chain([origin]).collect();
         manifest.given_up.retain(|slots| slots.0 <= origin.slot);
-        // A branch that began in the gap may have followed a loss, of which the archive has never heard.
-        let is_confirmed = origin.settled <= reached;
+        // A branch that began in the gap may have followed a loss, of which the archive has never heard. And the history
+        // that came after a loss may have committed entries that one which was given up had dropped.
+        let is_confirmed = origin.settled <= reached && !is_given_up;
         manifest.unconfirmed_through =
             if is_confirmed { manifest.unconfirmed_through.min(kept) } else { kept };
         // The new cluster may have other shards, and its first entry tells the time.

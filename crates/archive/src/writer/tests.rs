@@ -466,6 +466,18 @@ fn a_backup_with_changes_that_the_archive_has_given_up_leaves_a_gap() {
     }
 }
 
+/// The history that the archive followed may have committed entries that the backup's never had.
+#[test]
+fn no_request_is_settled_with_what_came_before_a_backup_of_a_history_that_was_given_up() {
+    let mut rig = Rig::new(10, 60_000);
+    (0..30).for_each(|_| rig.feed(1).unwrap());
+    let [settled, slot, resumed] = [5, 10, 20].map(|index| rig.expected[index].position.slot);
+    let writer = rig.writer();
+    writer.manifest.given_up.push(manifest::Span(slot, resumed));
+    writer.cross_restore(ClusterId(2), Origin { cluster: ClusterId(1), slot, settled }).unwrap();
+    assert_eq!((writer.manifest.gapless_since, writer.manifest.unconfirmed_through), (None, slot));
+}
+
 #[test]
 fn a_request_is_settled_only_by_an_archive_that_has_read_the_ledgers_history() {
     let mut rig = Rig::new(10, 60_000);
