@@ -115,10 +115,19 @@ fn the_metrics_show_a_lost_arbiter_before_it_is_needed() {
     wait_for(&harness, "\nclockwork_arbiter_up 0");
     harness.start(Process::Arbiter).unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 1");
+    // An arbiter that has lost its disk is of no use until the nodes have caught it up, which takes both replicas.
     harness.kill(Process::Arbiter);
+    harness.kill(R1S0);
     harness.wipe(Process::Arbiter).unwrap();
     harness.start(Process::Arbiter).unwrap();
     wait_for(&harness, "\nclockwork_arbiter_up 0");
+    // The node reads it once a second.
+    for _ in 0..30 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert!(get(&harness, R0S0, "/metrics").unwrap().1.contains("\nclockwork_arbiter_up 0"));
+    }
+    harness.start(R1S0).unwrap();
+    wait_for(&harness, "\nclockwork_arbiter_up 1");
 }
 
 #[test]

@@ -55,8 +55,11 @@ impl Node {
 
     /// One reading for each machine that counts toward the majority.
     fn counted_clocks(&self, now: Now) -> Vec<OfMachine> {
-        let has_say = |(_, reading): &OfMachine| self.steady.has_say(reading.time);
         let timekeepers = || self.walls_of(self.timekeepers(), now);
+        // A machine that is heard twice, as a replica and as a witness, must not keep its say by the older reading.
+        let is_behind = |&(_, reading): &OfMachine| !self.steady.has_say(reading.time);
+        let behind: Vec<u32> = timekeepers().filter(is_behind).map(|(machine, _)| machine).collect();
+        let has_say = |it: &OfMachine| !is_behind(it) && !behind.contains(&it.0);
         let mut counted = Vec::new();
         count_once(&mut counted, timekeepers().filter(has_say), usize::MAX);
         // etcd's readings are too coarse to steer by, so they must not outnumber the others.
