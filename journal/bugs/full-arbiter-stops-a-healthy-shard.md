@@ -12,3 +12,5 @@ configuration and the time from it, but does not seal or drain. `status` shows t
 **Test.** The scenario `full-arbiter-stops-a-healthy-shard`, `a_read_says_whether_a_swap_could_be_written` and `a_read_says_that_etcd_is_full`.
 
 **Cost.** A failover waits for one more sync at the arbiter. An arbiter that fills between that read and the swap still leaves the shard sealed until space is freed.
+
+**What failed.** A probe that had succeeded was at first believed for 250 ms. Once replicas read the arbiter every second, the read before a seal often met such a stale outcome, and the script failed in four runs of five. Now only a failure is remembered. `a_probe_that_succeeded_says_nothing_of_the_next` shows that.

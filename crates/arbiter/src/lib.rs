@@ -30,7 +30,7 @@ use types::{
 /// A call that takes longer is given up as [`ArbiterReply::Unreachable`].
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// For this long after a write has been tried, a read takes the outcome to stand.
+/// For this long after a write has failed, a read does not try again. One that succeeded says nothing of the next.
 const PROBE_LASTS: Duration = Duration::from_millis(250);
 
 /// Whoever keeps a cluster's configurations. Every method reconnects by itself. After an error a change may still have

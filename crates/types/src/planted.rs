@@ -337,6 +337,8 @@ pub enum Bug {
     NewHostEndsACopy,
     /// Rule 18: an epoch that answers nothing releases a sound replica, because that lacks its cut.
     ShortEpochEndsACopy,
+    /// Rule 18: what an epoch with too few copies has committed is taken to be safe if one witness has it.
+    ThinStretchIsEnough,
     /// A shard whose last witness is full names no recruit.
     NoRecruitWhileShort,
     /// A replica that is heard is never replaced, although it makes no progress.
@@ -363,6 +365,10 @@ pub enum Bug {
     BelieveRestartedSpare,
     /// Rule 21: a replica that has yet to learn that it lost its place is taken for silent.
     DisplacedReplicaCannotVouch,
+    /// Rule 21: a process that has lost its disk is believed when it knows of no later epoch.
+    BelieveBlankProcess,
+    /// Rule 21: a node of another shard is not asked once it has a place again, although it still stands by.
+    OverlookFormerSpare,
     /// Rule 21: peers compare only the numbers of their epochs.
     CompareOnlyEpochs,
     /// Rule 10: a cold start goes on from logs that lack an entry which a standby knows to be committed.

@@ -24,7 +24,7 @@ pub(super) struct WriteProbe {
 #[derive(Default)]
 struct State {
     has_failed: bool,
-    ended_at: Option<Instant>,
+    synced_at: Option<Instant>,
     running_since: Option<Instant>,
 }
 
@@ -39,29 +39,48 @@ impl WriteProbe {
         if let Some(since) = state.running_since {
             return state.has_failed || since.elapsed() > HUNG_AFTER;
         }
-        if state.ended_at.is_some_and(|at| at.elapsed() < PROBE_LASTS) {
-            return state.has_failed;
+        // A lack of space shows without a sync, so only some of the probes take one.
+        let syncs = state.synced_at.is_none_or(|at| at.elapsed() >= PROBE_LASTS);
+        if state.has_failed && !syncs {
+            return true;
         }
         state.running_since = Some(Instant::now());
         drop(state);
-        let (outcome, mut state) = (self.write(), self.state());
+        let (outcome, mut state) = (self.write(syncs), self.state());
         if let (Err(error), false) = (&outcome, state.has_failed) {
             tracing::warn!(
                 "cannot write {}: {error}; no shard can change its members until that is repaired",
                 self.file.display()
             );
         }
-        *state = State { has_failed: outcome.is_err(), ended_at: Some(Instant::now()), running_since: None };
+        let synced_at = if syncs { Some(Instant::now()) } else { state.synced_at };
+        *state = State { has_failed: outcome.is_err(), synced_at, running_since: None };
         state.has_failed
     }
 
-    fn write(&self) -> io::Result<()> {
+    fn write(&self, syncs: bool) -> io::Result<()> {
         let mut file = File::create(&self.file)?;
-        let written = file.write_all(&vec![1; PROBE_BYTES]).and_then(|()| file.sync_data());
+        let written = file
+            .write_all(&vec![1; PROBE_BYTES])
+            .and_then(|()| if syncs { file.sync_data() } else { Ok(()) });
         written.and(fs::remove_file(&self.file))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics while it has the probe's lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_that_succeeded_says_nothing_of_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let probe = WriteProbe::new(folder.path());
+        assert!(!probe.is_full());
+        fs::create_dir(&probe.file).unwrap();
+        assert!(probe.is_full());
     }
 }

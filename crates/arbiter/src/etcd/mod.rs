@@ -115,8 +115,8 @@ pub(crate) struct Etcd {
     preferred: usize,
     pace: Pace,
     pin: Pin,
-    /// When a read last tried whether etcd takes writes, and whether it was full.
-    probed: Option<(Instant, bool)>,
+    /// When a read last found that etcd takes no writes.
+    found_full_at: Option<Instant>,
     watches: BTreeMap<ShardId, Watch>,
     /// When the call that is under way is given up.
     deadline: Instant,
@@ -138,7 +138,7 @@ impl Etcd {
             preferred: 0,
             pace: Pace::new(Instant::now(), cluster.grid.size()),
             pin: Pin::default(),
-            probed: None,
+            found_full_at: None,
             watches: BTreeMap::new(),
             deadline: Instant::now(),
         }
@@ -147,16 +147,14 @@ impl Etcd {
     /// A seal cannot be undone, so a member first makes sure of the arbiter, by reading. A full etcd would still allow that,
     /// and then no swap. So a read also tries a write.
     fn read(&mut self, key: Key) -> Result<Report, ArbiterError> {
-        if self.probed.is_none_or(|(at, _)| at.elapsed() >= PROBE_LASTS) {
+        if self.found_full_at.is_none_or(|at| at.elapsed() >= PROBE_LASTS) {
             let probe = self.commit(key, &key.probe());
-            let is_full = matches!(probe, Err(ArbiterError::EtcdFull));
-            self.probed = (is_full || probe.is_ok()).then(|| (Instant::now(), is_full));
-            if !is_full {
+            if !matches!(probe, Err(ArbiterError::EtcdFull)) {
                 return probe;
             }
+            self.found_full_at = Some(Instant::now());
         }
-        let is_full = self.probed.is_some_and(|(_, is_full)| is_full);
-        Ok(Report { is_full, ..self.commit(key, &key.read())? })
+        Ok(Report { is_full: true, ..self.commit(key, &key.read())? })
     }
 
     /// Carries out a swap or a catching up, on the value that was last found or else on the one that is there now.

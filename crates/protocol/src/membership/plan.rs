@@ -307,7 +307,7 @@ impl View<'_> {
             floor.is_some_and(|floor| floor.slot <= self.heard[&it].report.log_from)
         });
         let unwilling = self.such_that(|report| report.is_draining || report.unhealthy.is_some()) - full;
-        let gap = self.retirement(replicas, cut).gap(cut);
+        let gap = self.gap(replicas, cut);
         let closes_gap = |it| gap.is_none_or(|gap| self.heard[&it].report.log_from <= gap.slot);
         let is_counted = |it| self.disk_report(it).is_some();
         let willing = (witnesses - unwilling - stays_full).filter(|it| closes_gap(it) && is_counted(it));

@@ -13,8 +13,8 @@
 //! Only a real failure breaks such a chain. The replica at its start is then of no more use than a blank one, and is
 //! released, so that it may copy a checkpoint. Time breaks none, and neither does a new host that has a counted disk's name.
 //!
-//! An epoch that answers nothing may have no witness. A chain can then have every answered entry and still end short of the
-//! cut. It has a *gap*, and the shard answers again only with witnesses that close it.
+//! An epoch that answers nothing commits its entries on too few machines. Every later answer would rest on them. So they are a
+//! *gap*, and the shard answers again only with witnesses that close it.
 
 use std::collections::BTreeMap;
 
@@ -37,8 +37,30 @@ impl Retirement {
         self.retired.iter().filter(|(it, _)| !it.is_witness()).map(|(_, &last)| last).min()
     }
 
+    fn of(configuration: &Configuration) -> Self {
+        Self { retired: configuration.retired.clone(), bases: configuration.bases.clone() }
+    }
+
+    /// The earliest entry after which the log is on fewer machines than the state before it, or than `min_copies`.
+    fn thin_after(
+        &self,
+        members: ReplicaSet,
+        min_copies: usize,
+        machines: impl Fn(ReplicaSet) -> usize,
+    ) -> Option<Point> {
+        let listed = members | self.retired.keys().copied().collect();
+        let needed = min_copies.min(machines(listed.replicas()));
+        let has_next = |node: ReplicaId, end: &Point| {
+            self.bases.get(&node).is_none_or(|&base| base <= end.slot)
+                && self.retired.get(&node).is_none_or(|last| last.slot > end.slot)
+        };
+        let is_thin = |end: &Point| machines(listed.filter(|it| has_next(it, end))) < needed;
+        let floor = self.floor().filter(|_| !Bug::ThinStretchIsEnough.is_planted())?;
+        self.retired.values().copied().filter(|end| end.slot >= floor.slot).filter(is_thin).min()
+    }
+
     /// The earliest entry at which a retired replica's chain ends short of `cut`.
-    pub fn gap(&self, cut: Point) -> Option<Point> {
+    fn chains_end(&self, cut: Point) -> Option<Point> {
         let replicas =
             self.retired.iter().filter(|(it, _)| !it.is_witness() && !Bug::RetireNoWitness.is_planted());
         replicas.map(|(_, &last)| self.reach(last, cut)).filter(|end| end.slot < cut.slot).min()
@@ -58,11 +80,37 @@ impl Retirement {
 
 /// The entry after which a witness must have the log to be named in the next epoch, if `configuration` has a gap.
 pub fn gap(configuration: &Configuration) -> Option<Point> {
-    let Configuration { retired, bases, .. } = configuration;
-    Retirement { retired: retired.clone(), bases: bases.clone() }.gap(configuration.last_cut())
+    let (lists, members) = (Retirement::of(configuration), configuration.member_set());
+    let thin =
+        lists.thin_after(members, configuration.settings.min_copies.into(), |it| configuration.machines(it));
+    lists
+        .chains_end(configuration.last_cut())
+        .into_iter()
+        .chain(thin.filter(|_| is_short(configuration)))
+        .min()
+}
+
+/// Whether the epoch answers nothing (Rule 16).
+fn is_short(configuration: &Configuration) -> bool {
+    configuration.members.len() < configuration.settings.min_copies.into()
 }
 
 impl View<'_> {
+    /// The entry after which a witness must have the log to join these `replicas` at `cut`, if there is a gap before that.
+    pub(super) fn gap(&self, replicas: ReplicaSet, cut: Point) -> Option<Point> {
+        let lists = self.retirement(replicas, cut);
+        let thin = lists.thin_after(replicas, self.min_copies(), |it| self.copies(it));
+        let thin = thin.filter(|end| is_short(self.configuration) && end.slot < cut.slot);
+        lists.chains_end(cut).into_iter().chain(thin).min()
+    }
+
+    /// The last entry that an answer may rest on.
+    fn answered(&self) -> Point {
+        let (configuration, last_cut) = (self.configuration, self.configuration.last_cut());
+        let last = if is_short(configuration) { last_cut } else { self.committed() };
+        Retirement::of(configuration).chains_end(last_cut).unwrap_or(last)
+    }
+
     /// The lists for an epoch with these `members`, which begins after `cut`.
     pub(super) fn retirement(&self, members: ReplicaSet, cut: Point) -> Retirement {
         let is_whole = self.copies(members.replicas()) >= self.min_copies();
@@ -79,7 +127,7 @@ impl View<'_> {
 
         let answered = match Bug::ShortEpochEndsACopy.is_planted() {
             true => cut,
-            false => gap(self.configuration).unwrap_or(self.committed()).min(cut),
+            false => self.answered().min(cut),
         };
         let is_broken = |(&it, &last): (&ReplicaId, &Point)| {
             (!it.is_witness() && lists.reach(last, cut).slot < answered.slot).then_some(it)

@@ -27,6 +27,8 @@ pub struct Vouch {
     pub doubt: Doubt,
     /// Whether it has been running since an arbiter that was sure showed it a configuration. If not, it goes by its disk.
     pub remembers: bool,
+    /// How many nodes of other shards it has ever heard stand by, that it has not heard vouch.
+    pub silent_strangers: u8,
 }
 
 /// What a node knows when it asks whether a doubt may end.
@@ -54,7 +56,9 @@ impl Inquiry<'_> {
         let silent = candidates - vouching;
         // The first epoch of a new or restored cluster waits for every replica, which no later one does.
         let is_new = self.newest.lineage.is_empty() && (self.replicas() & silent).is_empty();
-        let is_settled = is_new || self.is_still_open() || !self.could_have_answered(silent, vouching);
+        let may_be_later =
+            self.could_have_answered(silent, vouching) || self.could_have_forgotten(silent, vouching);
+        let is_settled = is_new || self.is_still_open() || !may_be_later;
         if is_settled || Bug::BelieveRestartedArbiter.is_planted() { Ok(()) } else { Err(silent) }
     }
 
@@ -70,7 +74,10 @@ impl Inquiry<'_> {
     /// The processes that a later epoch may have had, as far as their names are known.
     fn candidates(&self) -> ReplicaSet {
         let others = self.newest.listed().iter().chain(self.heard.keys().copied());
-        self.replicas() | self.spares() | others.map(ReplicaId::as_replica).collect()
+        self.grid.replica_ids()
+            | self.replicas()
+            | self.spares()
+            | others.map(ReplicaId::as_replica).collect()
     }
 
     fn parts_of(&self, process: ReplicaId) -> impl Iterator<Item = &Heard> {
@@ -127,15 +134,34 @@ impl Inquiry<'_> {
             let mut places = self.parts_of(it).map(|heard| heard.report.place);
             places.any(|place| place.is_with_arbiter || self.arbiters.contains(&place.machine))
         });
-        // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so.
+        // The arbiter's machine is one of the f that may fail. A spare often shares it, and no cluster file need say so. That is
+        // not assumed once the silent replica has been left out, or no shard would outlast a power cut while one is away.
+        let is_member_silent = !(silent & self.newest.member_set().replicas()).is_empty();
         let (other_failures, is_replica_silent) = (needed.saturating_sub(2), !(silent & replicas).is_empty());
         let fails_with_arbiter =
-            if is_replica_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
+            if is_member_silent { beside_arbiter | (restarted - replicas) } else { beside_arbiter };
         let failures = (other_failures + usize::from(!fails_with_arbiter.is_empty())).min(needed - 1);
         let may_be_old = if other_failures > 0 { restarted } else { fails_with_arbiter };
 
         let has_replica = is_replica_silent || (failures > 0 && !(may_be_old & replicas).is_empty());
-        has_replica && self.machines(silent) + self.strangers() + failures.min(may_be_old.len()) >= needed
+        let strangers = self.displaced_strangers().max(self.former_spares());
+        has_replica && self.machines(silent) + strangers + failures.min(may_be_old.len()) >= needed
+    }
+
+    /// Whether a silent process may have answered together with those that are seen to have lost their disks.
+    fn could_have_forgotten(&self, silent: ReplicaSet, vouching: ReplicaSet) -> bool {
+        let is_blank = |Heard { report, .. }: &Heard| {
+            report.configuration.is_none()
+                && report.vouch.is_some_and(|it| !it.remembers)
+                && !Bug::BelieveRestartedSpare.is_planted()
+        };
+        let blank = vouching.filter(|it| self.parts_of(it).all(is_blank));
+        // A node that has been replaced may be gone for good.
+        let silent = silent & (self.replicas() | self.spares());
+        !silent.is_empty()
+            && !((silent | blank) & self.replicas()).is_empty()
+            && self.machines(silent | blank) >= self.min_copies()
+            && !Bug::BelieveBlankProcess.is_planted()
     }
 
     fn machines(&self, processes: ReplicaSet) -> usize {
@@ -147,11 +173,20 @@ impl Inquiry<'_> {
             .len()
     }
 
+    /// A node of another shard that has been a spare goes on standing by when it has a place again. Only the replicas know of it.
+    fn former_spares(&self) -> usize {
+        let heard = self.replicas().iter().filter_map(|it| self.heard.get(&it)).filter(|it| self.vouches(it));
+        let counts = heard.filter_map(|it| Some(it.report.vouch?.silent_strangers.into()));
+        counts.max().filter(|_| !Bug::OverlookFormerSpare.is_planted()).unwrap_or(0)
+    }
+
     /// How many processes may stand by under names that are not known. Each spare that has a place has made a spare of a node.
-    fn strangers(&self) -> usize {
+    fn displaced_strangers(&self) -> usize {
         let (spares, replicas) = (self.spares(), self.replicas());
         let holders: ReplicaSet = self.newest.replacements.values().copied().collect();
-        let known = self.candidates() - spares - replicas;
+        let has_no_place =
+            |it| self.heard.get(&ReplicaId::as_witness(it)).is_some_and(|it| !it.report.has_place);
+        let known = (self.candidates() - spares - replicas).filter(has_no_place);
         (spares & (self.placed_spares | holders)).len().saturating_sub(known.len())
     }
 }

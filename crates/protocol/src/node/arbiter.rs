@@ -1,7 +1,7 @@
 //! Rule 21: watching the arbiter, catching it up when it may have forgotten something, and noticing when it has.
 
 use types::planted::Bug;
-use types::{ArbiterRequest, Configuration, Epoch, Point, ReplicaId, ReplicaSet};
+use types::{ArbiterRequest, Configuration, Doubt, Epoch, Point, ReplicaId, ReplicaSet};
 
 use super::{Node, ShardState};
 use crate::membership::arbiter_client::Doubting;
@@ -16,8 +16,21 @@ impl Node {
     pub(super) fn vouch(&self) -> Option<Vouch> {
         let doubting = self.arbiter_client.doubting()?;
         let remembers = self.arbiter_client.has_seen_configuration();
-        (!matches!(self.shard_state, ShardState::Recovering))
-            .then_some(Vouch { doubt: doubting.doubt, remembers })
+        (!matches!(self.shard_state, ShardState::Recovering)).then(|| Vouch {
+            doubt: doubting.doubt,
+            remembers,
+            silent_strangers: self.silent_strangers(doubting.doubt),
+        })
+    }
+
+    fn silent_strangers(&self, doubt: Doubt) -> u8 {
+        let silent = self.peers.last_heard_such_that(|it| it.vouch.is_none_or(|it| it.doubt != doubt));
+        let is_stranger = |process: ReplicaId| {
+            self.cx.grid().node(process, self.cx.shard()).is_node()
+                && !process.is_home()
+                && !self.cx.replicas().contains(process)
+        };
+        silent.witnesses().filter(|it| is_stranger(it.as_replica())).len() as u8
     }
 
     /// Once a slot. An open epoch does not need the arbiter, but the arbiter can best be caught up while the epoch is open.

@@ -33,7 +33,7 @@ impl Scene {
     fn hearing(mut self, nodes: &[u8], remembers: bool) -> Self {
         for &node in nodes {
             let report = Report {
-                vouch: Some(Vouch { doubt: DOUBT, remembers }),
+                vouch: Some(Vouch { doubt: DOUBT, remembers, silent_strangers: 0 }),
                 configuration: Some(self.newest.fingerprint()),
                 place: Place::of_its_own(NodeId(node.into())),
                 ..Report::default()
@@ -96,7 +96,9 @@ fn members_that_are_all_still_open_need_nobody_else() {
 
 #[test]
 fn a_word_counts_only_for_this_doubt_and_this_history() {
-    let earlier = |report: &mut Report| report.vouch = Some(Vouch { doubt: Doubt([0; 8]), remembers: true });
+    let earlier = |report: &mut Report| {
+        report.vouch = Some(Vouch { doubt: Doubt([0; 8]), remembers: true, silent_strangers: 0 })
+    };
     assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(SPARE, earlier).is_enough());
     let other = Scene::new(3, 0).newest.fingerprint();
     assert!(
@@ -111,4 +113,20 @@ fn a_spare_with_a_place_in_another_shard_has_made_a_standby_that_must_be_heard_t
     assert!(!scene.is_enough());
     let displaced = scene.grid.replica_id(scene.grid.find("r1s1").unwrap(), ShardId(0)).unwrap();
     assert!(scene.running(&[displaced.as_witness().0]).is_enough());
+}
+
+#[test]
+fn a_former_spare_is_awaited_if_a_replica_has_heard_it() {
+    let has_heard = |report: &mut Report| report.vouch.as_mut().unwrap().silent_strangers = 1;
+    assert!(!Scene::new(2, 1).running(&[0, SPARE]).with(0, has_heard).is_enough());
+    assert!(Scene::new(2, 1).running(&[0, 1]).with(0, has_heard).is_enough());
+}
+
+#[test]
+fn a_power_cut_does_not_wait_for_a_replica_that_was_left_out_unless_a_spare_is_beside_the_arbiter() {
+    let mut scene = Scene::new(2, 1);
+    scene.newest.members = [0, SPARE].map(|it| (ReplicaId(it), Incarnation(1))).into();
+    let scene = scene.restarted(&[0, SPARE]);
+    assert!(scene.is_enough());
+    assert!(!scene.with(SPARE, |report| report.place.is_with_arbiter = true).is_enough());
 }

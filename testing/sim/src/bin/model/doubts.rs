@@ -142,7 +142,11 @@ impl Doubts {
         let report = Report {
             standing: if node.is_open { Standing::Open } else { Standing::Sealing },
             configuration: Some(self.configuration(&node.history).fingerprint()),
-            vouch: node.doubt.map(|start| Vouch { doubt: Doubt([start; 8]), remembers: node.remembers }),
+            vouch: node.doubt.map(|start| Vouch {
+                doubt: Doubt([start; 8]),
+                remembers: node.remembers,
+                silent_strangers: 0,
+            }),
             place: Place {
                 is_with_arbiter: self.witnesses().next() == Some(id),
                 ..Place::of_its_own(NodeId(id.0.into()))

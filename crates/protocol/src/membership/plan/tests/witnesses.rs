@@ -96,3 +96,15 @@ fn a_lost_replica_is_released_and_a_recruit_that_another_shard_has_taken_is_pass
     failover.report(SPARES[2]).can_replace = false;
     assert_eq!(failover.next().unwrap().recruits[&1], SPARES[0].as_replica());
 }
+
+#[test]
+fn what_an_epoch_commits_without_answering_releases_no_replica() {
+    let mut failover = Failover::new();
+    failover.configuration.members.remove(&ReplicaId(1));
+    failover.configuration.retired.insert(ReplicaId(1), at(100));
+    assert_eq!(crate::membership::retirement::gap(&failover.configuration), Some(at(100)));
+    assert_eq!(failover.witness(), None);
+    failover.report(SPARES[1]).log_from = Slot(100);
+    assert_eq!(failover.witness(), Some(SPARES[1]));
+    assert_eq!(failover.next().unwrap().retired, [(ReplicaId(1), at(100))].into());
+}
